@@ -83,7 +83,9 @@ type BridgeState struct {
 	// LinkLost is when the last session with the parent ended, or zero.
 	LinkLost int64 `protobuf:"varint,1,opt,name=link_lost,json=linkLost,proto3" json:"link_lost,omitempty"`
 	// HandOvers counts the leaders that have given way since Slurm last answered.
-	HandOvers     uint32 `protobuf:"varint,2,opt,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
+	HandOvers uint32 `protobuf:"varint,2,opt,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
+	// Era is added to the count in each label. A restore uses attempts again, so it begins a new one.
+	Era           uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *BridgeState) GetLinkLost() int64 {
 func (x *BridgeState) GetHandOvers() uint32 {
 	if x != nil {
 		return x.HandOvers
+	}
+	return 0
+}
+
+func (x *BridgeState) GetEra() uint64 {
+	if x != nil {
+		return x.Era
 	}
 	return 0
 }
@@ -599,11 +608,12 @@ var File_tutti_rows_bridge_proto protoreflect.FileDescriptor
 const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
-	"tutti.rows\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"I\n" +
+	"tutti.rows\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"[\n" +
 	"\vBridgeState\x12\x1b\n" +
 	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
-	"hand_overs\x18\x02 \x01(\rR\thandOvers\"\xf9\t\n" +
+	"hand_overs\x18\x02 \x01(\rR\thandOvers\x12\x10\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era\"\xf9\t\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +

@@ -23,7 +23,8 @@ import (
 )
 
 const (
-	stateKey   = core.Key("b")
+	// StateKey is that of a bridge's row about itself.
+	StateKey   = core.Key("b")
 	tableHolds = 'r'
 )
 
@@ -71,7 +72,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int, slurm Slurm) *Bridge {
 // Load implements core.Scheduler.
 func (b *Bridge) Load(key core.Key, value []byte) error {
 	switch key.Table() {
-	case stateKey.Table():
+	case StateKey.Table():
 		return proto.Unmarshal(value, &b.state)
 	case tableHolds:
 		row := &rows.BridgeHold{}
@@ -117,7 +118,7 @@ func (s *shared) obstacle() string {
 	return ""
 }
 
-func (s *shared) saveState() { s.env.Put(stateKey, &s.state) }
+func (s *shared) saveState() { s.env.Put(StateKey, &s.state) }
 
 // inOrder returns a map's values, by their keys.
 func inOrder[K cmp.Ordered, V any](m map[K]V) []V {

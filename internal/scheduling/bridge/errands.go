@@ -31,6 +31,9 @@ func (c *clerk) errands() []errand {
 		}
 	}
 	wanted[pulseKey] = len(wanted) > 0 || c.view.hasMoreThanPulse()
+	if !wanted[pulseKey] {
+		c.pulseFailure = nil
+	}
 
 	var all []errand
 	if j := c.view.jobs[pulseKey]; wanted[pulseKey] && (j == nil || j.State == Over || c.env.Now() >= c.pulsed.Add(pulsePeriod)) {
@@ -74,7 +77,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		if p.settled() {
 			continue
 		}
-		wanted[p.key()] = true
+		wanted[p.key()] = h.row.Phase == launched || p.job() == c.view.jobs[p.key()]
 		switch j := p.job(); {
 		case j == nil && h.row.Phase == launched:
 			errands = append(errands, submit(p.pilot(), func(err error) { p.failure = err }, busyPeriod))

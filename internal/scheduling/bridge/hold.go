@@ -68,7 +68,7 @@ func owns(job uint64, label string) bool { return strings.HasPrefix(label, fmt.S
 func (h *hold) owns(label string) bool { return owns(h.id.Job, label) }
 
 func (h *hold) label(r *reservation) string {
-	return fmt.Sprint(h.id.Job, "-", h.id.Number, "-", r.Number)
+	return fmt.Sprint(h.id.Job, "-", h.id.Number, "-", h.state.Era+uint64(r.Number))
 }
 
 func (h *hold) start() core.Time { return core.Time(h.row.Committed.GetStart()) }

@@ -142,3 +142,16 @@ func TestHoldOutlivesItsLinkOnlyByTheLease(t *testing.T) {
 	r.until(25)
 	r.wantDone("unreserve 1000-1-1")
 }
+
+func TestFailureOfAPulseIsForgottenOnceNoneIsNeeded(t *testing.T) {
+	r := newRig(t)
+	r.slurm.pulseRefusal = errors.New("job 7 is no longer the bridge's")
+	r.commit(partOf(1000, 2), 75)
+	if r.until(5); r.clerk.pulseFailure == nil {
+		t.Fatal("no pulse has failed")
+	}
+	r.say(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 1000, Attempt: 1, Outcome: wire.Outcome_OUTCOME_CANCELLED}}})
+	if r.until(120); r.clerk.pulseFailure != nil {
+		t.Errorf("it still warns: %v", r.clerk.pulseFailure)
+	}
+}

@@ -95,3 +95,21 @@ func TestJobThatIsPlannedPartlyOutsideIsNotGuessedSooner(t *testing.T) {
 	other.Usable, other.Beyond = []int32{0, 1}, true
 	newRig(t, other).wantQuote(partOf(1000, 4), true, 75)
 }
+
+func TestArrayThatCannotStartKeepsNoIdleNode(t *testing.T) {
+	for story, obstruct := range map[string]func(*Scan){
+		"a window": func(s *Scan) {
+			s.Reservations = []Reservation{{From: at(1800), Until: at(7200), Nodes: []int32{0, 1, 2, 3}}}
+		},
+		"a drain": func(s *Scan) { s.Nodes[3].Drained = true },
+	} {
+		t.Run(story, func(t *testing.T) {
+			array := pending(2, 4, 3600, 0)
+			array.Count = 100
+			r := newRig(t, array)
+			obstruct(&r.slurm.state)
+			r.until(30)
+			r.wantQuote(partOf(1000, 2), true, 105)
+		})
+	}
+}

@@ -73,8 +73,18 @@ func (p *piece) receiptKey() jobKey {
 	return key
 }
 
-// job returns the pilot's job as Slurm last had it, or nil.
-func (p *piece) job() *Job { return p.hold.ownJob(p.key()) }
+// job returns the pilot's job as Slurm last had it, or nil. After go, no other with its label can
+// stand in for it: not one that a former leader submitted too, and not the same one requeued.
+func (p *piece) job() *Job {
+	if h := p.hold; h.view != nil && h.row.Phase >= going && p.row.Job != 0 {
+		return h.view.byID[p.jobID()]
+	}
+	return p.hold.ownJob(p.key())
+}
+
+func (p *piece) jobID() JobID {
+	return JobID{p.row.Job, p.hold.row.Part.User, core.Time(p.row.Submitted)}
+}
 
 // noteJob saves which of Slurm's jobs the pilot is, and where partners will reach its script.
 func (p *piece) noteJob() {
@@ -96,8 +106,8 @@ func (p *piece) noteJob() {
 func (b *book) knownJobs() map[JobID]string {
 	known := map[JobID]string{}
 	for _, p := range inOrder(b.pilots) {
-		if key := p.key(); p.row.Job != 0 {
-			known[JobID{p.row.Job, key.user, core.Time(p.row.Submitted)}] = key.label
+		if p.row.Job != 0 {
+			known[p.jobID()] = p.key().label
 		}
 	}
 	return known

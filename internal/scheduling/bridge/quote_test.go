@@ -1,9 +1,14 @@
 package bridge
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/site"
 
 	"tutti/internal/contract/wire"
 )
@@ -98,4 +103,34 @@ func TestPartThatFitsBetweenNoTwoRepeatsIsPromisedNothing(t *testing.T) {
 	if q := r.quote(part); q.Turn || !strings.Contains(q.Reason, "for that long") {
 		t.Errorf("the quote is %v", q)
 	}
+}
+
+func TestPieceThatAsksForMoreMemoryThanAJobMayHaveIsRefused(t *testing.T) {
+	for _, caps := range [][2]int64{{2 << 30, 0}, {0, 1 << 30}} {
+		r := newRig(t)
+		s := &r.slurm.state
+		s.Classes, s.MaxMemory, s.MaxMemoryPerCPU = []site.Class{{Count: 4, CPUs: 2, Memory: 4 << 30}}, caps[0], caps[1]
+		r.until(11)
+		for asked, refused := range map[int64]bool{2 << 30: false, 3 << 30: true} { //nolint:gocritic // in any order
+			part := partOf(uint64(1000*(asked>>30)), 1)
+			if part.Pieces[0].Memory = asked; r.quote(part).Refused != refused {
+				t.Errorf("under %v, a part of %d bytes got %v", caps, asked, r.quote(part))
+			}
+		}
+	}
+}
+
+// An hourly reservation of ten minutes is listed twice, and comes again at 7200 s.
+func TestKnownAStartIsPromisedInsideARepeatThatIsNotYetListed(t *testing.T) {
+	r := newRig(t)
+	all := []int32{0, 1, 2, 3}
+	r.slurm.state.Reservations = []Reservation{{From: at(0), Until: at(600), Nodes: all}, {From: at(3600), Until: at(4200), Nodes: all, Pause: 50 * time.Minute}}
+	r.until(11)
+	part := partOf(1000, 2)
+	part.Begin = int64(at(7400))
+	var wrong error
+	if q := r.quote(part); q.Turn && core.Time(q.Estimate) < at(7800) {
+		wrong = fmt.Errorf("it is quoted %v", q)
+	}
+	knownbug.Expect(t, "a start over a week away on a Slurm cluster", wrong)
 }

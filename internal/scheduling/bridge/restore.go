@@ -10,8 +10,12 @@ import (
 
 // Restore returns what a row of a backup that was taken at some time becomes, and whether it is kept. Only
 // a hold that has had go is, if its workflow is underway, and only to be charged for: it ends at the backup.
-func Restore(key core.Key, value []byte, taken core.Time, underway map[uint64]bool) (_ []byte, keep bool, _ error) {
-	if key.Table() != tableHolds {
+// The era must be beyond that of any earlier restore.
+func Restore(key core.Key, value []byte, taken core.Time, era uint64, underway map[uint64]bool) (_ []byte, keep bool, _ error) {
+	if key == StateKey {
+		value, err := proto.Marshal(&rows.BridgeState{Era: era})
+		return value, true, err
+	} else if key.Table() != tableHolds {
 		return nil, false, nil
 	}
 	row := &rows.BridgeHold{}
@@ -20,6 +24,8 @@ func Restore(key core.Key, value []byte, taken core.Time, underway map[uint64]bo
 	}
 	row.Phase, row.Tasks = ended, nil
 	for i, saved := range row.Pieces {
+		// Its pilot may be working for the site of which this one is a copy.
+		saved.Job, saved.Submitted = 0, 0
 		status := saved.Status
 		if status.Ended != 0 {
 			continue

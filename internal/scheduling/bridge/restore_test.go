@@ -17,10 +17,10 @@ func TestRestoreChargesARunningPieceUpToTheBackup(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, keep, err := Restore(h.key(), saved, at(85), nil); keep || err != nil {
+	if _, keep, err := Restore(h.key(), saved, at(85), 1, nil); keep || err != nil {
 		t.Errorf("the hold of a workflow that is not underway is kept: %v", err)
 	}
-	value, keep, err := Restore(h.key(), saved, at(85), map[uint64]bool{1000: true})
+	value, keep, err := Restore(h.key(), saved, at(85), 1, map[uint64]bool{1000: true})
 	row := &rows.BridgeHold{}
 	if !keep || err != nil || proto.Unmarshal(value, row) != nil {
 		t.Fatalf("the hold is lost: %v", err)
@@ -28,5 +28,43 @@ func TestRestoreChargesARunningPieceUpToTheBackup(t *testing.T) {
 	want := 2 * at(85).Sub(core.Time(f.piece().Started)).Seconds()
 	if status := row.Pieces[0].Status; row.Phase != ended || status.GetNodeSeconds() != want || status.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE {
 		t.Errorf("the hold is %v", row)
+	}
+}
+
+// restored returns a rig that has the rows of a backup of f, and a Slurm with some jobs.
+func (f *flown) restored(jobs ...Job) *rig {
+	r := newRig(f.T, jobs...)
+	r.Bridge = New(r.env, r.site, 1, r.slurm)
+	h := f.book.find(1000, 1)
+	hold, _ := proto.Marshal(h.row)
+	for key, saved := range map[core.Key][]byte{StateKey: nil, h.key(): hold} { //nolint:gocritic // in any order
+		value, keep, err := Restore(key, saved, at(85), 5000, map[uint64]bool{1000: true})
+		if err != nil || keep && r.Load(key, value) != nil {
+			f.Fatalf("the row %q is not restored: %v", key, err)
+		}
+	}
+	r.Start()
+	r.Connected(parent)
+	r.until(0)
+	return r
+}
+
+func TestRestoredBridgeTakesNoOldReceiptForANewPilots(t *testing.T) {
+	receipt := &wire.PilotReceipt{Swept: true, Share: &wire.ShareState{Phase: wire.ShareState_PHASE_ENDED, Ran: true, Outcome: wire.Outcome_OUTCOME_COMPLETED}}
+	r := started(t).restored(Job{ID: 7, Label: "2000-1-1-0-end", User: "ann", State: Over, Receipt: receipt})
+	r.commit(partOf(2000, 2), 75)
+	p := r.book.standing[2000].pieces[0]
+	if p.readReceipt(); p.row.Ending != nil {
+		t.Errorf("a piece that has yet to start has ended: %v", p.row.Ending)
+	}
+}
+
+func TestRestoredBridgeKnowsNoPilotByItsNumber(t *testing.T) {
+	f := started(t)
+	if len(f.book.knownJobs()) != 1 {
+		t.Fatal("the first bridge does not know its pilot")
+	}
+	if known := f.restored().book.knownJobs(); len(known) != 0 {
+		t.Errorf("it would cancel %v, whichever site that works for", known)
 	}
 }

@@ -25,8 +25,8 @@ func at(seconds float64) core.Time { return zero.Add(core.DurationOf(seconds)) }
 // A stillSlurm changes only as the bridge or the test changes it.
 type stillSlurm struct {
 	state Scan
-	// refusal is what Reserve returns.
-	refusal error
+	// refusal is what Reserve returns, and pulseRefusal what KeepAlive does.
+	refusal, pulseRefusal error
 	// away has it answer no scan, and lingers has a job that it cancels stay on its nodes.
 	away, lingers bool
 	// did lists the changes that it was asked for, but for the pulse and probes.
@@ -96,6 +96,9 @@ func (s *stillSlurm) Prolong(j *Job, end core.Time) error {
 }
 
 func (s *stillSlurm) KeepAlive(core.Time) error {
+	if s.pulseRefusal != nil {
+		return s.pulseRefusal
+	}
 	if !slices.ContainsFunc(s.state.Jobs, func(j Job) bool { return j.Label == Pulse && j.State != Over }) {
 		return s.Submit(Submission{Label: Pulse})
 	}

@@ -61,6 +61,8 @@ type Settings struct {
 	// MaxLimit, MinNodes and MaxNodes bound a job, unless they are zero.
 	MaxLimit           time.Duration
 	MinNodes, MaxNodes int
+	// MaxMemory and MaxMemoryPerCPU bound what a job has of a node, in bytes, unless they are zero.
+	MaxMemory, MaxMemoryPerCPU int64
 	// ByArrival says that jobs rank by when they came. Otherwise a job gains
 	// AgeWeight of priority, evenly over MaxAge. Slurm adds that up only each AgePeriod.
 	ByArrival         bool

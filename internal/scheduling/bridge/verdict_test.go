@@ -245,6 +245,27 @@ func TestSlurmsLimitIsNoVerdictOnceThePiecesOwnHasPassed(t *testing.T) {
 	}
 }
 
+func TestOnlyTheJobThatHadGoGivesAVerdict(t *testing.T) {
+	for story, other := range map[string]func(f *flown, pilot Job){
+		"a twin that was cancelled": func(f *flown, twin Job) {
+			j := f.slurm.job(f.pilot)
+			j.State, j.Verdict = Over, wire.Outcome_OUTCOME_NODE_FAILURE
+			twin.ID, twin.State, twin.Verdict = twin.ID+100, Over, wire.Outcome_OUTCOME_CANCELLED
+			f.slurm.state.Jobs = slices.Insert(f.slurm.state.Jobs, 0, twin)
+		},
+		"a requeue that was cancelled": func(f *flown, _ Job) {
+			j := f.slurm.job(f.pilot)
+			j.Submitted, j.State, j.Verdict = f.env.Time, Over, wire.Outcome_OUTCOME_CANCELLED
+		},
+	} {
+		f := started(t)
+		f.silent = true
+		other(f, *f.slurm.job(f.pilot))
+		f.pass(20)
+		f.wantEnd(wire.Outcome_OUTCOME_NODE_FAILURE, story)
+	}
+}
+
 func TestLeaderThatCannotReachSlurmGivesWayLessAndLessOften(t *testing.T) {
 	r := newRig(t)
 	r.commit(partOf(1000, 2), 75)

@@ -18,7 +18,7 @@ type view struct {
 	*Scan
 	// at is when the scan began.
 	at core.Time
-	// cluster has only a name and classes.
+	// cluster has only a name, and classes that are cut down to what a job may have.
 	cluster *site.Cluster
 	places  map[string]int32
 	// everyNode has all the places, in order.
@@ -29,9 +29,10 @@ type view struct {
 	pauses map[int32]time.Duration
 	// queue has the jobs that wait for nodes, in Slurm's order.
 	queue []waiter
-	// own has the bridge's jobs. Jobs and reservations have the bridge's by label. Of two
+	// own and byID have the bridge's jobs. Jobs and reservations have the bridge's by label. Of two
 	// jobs with one label, one that runs is kept, or else one that is not over.
 	own          []*Job
+	byID         map[JobID]*Job
 	jobs         map[jobKey]*Job
 	reservations map[string]*Reservation
 }
@@ -49,13 +50,15 @@ type waiter struct {
 	nodes []int32
 	// unplanned is set if neither backfill nor the bridge has said where it will run.
 	unplanned bool
+	// after is when the task before it in its array is expected to start, which may be core.Never.
+	after core.Time
 }
 
 func newView(s *Scan, name string, at core.Time) *view {
 	v := &view{
-		Scan: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.Classes},
+		Scan: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.allowedClasses()},
 		places: make(map[string]int32, len(s.Nodes)), occupancies: make([][]occupancy, len(s.Nodes)),
-		jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{}, pauses: map[int32]time.Duration{},
+		byID: map[JobID]*Job{}, jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{}, pauses: map[int32]time.Duration{},
 	}
 	for n, node := range s.Nodes {
 		v.places[node.Name], v.everyNode = int32(n), append(v.everyNode, int32(n))
@@ -81,6 +84,17 @@ func newView(s *Scan, name string, at core.Time) *view {
 	return v
 }
 
+// allowedClasses returns what a job may have of each class.
+func (s *Scan) allowedClasses() []site.Class {
+	classes := slices.Clone(s.Classes)
+	for i := range classes {
+		if most := cmp.Or(s.MaxMemory, s.MaxMemoryPerCPU*int64(classes[i].CPUs)); most != 0 {
+			classes[i].Memory = min(classes[i].Memory, most)
+		}
+	}
+	return classes
+}
+
 func (v *view) occupy(nodes []int32, c occupancy) {
 	for _, n := range nodes {
 		v.occupancies[n] = append(v.occupancies[n], c)
@@ -89,7 +103,7 @@ func (v *view) occupy(nodes []int32, c occupancy) {
 
 func (v *view) addJob(j *Job) {
 	if j.Label != "" {
-		v.own = append(v.own, j)
+		v.own, v.byID[JobID{j.ID, j.User, j.Submitted}] = append(v.own, j), j
 		if other := v.jobs[j.key()]; other == nil || other.State == Over && j.State != Over || j.State == Running {
 			v.jobs[j.key()] = j
 		}
@@ -118,6 +132,9 @@ func (v *view) completePlan() {
 	b, guesses := v.board(v.at, nil), 0
 	for i := range v.queue {
 		w := &v.queue[i]
+		if i > 0 && v.queue[i-1].Job == w.Job {
+			w.after = v.queue[i-1].earliest()
+		}
 		sound := w.nodes != nil && guesses < 2*maxGuesses && b.free(w.nodes, w.expected(b.now))
 		switch {
 		case i < maxGuesses || !sound && guesses < 2*maxGuesses:
@@ -136,6 +153,18 @@ func (v *view) completePlan() {
 			b.take(w.nodes, w.expected(b.now))
 		}
 	}
+}
+
+// earliest is when a waiter of a completed plan may start.
+func (w *waiter) earliest() core.Time {
+	switch {
+	case w.unplanned:
+		// Backfill gives a start with no nodes to a job beyond its window, and an array's tasks follow its first.
+		return max(w.Start, w.after)
+	case w.nodes == nil:
+		return core.Never
+	}
+	return w.start
 }
 
 // notBefore is backfill's start for a job that may be waiting for nodes which the bridge does not see.
@@ -193,10 +222,9 @@ func (v *view) blocked(waiters []waiter) []core.Time {
 		if times[&set[0]] == nil {
 			sets, times[&set[0]] = append(sets, set), slices.Repeat([]core.Time{core.Never}, len(v.Classes))
 		}
-		// Backfill gives a start with no nodes to a job beyond its window, and an array's tasks follow its first.
 		byClass := times[&set[0]]
 		for _, class := range v.needsOf(w.Job)[0].Classes {
-			byClass[class] = min(byClass[class], w.Start)
+			byClass[class] = min(byClass[class], w.earliest())
 		}
 	}
 	if sets == nil {

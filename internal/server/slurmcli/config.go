@@ -118,6 +118,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 		read.AgeWeight, read.MaxAge, read.AgePeriod = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge"), all.limit("PriorityCalcPeriod")
 	}
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
+	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
 	read.Overrun, read.LeadTime = leadTime(all, tuning)
 	read.LeadTime = cmp.Or(c.LeadTime, read.LeadTime)

@@ -207,7 +207,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 		return nil, err
 	}
 	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
-	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation"}, "--all", "--states=all")
+	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, "--all", "--states=all")
 	for _, r := range records {
 		if receipt := r.receipt(c.labelOf(r["Name"])); receipt != nil {
 			guests[receipt.Job] = true
@@ -227,7 +227,8 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 		j.State = bridge.Running
 	}
 	switch {
-	case verdicts[state] != 0:
+	case verdicts[state] != 0 && r.number("RestartCnt") == 0:
+		// A job that Slurm has requeued was ended by a sweep, long after its piece.
 		l.ends[receiptKey{number: j.ID, user: r["UserName"]}] = state
 		l.ends[receiptKey{label: j.Label + pilot.ReceiptSuffix, user: j.User}] = state
 	case isOver(state):

@@ -262,12 +262,12 @@ func TestReaperSweepsBehindASlowController(t *testing.T) {
 }
 
 func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
-	c := canned(t, "", `1¦RUNNING¦ann¦in a reservation¦(null)¦(null)¦OURS-1000-1-1¦
-2¦COMPLETING¦ann¦named by a receipt¦(null)¦(null)¦(null)¦
-3¦PENDING¦ann¦OURS-2000-1-1-0-end¦{"job":"2"}¦(null)¦(null)¦
-4¦COMPLETING¦ann¦seen before¦(null)¦(null)¦(null)¦
-5¦PENDING¦ann¦not started¦(null)¦(null)¦OURS-1000-1-1¦
-6¦RUNNING¦ann¦no concern¦(null)¦(null)¦course¦`, "")
+	c := canned(t, "", `1¦RUNNING¦ann¦in a reservation¦(null)¦(null)¦OURS-1000-1-1¦0¦
+2¦COMPLETING¦ann¦named by a receipt¦(null)¦(null)¦(null)¦0¦
+3¦PENDING¦ann¦OURS-2000-1-1-0-end¦{"job":"2"}¦(null)¦(null)¦0¦
+4¦COMPLETING¦ann¦seen before¦(null)¦(null)¦(null)¦0¦
+5¦PENDING¦ann¦not started¦(null)¦(null)¦OURS-1000-1-1¦0¦
+6¦RUNNING¦ann¦no concern¦(null)¦(null)¦course¦0¦`, "")
 	found, err := c.findLeftovers(map[uint64]bool{4: true})
 	if err != nil {
 		t.Fatal(err)
@@ -277,12 +277,20 @@ func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
 	}
 }
 
+func TestReaperTakesItsOwnCancelOfARequeuedPilotForNoVerdict(t *testing.T) {
+	found, err := canned(t, "", `1¦CANCELLED¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦1¦
+2¦CANCELLED¦ann¦OURS-2000-1-1-0¦(null)¦(null)¦(null)¦0¦`, "").findLeftovers(map[uint64]bool{})
+	if err != nil || found.ends[receiptKey{number: 1, user: "ann"}] != "" || found.ends[receiptKey{number: 2, user: "ann"}] != "CANCELLED" {
+		t.Errorf("it found %+v: %v", found, err)
+	}
+}
+
 func TestAPilotThatSlurmHoldsForItsReservationIsNotRunning(t *testing.T) {
 	s, err := canned(t, "", "7¦N/A¦RESV_DEL_HOLD¦0¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦batch¦0¦ann¦Reservation x was deleted¦OURS-1000-1-1-0¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦", "").Scan(nil)
 	if err != nil || s.Jobs[0].State != bridge.Deferred {
 		t.Errorf("the scan is %+v: %v", s, err)
 	}
-	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦", "").findLeftovers(map[uint64]bool{})
+	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦0¦", "").findLeftovers(map[uint64]bool{})
 	if err != nil || found.jobs[0].State == bridge.Running {
 		t.Errorf("the reaper would leave %+v: %v", found, err)
 	}

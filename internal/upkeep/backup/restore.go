@@ -93,7 +93,7 @@ func (b *Backup) restoreChild(key core.Key, value []byte, skip uint64) (_ []byte
 }
 
 func (b *Backup) restoreBridge(key core.Key, value []byte, _ uint64) (_ []byte, keep bool, _ error) {
-	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), b.underway)
+	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), b.next, b.underway)
 }
 
 func (b *Backup) read(group int, take func([]*wire.RowChange) error) error {
@@ -141,7 +141,7 @@ func (b *Backup) Seed(config replica.Config) error {
 	if group == core.ParentGroup {
 		counter, restore = parent.CounterKey, parent.Restore
 	} else if config.Site.Group(group).Slurm != nil {
-		restore = b.restoreBridge
+		counter, restore = bridge.StateKey, b.restoreBridge
 	}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
