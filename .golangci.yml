@@ -75,7 +75,7 @@ linters:
             tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$, tutti/internal/text/term$,
             tutti/internal/text/textfile$, tutti/internal/text/tomlfile$, tutti/internal/text/units$, tutti/internal/scripts/jobenv$,
             tutti/internal/frontend/jobfile$, tutti/internal/scheduling/jobspec$, tutti/internal/contract/core$,
-            tutti/internal/frontend/sbatch$, tutti/internal/frontend/srun$, tutti/internal/frontend/once$, tutti/internal/scripts/step$]
+            tutti/internal/frontend/sbatch$, tutti/internal/frontend/srun$, tutti/internal/frontend/once$, tutti/internal/frontend/interrupt$, tutti/internal/scripts/step$]
           deny:
             - {pkg: tutti/internal, desc: &public a front end reaches a scheduler only through tutti/client}
             - {pkg: tutti/api/tuttiv1/tuttiv1connect, desc: *public}

@@ -5,7 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -29,19 +32,29 @@ type Order struct {
 }
 
 // ChangeInOrder is [ChangeAll] for an order. It leaves a job as it is if its place is not known.
+// An array that it has held is changed even if ctx ends first, or else the error says that it may be held.
 func ChangeInOrder[T any](ctx context.Context, patience time.Duration, change func(context.Context, uint64) (T, error), order Order) (results []T, _ error) {
-	var held sync.Map
-	changed, err := ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*T, error) {
+	var seen, held sync.Map
+	changed, err := ChangeAll(ctx, patience, func(call context.Context, id uint64) (*T, error) {
 		unheard := order.unheard[core.GroupOf(id)]
-		if _, again := held.LoadOrStore(id, true); order.twice[id] && !again {
-			if unheard == nil {
-				_, _ = order.client.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(true)}) // The change itself will report a failure.
+		if _, again := seen.LoadOrStore(id, true); order.twice[id] && !again {
+			if unheard == nil && order.hold(call, id) {
+				held.Store(id, true)
 			}
 			return nil, nil
 		} else if unheard != nil {
 			return nil, fmt.Errorf("job %d: %w", id, unheard)
 		}
-		result, err := change(ctx, id)
+		_, isHeld := held.Load(id)
+		if isHeld {
+			var stop func()
+			call, stop = outlast(ctx, call)
+			defer stop()
+		}
+		result, err := change(call, id)
+		if err == nil {
+			held.Delete(id)
+		}
 		return &result, err
 	}, order.Batches...)
 	for _, result := range changed {
@@ -49,7 +62,30 @@ func ChangeInOrder[T any](ctx context.Context, patience time.Duration, change fu
 			results = append(results, *result)
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(order.twice)) {
+		if _, isHeld := held.Load(id); isHeld {
+			err = errors.Join(err, fmt.Errorf("job %d may be left held", id))
+		}
+	}
 	return results, err
+}
+
+// hold reports whether it may have held an array. The change that follows will report a failure.
+func (o Order) hold(ctx context.Context, id uint64) bool {
+	_, err := o.client.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(true)})
+	return err == nil || errors.Is(err, ErrUnknown)
+}
+
+// outlast returns a context that ends with a call's, or some time later if that is because the caller's has ended.
+func outlast(caller, call context.Context) (_ context.Context, stop func()) {
+	ctx, end := context.WithCancelCause(context.WithoutCancel(call))
+	forget := context.AfterFunc(call, func() {
+		if caller.Err() != nil {
+			sleep(ctx, failoverPatience)
+		}
+		end(context.Cause(call))
+	})
+	return ctx, func() { forget(); end(nil) }
 }
 
 // HoldOrder orders some jobs and arrays so that taking one out of the queue starts none of the others.
@@ -61,6 +97,7 @@ func (c *Client) HoldOrder(ctx context.Context, patience time.Duration, ids []ui
 
 // CancelOrder is HoldOrder for a change that also frees nodes. An array that has both running and
 // queued tasks is held at its place in the queue, unless that is the front, and changed with the running jobs.
+// If the program runs in one of the jobs, that one goes last of all.
 func (c *Client) CancelOrder(ctx context.Context, patience time.Duration, ids []uint64, known []*tuttiv1.Summary) Order {
 	return c.backToFront(ctx, patience, ids, known, true)
 }
@@ -253,9 +290,13 @@ func (o *ordering) depth(id uint64) int {
 
 func (o *ordering) order(ctx context.Context, ids []uint64, frees bool) Order {
 	var dependent [][]uint64
-	var held, queued, underway, rest []uint64
+	var held, queued, underway, rest, own []uint64
 	for _, id := range ids {
 		switch job, depth := o.jobs[id], o.depth(id); {
+		case isOwn(id) && (frees || !o.queues[id]):
+			if own = append(own, id); o.queues[id] {
+				queued = append(queued, id)
+			}
 		case job == nil:
 			rest = append(rest, id)
 		case depth > 0:
@@ -274,11 +315,19 @@ func (o *ordering) order(ctx context.Context, ids []uint64, frees bool) Order {
 	slices.Reverse(batches)
 	twice := map[uint64]bool{}
 	for i, id := range queued {
-		if frees && i > 0 && progress(o.jobs[id]) == stageUnderway {
+		if slices.Contains(own, id) {
+			twice[id] = true
+		} else if frees && i > 0 && progress(o.jobs[id]) == stageUnderway {
 			twice[id], underway = true, append(underway, id)
 		}
 	}
-	return Order{append(batches, underway, rest), twice, o.client, o.unheard}
+	return Order{append(batches, underway, rest, own), twice, o.client, o.unheard}
+}
+
+// isOwn reports whether this program runs in a job or array, and so would not outlive a change to it.
+func isOwn(id uint64) bool {
+	text := strconv.FormatUint(id, 10)
+	return text == os.Getenv("TUTTI_JOB_ID") || text == os.Getenv("TUTTI_ARRAY_ID")
 }
 
 // growing splits a queue. The calls of a batch arrive in any order. That matters most at the front, so batches grow from there.

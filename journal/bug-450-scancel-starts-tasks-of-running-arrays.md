@@ -11,4 +11,4 @@ every queued job, even one that kept them waiting.
 
 **Test.** `TestScancelTakesQueuedTasksOutOfTheQueueBeforeItFreesANode`.
 
-**Cost.** One more call for each such array. A command that is interrupted between the two leaves the array held.
+**Cost.** One more call for each such array. A command that was interrupted between the two [left the array held](bug-760-interrupted-cancel-leaves-an-array-held.md).

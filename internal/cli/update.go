@@ -12,6 +12,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/frontend/interrupt"
 )
 
 func newHoldCommand() *cobra.Command {
@@ -130,10 +131,14 @@ func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe fu
 			places[id], ids = len(ids), append(ids, id)
 		}
 	}
-	jobs, err := client.ChangeInOrder(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-		job, err := change(ctx, id)
-		return job, aboutJob(id, err)
-	}, orderOf(ids))
+	var jobs []*tuttiv1.Summary
+	order := orderOf(ids)
+	interrupt.Delay(ctx, func(ctx context.Context) {
+		jobs, err = client.ChangeInOrder(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+			job, err := change(ctx, id)
+			return job, aboutJob(id, err)
+		}, order)
+	})
 	slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return places[a.GetId()] - places[b.GetId()] })
 	if v.json {
 		return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))

@@ -12,6 +12,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A milestone is passed in any of its states, or once the job has finished.
@@ -28,7 +29,7 @@ var milestones = map[string]milestone{
 
 // failure returns an error if the job ended badly, unless it had only to start and did.
 func (m milestone) failure(job *tuttiv1.Job) error {
-	if m.states != nil && job.Summary.Start != 0 {
+	if m.states != nil && (job.Summary.Start != 0 || jobspec.HasRun(job)) {
 		return nil
 	}
 	return failureOfJob(job)
@@ -86,6 +87,11 @@ code is then 0 unless one of them ended without starting.`,
 
 // waitFor returns a job once it has passed a milestone. An array passes one with its first task.
 func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone) (*tuttiv1.Job, error) {
+	if m.states != nil {
+		if job, err := v.Peek(ctx, id); err != nil || jobspec.HasRun(job) {
+			return job, err
+		}
+	}
 	promised := func(job *tuttiv1.Summary) bool { return job.State == tuttiv1.State_STATE_PROMISED }
 	// An ensemble's own state shows its tasks' starts, and not their promises.
 	for began := time.Now(); slices.Contains(m.states, tuttiv1.State_STATE_PROMISED); {

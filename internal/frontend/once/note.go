@@ -144,7 +144,8 @@ func (n *Note) claim(path string, flag int) bool {
 // Drop ends the note, once the outcome is known.
 func (n *Note) Drop() {
 	if n.file != nil {
-		_ = os.Remove(n.stem + n.host) // Nothing else can be done about it.
+		// Another host may have taken this command for dead. Nothing else can be done about a failure.
+		_, _ = os.Remove(n.stem+n.host), os.Remove(n.stem)
 		n.file.Close()
 	}
 }

@@ -71,3 +71,14 @@ func TestANoteOfAnotherHostIsTakenOnlyIfItOutlivesItsCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestANoteThatAnotherHostTookForLeftGoesWithItsAnswer(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	slow := Take("job")
+	if err := os.Rename(slow.stem+slow.host, slow.stem); err != nil {
+		t.Fatal(err)
+	}
+	if slow.Drop(); Take("job").Earlier {
+		t.Error("the next command counts as the repeat of one that had its answer")
+	}
+}

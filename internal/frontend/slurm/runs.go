@@ -55,7 +55,7 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 	last := proto.CloneOf(r.Summary)
 	var start *tuttiv1.Event
 	for _, event := range history {
-		if strings.HasPrefix(event.Text, "started on ") {
+		if jobspec.IsStart(event) {
 			start = event
 		} else if start != nil && strings.HasPrefix(event.Text, "requeued: ") {
 			earlier := proto.CloneOf(last)

@@ -184,6 +184,33 @@ func TestScancelTakesQueuedTasksOutOfTheQueueBeforeItFreesANode(t *testing.T) {
 	}
 }
 
+func TestScancelInAJobCancelsThatJobLast(t *testing.T) {
+	for name, want := range map[string]string{"TUTTI_JOB_ID": "1001", "TUTTI_ARRAY_ID": "4001"} {
+		t.Run(name, func(t *testing.T) {
+			t.Setenv(name, want)
+			jobs := append(inArray(4001, runningOn(0, "basalt"), queued(0, "basalt:1", 0)), runningOn(1001, "basalt"))
+			for n := range uint64(300) {
+				jobs = append(jobs, runningOn(10001+1000*n, "basalt"))
+			}
+			r, last := newRig(t, jobs...), uint64(0)
+			r.intercept(func(request proto.Message) proto.Message {
+				if cancel, ok := request.(*tuttiv1.CancelRequest); ok {
+					last = cancel.Id
+				} else if _, holds := request.(*tuttiv1.UpdateRequest); holds {
+					return &tuttiv1.UpdateResponse{}
+				}
+				return nil
+			})
+			r.prints("scancel --me")
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			if fmt.Sprint(last) != want {
+				t.Errorf("the last to go was %d", last)
+			}
+		})
+	}
+}
+
 func TestASwitchThatPicksJobsTakesNoValue(t *testing.T) {
 	r := newRig(t, queued(1001, "basalt:1", 0))
 	r.fails("scancel --me=false", 1, "no value")

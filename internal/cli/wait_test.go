@@ -1,0 +1,22 @@
+package cli
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/apitest"
+)
+
+func TestWaitForAStartCountsAnEarlierAttempt(t *testing.T) {
+	t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(call apitest.Call) (proto.Message, error) {
+		id := call.Request.(*tuttiv1.GetRequest).Id
+		state := map[uint64]tuttiv1.State{1001: tuttiv1.State_STATE_PENDING, 2001: tuttiv1.State_STATE_CANCELLED}[id]
+		history := []*tuttiv1.Event{{Text: "started on b1"}, {Text: "requeued: b1 fell silent"}}
+		return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Summary: &tuttiv1.Summary{Id: id, State: state}, History: history}}, nil
+	}).Credential)
+	if output, code := runUserVerb("wait --for start --timeout 5s 1001 2001"); code != 0 {
+		t.Errorf("it exited with %d, and printed %q", code, output)
+	}
+}
