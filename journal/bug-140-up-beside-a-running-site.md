@@ -13,7 +13,7 @@ agent that has never run from this folder and whose nodes are up.
 The scheduler had a part too. When the real agent returned, its scripts were taken for ones that the scheduler had forgotten, so they were left to run and their fences
 were renewed. Such a script is now killed with no grace as soon as its job has a run on that cluster (`TestAnAttemptThatASecondAgentDeniedIsKilledOnceItsJobRunsAgain`).
 
-**Left.** An agent that is started by hand in two places is not caught, and both attempts run until the real one is heard. An empty inventory from another machine looks like one after a reboot.
+**Left.** An agent that is started by hand in two places with one credential is not caught, and both attempts run until the real one is heard. An empty inventory from another machine looks like one after a reboot.
 
 **Test.** `TestUpStartsNothingThatRunsFromAnotherFolder`.
 

@@ -78,7 +78,7 @@ func (f credentialFlags) issue(authority *pki.Authority, s *site.Site, name stri
 		if err != nil {
 			return nil, err
 		}
-		return authority.IssueProcess(addr)
+		return authority.IssueReplacement(addr)
 	}
 	life, err := units.ParseDuration(f.valid)
 	if err == nil && life <= 0 {

@@ -105,6 +105,18 @@ func (a *Authority) IssueProcess(addr core.Addr) ([]byte, error) {
 	return a.issue(t)
 }
 
+// IssueReplacement is IssueProcess for another machine. The site refuses the process's earlier credentials
+// from when this one is first used, so that the old machine cannot pass for the new one.
+func (a *Authority) IssueReplacement(addr core.Addr) ([]byte, error) {
+	issuer, id := *a, Identity{Addr: addr}
+	id.Generation, issuer.Revoked = a.Revoked.generation(id.holder()), newRevocations(a.pair.Leaf)
+	if err := issuer.Revoke(id); err != nil {
+		return nil, err
+	}
+	issuer.Replaces = string(issuer.Revoked.Encode())
+	return issuer.IssueProcess(addr)
+}
+
 func (a *Authority) template(id Identity, expires time.Time) *x509.Certificate {
 	id.Generation = a.Revoked.generation(id.holder())
 	return &x509.Certificate{

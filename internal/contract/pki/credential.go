@@ -2,6 +2,7 @@ package pki
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -22,6 +23,8 @@ type Directory struct {
 	Restore uint64 `toml:"restore,omitempty" json:"restore,omitempty,string"`
 	// RevokedReplicas, in a user's credential, is the encoded list as it was when that was issued.
 	RevokedReplicas string `toml:"revoked_replicas,omitempty" json:"-"`
+	// Replaces, in a process's credential, is the encoded revocation of its earlier ones, which it spreads once it runs.
+	Replaces string `toml:"replaces,omitempty" json:"-"`
 	// Schedulers[g] is group g, so the parent comes first.
 	Schedulers []Scheduler `toml:"scheduler" json:"schedulers"`
 }
@@ -104,8 +107,8 @@ func Parse(data []byte) (*Credential, error) {
 	if c.Identity, err = identityOf(pair.Leaf.Subject); err != nil {
 		return nil, err
 	}
-	if c.RevokedReplicas != "" {
-		if _, err := c.Revoked.MergeEncoded([]byte(c.RevokedReplicas)); err != nil {
+	if list := cmp.Or(c.RevokedReplicas, c.Replaces); list != "" {
+		if _, err := c.Revoked.MergeEncoded([]byte(list)); err != nil {
 			return nil, err
 		}
 	}
