@@ -278,3 +278,59 @@ func TestConnectionsLeaveAReplicaDescriptorsForItsStore(t *testing.T) {
 		t.Errorf("it has %d of its %d descriptors open", open, limit)
 	}
 }
+
+func TestDownStopsAProcessWhoseFolderIsALink(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "down")
+	agent, disk := s.process("ash-agent-1"), filepath.Join(t.TempDir(), "disk")
+	check(t, os.Rename(string(agent), disk))
+	check(t, os.Symlink(disk, string(agent)))
+	sh.run(0, "up")
+	sh.run(0, "down")
+	if must(agent.Holder())(t) != 0 {
+		t.Error("the agent is still running")
+		s.terminate(agent.Name())
+	}
+}
+
+func TestAnAddressStaysWhenTheSiteFileNoLongerGivesIt(t *testing.T) {
+	single := strings.Replace(smallSite, "[[cluster.nodes]]", "replicas = 1\n[[cluster.nodes]]", 1)
+	sh, s := newOperatedSite(t, single)
+	sh.run(0, "down")
+	// The site's own port is free on every other loopback address.
+	address := strings.Replace(must(pki.Load(s.Folder.Credential()))(t).Schedulers[ash].Addresses[0], "127.0.0.1", "127.0.0.2", 1)
+	sh.run(0, "up", "--site", writeFile(t, "given.toml", strings.Replace(single, "replicas = 1", fmt.Sprintf("replicas = [%q]", address), 1)))
+	sh.run(0, "restart", "--site", writeFile(t, "dropped.toml", single))
+	sh.run(0, "down")
+	sh.run(0, "up")
+	sh.run(0, "submit", "-M", "ash", "-t", "1m", "--runtime", "0.1s", "--wait")
+}
+
+func TestAnUpThatFailsStopsOnlyTheScriptsThatItStarted(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	s.running(s.spec(1, time.Hour, "echo $$ > earlier; exec sleep 600"))
+	s.read("earlier")
+	spec := s.spec(1, time.Hour, "echo $$ > later; exec sleep 600")
+	spec.Held = true
+	id := s.submit(spec).Id
+	for name := range s.pids() {
+		s.terminate(name)
+	}
+	for _, name := range []string{"birch-replica-1", "birch-replica-2"} {
+		check(t, os.RemoveAll(s.process(name).Data()))
+	}
+	up := sh.command("up")
+	check(t, up.Start())
+	s.eventually("the release", func() bool { return sh.command("release", fmt.Sprint(id)).Run() == nil })
+	s.read("later")
+	check(t, up.Process.Signal(os.Interrupt))
+	if up.Wait() == nil {
+		t.Fatal("the site started")
+	}
+	for name, want := range map[string]bool{"earlier": true, "later": false} {
+		state, _ := os.ReadFile("/proc/" + s.read(name) + "/cmdline")
+		if runs := len(state) > 0; runs != want {
+			t.Errorf("the %s script runs: %v", name, runs)
+		}
+	}
+}

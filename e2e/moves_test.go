@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/server/launch"
 )
 
@@ -99,4 +100,37 @@ func TestADeadMachineHoldsUpNoMoveAndNoLaterEdit(t *testing.T) {
 	s.eventually("the machine to be declared dead", func() bool { return sh.command("dead", "ash[1-2]").Run() == nil })
 	sh.run(0, "grow", "--site", edit("ash[1-2]", "birch[1-5],ash4"))
 	sh.run(0, "grow", "--site", edit("ash[1-2]", "birch[1-5],ash[3-4]"))
+}
+
+func TestUpWaitsForNoAgentThatItHoldsBack(t *testing.T) {
+	paired := strings.ReplaceAll(smallSite, "[[cluster.nodes]]", "nodes_per_agent = 2\n[[cluster.nodes]]")
+	sh, s := newOperatedSite(t, paired)
+	up := func(ash, birch string, jobs ...*tuttiv1.JobSpec) {
+		for _, job := range jobs {
+			job.NoRequeue = true
+			s.running(job)
+		}
+		sh.run(0, "down")
+		sh.run(0, "up", "--site", writeFile(t, "new.toml", strings.NewReplacer("ash[1-4]", ash, "birch[1-4]", birch).Replace(paired)))
+	}
+	up("ash[1-2]", "birch[1-4],ash[3-4]")
+	up("ash[1-3]", "birch[1-4],ash4", simulated(6, time.Hour, "birch"))
+	// Two agents each get a node back from the other.
+	up("ash[1-2],ash4", "birch[1-4],ash3", simulated(3, time.Hour, "ash"), simulated(5, time.Hour, "birch"))
+}
+
+func TestDeadFindsTheClusterThatHadARemovedNodeLast(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	before := s.running(simulated(5, time.Hour, "birch"))
+	sh.run(0, "restart", "--site", writeFile(t, "without.toml", strings.Replace(smallSite, "ash[1-4]", "ash[1-3]", 1)))
+	s.terminate("birch-agent-3")
+	var said []byte
+	s.eventually("the node to be declared dead", func() bool {
+		var err error
+		said, err = sh.command("dead", "ash4").Output()
+		return err == nil
+	})
+	sh.shows(string(said), "on birch")
+	s.await(before.Summary.Id, "a requeue", inState(tuttiv1.State_STATE_PENDING))
 }

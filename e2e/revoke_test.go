@@ -91,3 +91,42 @@ func TestARevokedProcessIsCutOffUntilItHasANewCredential(t *testing.T) {
 	s.refusedEverywhere(writeFile(t, "stolen.pem", string(stolen)))
 	s.stillRunning(job)
 }
+
+func TestARestoreKeepsARevocationThatOnlyTheReplicasHaveHeard(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "credential", "ann")
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "revoke", "ann")
+	check(t, os.Remove(filepath.Join(string(s.Folder), "revoked.json")))
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	s.refusedEverywhere(filepath.Join(sh.home, "ann.pem"))
+}
+
+func TestAReplacedMachineIsRefusedWhenItReturns(t *testing.T) {
+	relayed := strings.Replace(smallSite, "[[cluster.nodes]]", "nodes_per_agent = 1\nagents_per_relay = 4\n[[cluster.nodes]]", 1)
+	sh, s := newOperatedSite(t, relayed)
+	start := func(dir string, args ...string) {
+		process := sh.command(append(args, "--dir", dir)...)
+		check(t, process.Start())
+		t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	}
+	for _, args := range [][]string{{"agent", "ash", "1"}, {"agent", "ash", "4"}, {"replica", "ash", "2"}} {
+		m, name := machine{s, t.TempDir(), args}, args[1]+"-"+args[0]+"-"+args[2]
+		s.terminate(name)
+		check(t, os.MkdirAll(filepath.Join(m.dir, "processes", name), 0o700))
+		m.copyFiles("site.toml", "roster.toml")
+		sh.run(0, "credential", "--process", name, "--out", filepath.Join(m.dir, "processes", name, "credential.pem"))
+		start(m.dir, args...)
+	}
+	job := s.running(simulated(4, time.Hour, "ash"))
+	for _, number := range []string{"1", "4"} {
+		old := sh.command("agent", "ash", number)
+		old.Stderr = must(s.process("ash-agent-" + number).OpenLog())(t)
+		check(t, old.Start())
+		t.Cleanup(func() { _, _ = old.Process.Kill(), old.Wait() })
+		s.logs("ash-agent-"+number, "did not accept this process")
+	}
+	s.stillRunning(job)
+}

@@ -46,6 +46,24 @@ func (s nodeSearch) lookIn(cluster string, names []string) {
 	}
 }
 
+// lookAmongRemoved gives a node that several clusters have had to the one with the most left of it.
+func (s nodeSearch) lookAmongRemoved(clusters map[string]*tuttiv1.NodesResponse) {
+	drained := func(nodes *tuttiv1.NodesResponse) string {
+		var lists []string
+		for _, set := range nodes.GetRemovedDrains() {
+			lists = append(lists, set.Names)
+		}
+		return strings.Join(lists, ",")
+	}
+	type answer = *tuttiv1.NodesResponse
+	for _, list := range []func(answer) string{answer.GetRemovedBusy, drained, answer.GetRemovedUnheard, answer.GetRemoved} {
+		for _, cluster := range slices.Sorted(maps.Keys(clusters)) {
+			names, _ := hostlist.Expand(list(clusters[cluster])) // the scheduler wrote it
+			s.lookIn(cluster, names)
+		}
+	}
+}
+
 // lists keeps the order in which the nodes were named, and has each once.
 func (s nodeSearch) lists(names []string) (lists []nodeList) {
 	byCluster := map[string][]string{}
@@ -68,7 +86,7 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 	if len(names) == 0 {
 		return nil, badInput(cmp.Or(err, errors.New("give a host list, such as basalt[0001-0004]")))
 	}
-	search, removed := nodeSearch{map[string]bool{}, map[string]string{}}, map[string][]string{}
+	search, removed := nodeSearch{map[string]bool{}, map[string]string{}}, map[string]*tuttiv1.NodesResponse{}
 	for _, name := range names {
 		search.missing[name] = true
 	}
@@ -80,7 +98,7 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 		all := namesOfNodes(nodes)
 		mu.Lock()
 		defer mu.Unlock()
-		removed[cluster], _ = hostlist.Expand(nodes.GetRemoved()) // the scheduler wrote it
+		removed[cluster] = nodes
 		search.lookIn(cluster, all)
 		if len(search.missing) == 0 {
 			enough()
@@ -89,9 +107,7 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 	})
 	// A cluster that has not answered may have taken over a removed node.
 	if removedToo && err == nil {
-		for _, cluster := range slices.Sorted(maps.Keys(removed)) {
-			search.lookIn(cluster, removed[cluster])
-		}
+		search.lookAmongRemoved(removed)
 	}
 	if len(search.missing) == 0 {
 		return search.lists(names), nil

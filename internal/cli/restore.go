@@ -108,6 +108,7 @@ func restoreInPlace(ctx context.Context, dir folder.Folder, b *backup.Backup) (n
 	if err := launch.EnsureStopped(ctx, dir, authority); err != nil {
 		return "", err
 	}
+	dir.ReadHeard(authority.Revoked)
 	if err := b.JumpPast(dir, s, authority); err != nil {
 		return "", err
 	}

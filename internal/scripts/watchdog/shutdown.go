@@ -67,10 +67,9 @@ func awaitStopping(mark string) {
 	}
 }
 
-// NodesInUse returns the nodes of the scripts in dir that are still running. It changes nothing.
-func NodesInUse(dir string) (nodes []int32) {
-	entries, _ := os.ReadDir(dir) // An agent that has never run has no folder.
-	if len(entries) == 0 {
+// Running returns the orders of the scripts in dir that have not ended. It changes nothing.
+func Running(dir string) (orders []*wire.StartShare) {
+	if Recorded(dir) == nil {
 		return nil
 	}
 	dir, _ = filepath.EvalSymlinks(dir)
@@ -79,16 +78,28 @@ func NodesInUse(dir string) (nodes []int32) {
 			return false
 		}
 		if spec, err := f.spec(); err == nil && f.report(spec.Order.Share).State.Phase != wire.ShareState_PHASE_ENDED {
-			nodes = append(nodes, spec.Order.Nodes...)
+			orders = append(orders, spec.Order)
 		}
 		return false
 	})
-	return nodes
+	return orders
+}
+
+// Recorded returns the names of the scripts that are recorded in dir.
+func Recorded(dir string) (names []string) {
+	entries, _ := os.ReadDir(dir) // An agent that has never run has no folder.
+	for _, entry := range entries {
+		names = append(names, entry.Name())
+	}
+	return names
 }
 
 // StopAll ends the scripts that are recorded in dir, whose agent must not be
 // running, and waits for them. The next agent reports that their node failed.
-func StopAll(dir string) error {
+func StopAll(dir string) error { return StopAllBut(dir, nil) }
+
+// StopAllBut is StopAll, but spares the scripts that have some names in dir.
+func StopAllBut(dir string, spared []string) error {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -97,7 +108,9 @@ func StopAll(dir string) error {
 		return err
 	}
 	defer s.Close()
-	left := slices.Clone(s.adopted)
+	left := slices.DeleteFunc(slices.Clone(s.adopted), func(order *wire.StartShare) bool {
+		return slices.Contains(spared, filepath.Base(string(s.handles[order.Share].folder)))
+	})
 	for _, order := range left {
 		if w := s.handles[order.Share]; w.read().State.Phase != wire.ShareState_PHASE_ENDED {
 			_ = w.folder.write(stoppedFile, &wire.ShareState{}, true) // Without it, the job uses up a try.

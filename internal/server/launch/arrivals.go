@@ -51,13 +51,13 @@ func (s *Site) arriving(agent core.Addr) bool {
 	return err == nil || !hasRun(p)
 }
 
-// heldBack lists the agents to start that have moved nodes.
-func (s *Site) heldBack() (agents []core.Addr) {
-	found := map[core.Addr]bool{}
+// heldBack returns the agents that are arriving.
+func (s *Site) heldBack() map[core.Addr]bool {
+	agents := map[core.Addr]bool{}
 	for _, old := range s.Config.Clusters {
 		for _, agent := range movedFrom(s.Config, old) {
-			if s.processes[agent] != nil && !found[agent] {
-				found[agent], agents = true, append(agents, agent)
+			if !agents[agent] && s.arriving(agent) {
+				agents[agent] = true
 			}
 		}
 	}
@@ -65,14 +65,11 @@ func (s *Site) heldBack() (agents []core.Addr) {
 }
 
 // startMoved starts those agents, once every replica has the site file.
-func (s *Site) startMoved(ctx context.Context) error {
-	agents, arriving := s.heldBack(), map[core.Addr]bool{}
+func (s *Site) startMoved(ctx context.Context, arriving map[core.Addr]bool) error {
 	if !slices.ContainsFunc(s.Config.Clusters, func(old *site.Cluster) bool { return len(movedFrom(s.Config, old)) > 0 }) {
 		return nil
 	}
-	for _, agent := range agents {
-		arriving[agent] = s.arriving(agent)
-	}
+	agents := slices.Collect(maps.Keys(arriving))
 	if err := s.startVacant(ctx); err != nil {
 		return err
 	}
@@ -98,7 +95,7 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 	}
 	unheard := maps.Clone(moved)
 	maps.DeleteFunc(unheard, func(_ string, agent core.Addr) bool { return !arriving[agent] })
-	nodes, err := s.awaitIdle(ctx, old, unheard)
+	nodes, err := s.awaitIdle(ctx, old, s.needingWord(old, unheard, arriving))
 	if err != nil {
 		return err
 	}
@@ -118,6 +115,24 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 		return err
 	}
 	return s.drain(ctx, old.Group, &tuttiv1.DrainRequest{Nodes: hostlist.Compress(forgotten), Resume: true})
+}
+
+// needingWord leaves out the nodes whose old agent is itself held back, and so cannot say that they are
+// empty. They are, unless a script has outlived it there.
+func (s *Site) needingWord(old *site.Cluster, moved map[string]core.Addr, arriving map[core.Addr]bool) map[string]core.Addr {
+	moved = maps.Clone(moved)
+	for _, agent := range folder.Agents(s.Config, old.Group) {
+		if !arriving[agent] {
+			continue
+		}
+		scripted := s.scripted(agent)
+		for _, node := range old.Agents[agent.Agent-1].Nodes {
+			if !slices.Contains(scripted, node) {
+				delete(moved, old.Nodes[node].Name)
+			}
+		}
+	}
+	return moved
 }
 
 // drainAhead carries the drains of nodes that go back to a running agent. Their cluster uses them as

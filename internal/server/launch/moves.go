@@ -145,12 +145,21 @@ func (s *Site) checkScripts(before site.Roster) error {
 			if !slices.ContainsFunc(old.Agents[agent.Agent-1].Nodes, leaves) {
 				continue
 			}
-			for _, node := range watchdog.NodesInUse(s.Folder.Process(s.Config, agent).Data()) {
-				if leaves(int(node)) {
-					return fmt.Errorf("%s cannot move to another cluster while a script of %s runs there: let it end, or end it with `tutti down`", old.Nodes[node].Name, old.Name)
-				}
+			nodes := s.scripted(agent)
+			if i := slices.IndexFunc(nodes, leaves); i >= 0 {
+				return fmt.Errorf("%s cannot move to another cluster while a script of %s runs there: let it end, or end it with `tutti down`", old.Nodes[nodes[i]].Name, old.Name)
 			}
 		}
 	}
 	return nil
+}
+
+// scripted returns the nodes on which an agent's scripts are running.
+func (s *Site) scripted(agent core.Addr) (nodes []int) {
+	for _, order := range watchdog.Running(s.Folder.Process(s.Config, agent).Data()) {
+		for _, node := range order.Nodes {
+			nodes = append(nodes, int(node))
+		}
+	}
+	return nodes
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scripts/watchdog"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -28,6 +29,8 @@ type process struct {
 	host *host
 	// through is the last agent that it runs, if it is such a host.
 	through int
+	// inherited names the scripts that an agent had before this launcher.
+	inherited []string
 
 	mu sync.Mutex
 	// life is nil from when the launcher kills the process until it restarts it.
@@ -81,10 +84,10 @@ func (p *process) command() *exec.Cmd {
 	return cmd
 }
 
-// renew replaces a revoked credential, and stops whatever is still using it.
+// renew replaces a revoked credential, and stops whatever is still using it. It also replaces one with old addresses.
 func (p *process) renew() error {
 	if !p.folder.Revoked(p.site.Authority) {
-		return nil
+		return p.folder.Readdress(p.site.Config, p.site.Authority)
 	}
 	if _, err := stopHolder(p.folder); err != nil {
 		return err
@@ -192,6 +195,17 @@ func (p *process) retire() error {
 		return p.host.locked((*process).retire)
 	}
 	return p.kill()
+}
+
+// takeBack is retire for a start that has failed. Scripts from before it run on.
+func (p *process) takeBack() error {
+	if err := p.retire(); err != nil || p.addr.Agent == 0 {
+		return err
+	}
+	if pid, err := p.folder.Holder(); pid != 0 || err != nil || len(watchdog.Recorded(p.folder.Data())) == 0 {
+		return err
+	}
+	return watchdog.StopAllBut(p.folder.Data(), p.inherited)
 }
 
 // freeze returns once every thread of the process has stopped.

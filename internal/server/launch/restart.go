@@ -46,6 +46,9 @@ func (s *Site) roll(ctx context.Context) error {
 				time.Sleep(transport.AgentsReturn(cluster))
 			}
 			p := newProcess(s, left[next])
+			if err := p.renew(); err != nil {
+				return err
+			}
 			if _, err := stopHolder(p.folder); err != nil {
 				return err
 			}

@@ -17,6 +17,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
+	"tutti/internal/scripts/watchdog"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
 )
@@ -197,7 +198,7 @@ func (s *Site) claimIfStopped(addr core.Addr) error {
 	p := newProcess(s, addr)
 	pid, err := p.folder.Holder()
 	if err == nil && (pid == 0 || p.folder.Revoked(s.Authority)) {
-		s.processes[addr] = p
+		s.processes[addr], p.inherited = p, watchdog.Recorded(p.folder.Data())
 	}
 	return err
 }
@@ -235,7 +236,7 @@ func (s *Site) start(ctx context.Context) error {
 	case s.options.Restart != nil:
 		return fmt.Errorf("the restart has stopped short, and can be run again: %w", err)
 	default:
-		return errors.Join(fmt.Errorf("the site did not start: %w", err), s.each(s.Addrs(), (*process).retire))
+		return errors.Join(fmt.Errorf("the site did not start: %w", err), s.each(s.Addrs(), (*process).takeBack))
 	}
 }
 
@@ -245,12 +246,12 @@ func (s *Site) startAll(ctx context.Context) error {
 		await = s.AwaitReady
 	}
 	later := s.heldBack()
-	err := s.each(slices.DeleteFunc(s.Addrs(), func(a core.Addr) bool { return slices.Contains(later, a) }), (*process).start)
+	err := s.each(slices.DeleteFunc(s.Addrs(), func(a core.Addr) bool { return later[a] }), (*process).start)
 	if err == nil && s.options.Restart != nil {
 		err = s.roll(ctx)
 	}
 	if err == nil {
-		err = s.startMoved(ctx)
+		err = s.startMoved(ctx, later)
 	}
 	if err == nil {
 		err = await(ctx)

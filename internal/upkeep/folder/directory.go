@@ -3,6 +3,7 @@ package folder
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
@@ -74,4 +75,21 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 		d.Schedulers = append(d.Schedulers, now)
 	}
 	return d, nil
+}
+
+// Readdress gives a process a new credential if the site file leaves out an address for which its own has
+// another than the authority. That is so once the file has given a new one, and no longer does.
+func (p Process) Readdress(s *site.Site, authority *pki.Authority) error {
+	credential, err := pki.Load(p.Credential())
+	if err != nil {
+		return nil //nolint:nilerr // The process says what is wrong with it.
+	}
+	own, err := Reconcile(credential.Directory, s)
+	if err != nil || slices.EqualFunc(own.Schedulers, authority.Schedulers, func(a, b pki.Scheduler) bool { return slices.Equal(a.Addresses, b.Addresses) }) {
+		return nil //nolint:nilerr // As above.
+	}
+	if _, err := authority.Revoked.Merge(credential.Revoked.All()); err != nil {
+		return err
+	}
+	return p.Issue(authority, credential.Addr)
 }

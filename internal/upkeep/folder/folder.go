@@ -67,8 +67,10 @@ func (f Folder) Processes() ([]Process, error) {
 	}
 	var all []Process
 	for _, entry := range entries {
-		if entry.IsDir() {
-			all = append(all, Process(filepath.Join(f.processes(), entry.Name())))
+		// A process's folder may be a link to another disk.
+		path := filepath.Join(f.processes(), entry.Name())
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			all = append(all, Process(path))
 		}
 	}
 	return all, err

@@ -42,6 +42,14 @@ func (p Process) HasRevoked(f Folder) bool {
 // ReadRevoked merges the authority's list, if that is on this machine.
 func (f Folder) ReadRevoked(into *pki.Revocations) error { return readRevoked(string(f), into) }
 
+// ReadHeard merges what the folder's processes have heard, as far as that can still be read.
+func (f Folder) ReadHeard(into *pki.Revocations) {
+	processes, _ := f.Processes() // A restore is for when disks are lost.
+	for _, p := range processes {
+		_ = readRevoked(string(p), into)
+	}
+}
+
 // SaveRevoked saves what the process has heard.
 func (p Process) SaveRevoked(r *pki.Revocations) error {
 	return WritePrivate(filepath.Join(string(p), revokedFile), r.Encode())
