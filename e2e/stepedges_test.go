@@ -39,6 +39,16 @@ func TestSrunsSharedFilesAreInItsOwnFolder(t *testing.T) {
 	})
 }
 
+func TestAStepOpensItsFilesAsSlurmDoes(t *testing.T) {
+	const start = `rm -rf w; mkdir -p w/run; cd w; umask 022; `
+	newSite(t).wantPrinted("-p ash -N1", map[string]string{
+		start + `srun -D run -o %u true; ls | xargs; ls run | wc -l`:                         "run\n1",
+		start + `SLURM_UMASK=077 srun -o t%t -e all.err true; stat -c %a t0 all.err | xargs`: "600 644",
+		start + `echo in | srun -i - -o - -e - cat; ls`:                                      "in\nrun",
+		start + `echo kept >old; srun -o old -i missing true 2>/dev/null; cat old`:           "kept",
+	})
+}
+
 func TestSrunHeedsSlurmsUmaskOutsideAStep(t *testing.T) {
 	newSite(t).wantPrinted("-p ash -N2", map[string]string{
 		`umask 022; SLURM_UMASK=077 srun sh -c 'echo $(umask) $SLURM_UMASK' | uniq`: "0077 0077",

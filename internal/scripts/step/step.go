@@ -25,7 +25,7 @@ type Request struct {
 	Args, Env []string
 	// Path is where to look for the program.
 	Path, Dir string
-	// SharedDir, if set, replaces Dir for the files whose names are the same for every task.
+	// SharedDir, if set, replaces Dir for the files whose names have no task, node or user in them.
 	SharedDir string
 	Shape
 	// Input is "all", "none", a rank or a file. Output and Error are patterns or "none".

@@ -7,10 +7,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
@@ -67,16 +69,22 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 	if slices.ContainsFunc(parts, func(p *Part) bool { return p.Label }) {
 		s.width = len(strconv.Itoa(len(tasks) - 1))
 	}
+	// A step whose input is missing must empty no file.
+	for _, p := range parts {
+		if err := j.openInput(s, p, tasks); err != nil {
+			return nil, err
+		}
+	}
 	stdout, stderr := newSink(j.Stdout), newSink(j.Stderr)
 	if os.SameFile(stdout.file, stderr.file) {
 		stderr = stdout
 	}
 	sinks, none := map[string]*sink{}, newSink(io.Discard)
 	open := func(pattern string, t *task, usual *sink) (*sink, error) {
-		switch strings.ToLower(pattern) {
-		case "", "all":
+		switch {
+		case isCallers(pattern):
 			return usual, nil
-		case "none":
+		case strings.EqualFold(pattern, "none"):
 			return none, nil
 		}
 		name := j.path(t.part, pattern, t)
@@ -90,6 +98,9 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 				sinks[name] = own
 				return own, nil
 			}
+		}
+		if isTasks(pattern) {
+			defer syscall.Umask(syscall.Umask(int(t.part.umask())))
 		}
 		file, err := jobenv.OpenOutput(name, t.part.Append, true)
 		if err == nil {
@@ -105,21 +116,25 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 		}
 		s.outputs, s.errors = append(s.outputs, output), append(s.errors, errors)
 	}
-	for _, p := range parts {
-		if err := j.openInput(s, p, tasks); err != nil {
-			return nil, err
-		}
-	}
 	return s, nil
 }
 
+// isCallers reports whether a name stands for the caller's own stream.
+func isCallers(name string) bool { return name == "" || name == "-" || strings.EqualFold(name, "all") }
+
+// isTasks reports whether Slurm would open a file as the task does: in its folder, and under its umask.
+func isTasks(pattern string) bool {
+	return !strings.Contains(pattern, `\`) && tasksField.MatchString(pattern)
+}
+
+var tasksField = regexp.MustCompile(`%\d*[tnNu]`)
+
 func (j *Job) path(r *Part, pattern string, t *task) string {
-	order, dir := j.own.layout.Order, r.Dir
-	name := jobenv.FileName(pattern, order, t.Place)
-	if other := (jobenv.Place{Step: t.Step, Rank: t.Rank + 1, NodeID: t.NodeID + 1, Node: t.Node + "+"}); name == jobenv.FileName(pattern, order, other) {
+	dir := r.Dir
+	if !isTasks(pattern) {
 		dir = cmp.Or(r.SharedDir, dir)
 	}
-	return jobenv.Within(dir, name)
+	return jobenv.Within(dir, jobenv.FileName(pattern, j.own.layout.Order, t.Place))
 }
 
 func (j *Job) openInput(s *streams, r *Part, tasks []*task) (err error) {
@@ -130,7 +145,7 @@ func (j *Job) openInput(s *streams, r *Part, tasks []*task) (err error) {
 		return nil
 	case notRank == nil && (only < 0 || only >= len(tasks)):
 		return fmt.Errorf("there is no task %d to take the input", only)
-	case notRank != nil && r.Input != "" && !strings.EqualFold(r.Input, "all"):
+	case notRank != nil && !isCallers(r.Input):
 		name := j.path(r, r.Input, tasks[0])
 		if name != j.path(r, r.Input, tasks[len(tasks)-1]) {
 			return fmt.Errorf("the input %.80q names a file for each task, which is not supported: redirect it in the command", r.Input)
