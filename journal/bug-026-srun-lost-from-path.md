@@ -4,11 +4,16 @@
 
 **Cause.** Only bash had a hook that runs after the profile.
 
-**Fix, in part.** A login dash ([but no other shell](bug-444-login-sh-sourced-its-script.md)) is given a line that mends `PATH` and then reads the script.
+**What failed.** Hooks for each shell: having it source the script, reading bash's profile for it, a `DEBUG` trap, and a `ZDOTDIR` of ours. They changed how scripts or profiles ran, in
+[261](bug-261-login-zsh-script-is-sourced.md), [443](bug-443-profile-with-set-e.md), [444](bug-444-login-sh-sourced-its-script.md) and [764](bug-764-strict-profile.md), and all are gone.
 
-**What remains.** A script that sets `PATH` afresh gets what it asked for, and so does one in csh or fish whose start-up files do. A real Slurm's `srun` there [fails](bug-090-another-srun.md) in a Slurm script, and in any other
-takes Tutti's job id for its own. An alias or a function would serve one shell, and no program that it starts. For zsh, a `ZDOTDIR` of ours with a trap was tried, and mends the path. But a system's `zshenv` that gives `ZDOTDIR` a default would then lose the user's profile.
+**Fix.** The shell is run just as the `#!` line says. But in the copy that it opens, that line is replaced by one that mends `PATH`, and then moves the true script into place. So line numbers stay, and a script
+that reads or submits itself finds no change. That serves login shells of the Bourne family, zsh, csh and fish. It was tried with bash, dash, ksh93, mksh, zsh, tcsh, BSD csh and fish.
 
-**Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`. `TestAScriptThatSetsItsPathKeepsSlurmsCommands` and `TestOtherLoginShellsKeepSlurmsCommands` are expected to fail.
+**What remains.** A script that sets `PATH` afresh gets what it asked for. A real Slurm's `srun` there [fails](bug-090-another-srun.md) in a Slurm script, and in any other
+takes Tutti's job id for its own. An alias or a function would serve one shell, and no program that it starts.
 
-**Cost.** Under a login dash the script is read with `.`, so a `return` at its top level ends it.
+**Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`, `TestOtherLoginShellsKeepSlurmsCommands`, `TestALoginShKeepsSlurmsCommandsWhicheverShellItIs`, `TestALoginScriptFindsItselfUnchanged`,
+`TestOnlyAScriptThatItsShellReadsIsGivenAFirstLine`. `TestAScriptThatSetsItsPathKeepsSlurmsCommands` is expected to fail.
+
+**Cost.** Such a script runs `/bin/mv` first. With `-v` its shell prints that line, as csh does with `-x`.

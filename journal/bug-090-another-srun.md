@@ -2,8 +2,8 @@
 
 **Found by** a model that tested the nodes.
 
-**A profile that sets `BASH_ENV`,** as Lmod's does, replaced the hook with which Tutti put its folder back on `PATH`. Bash now gets `--noprofile`, and the
-hook reads the profile itself, in bash's order, then the user's `BASH_ENV`, and mends `PATH` last. `#!/usr/bin/env -S bash -l` had no hook at all, and has it now.
+**A profile that sets `BASH_ENV`,** as Lmod's does, replaced the hook with which Tutti put its folder back on `PATH`. `#!/usr/bin/env -S bash -l` had no hook at all.
+The script's [first line](bug-026-srun-lost-from-path.md) now does that work.
 
 **Open MPI's `mpirun`, called by its full path,** puts its own folder first before it looks for `srun`. That is still open, and matters where that folder has Slurm's `srun` too.
 

@@ -8,3 +8,5 @@ profile would have changed how that runs. A first try missed a script that begin
 **Test.** `TestAProfileThatFailsLeavesSlurmsCommandsFirst`.
 
 **Cost.** None.
+
+**Since then** that fix and its cost have gone with the hook, which [a first line](bug-026-srun-lost-from-path.md) has replaced. The tests stay.

@@ -9,3 +9,5 @@
 **Test.** `TestAProfileEndsAJobOnlyWhereBashWould`.
 
 **Cost.** If one start-up file has set `-e`, a failing command in a later one no longer ends the job.
+
+**Since then** that fix and its cost have gone with the hook, which [a first line](bug-026-srun-lost-from-path.md) has replaced. The tests stay.

@@ -10,3 +10,5 @@ nothing, and completed. Ksh ignored the script's own aliases. The last release r
 **Tests.** `TestBashUnderAnotherNameDoesNotSourceItsScript`, `TestOtherLoginShellsRunTheirScriptsAsTheyWould`. The test of the path now names dash.
 
 **Cost.** The other shells' profiles can hide Tutti's `srun`, as in the last release.
+
+**Since then** that fix and its cost have gone with the hook, which [a first line](bug-026-srun-lost-from-path.md) has replaced. The tests stay.

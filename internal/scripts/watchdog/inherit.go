@@ -31,7 +31,7 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 	if err := unix.Access(program[0], unix.X_OK); err != nil {
 		return cannotRun(err)
 	}
-	command, env, err := scriptCommand(spec, owner, dir, program)
+	env, err := prepareScript(spec, owner, dir, file)
 	if err != nil {
 		return err
 	}
@@ -44,12 +44,12 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 			return err
 		}
 		script.Env = append(loginEnvironment(spec, owner), script.Env...)
-		if command, env, err = scriptCommand(spec, owner, dir, program); err != nil {
+		if env, err = prepareScript(spec, owner, dir, file); err != nil {
 			return startedError{err}
 		}
 	}
 	resetSignals()
-	argv := slices.Concat(command, []string{file}, script.Args)
+	argv := slices.Concat(program, []string{file}, script.Args)
 	if err = cannotRun(jobenv.LimitsOf(script).Exec(argv[0], argv, env)); script.Login {
 		return startedError{err}
 	}
@@ -59,15 +59,18 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 // A startedError came after the watchdog had been told of the start, so it goes to the job's output.
 type startedError struct{ error }
 
-func scriptCommand(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string) (command, env []string, err error) {
-	env, err = jobenv.WithTempDir(environment(spec, owner, dir))
+// prepareScript makes the script's file ready to run, and returns its environment.
+func prepareScript(spec *rows.WatchdogSpec, owner *user.User, dir, file string) ([]string, error) {
+	env, err := jobenv.WithTempDir(environment(spec, owner, dir))
 	if err != nil {
 		warn(err)
 	}
-	if command, env, err = outlastProfile(spec, program, env); err != nil {
-		return nil, nil, fmt.Errorf("%w: %w", errUnsaved, err)
+	if spec.Links != "" {
+		if err := outlastProfile(file, clean(spec.Order.Task.Script.Text), jobenv.Commands(env, spec.Links)); err != nil {
+			return nil, fmt.Errorf("%w: %w", errUnsaved, err)
+		}
 	}
-	return command, env, nil
+	return env, nil
 }
 
 // warn writes to the script's standard error.

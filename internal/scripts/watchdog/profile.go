@@ -1,78 +1,85 @@
 package watchdog
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
-	"tutti/internal/contract/rows"
-	"tutti/internal/scripts/jobenv"
+	"golang.org/x/sys/unix"
 )
 
-// restorePath puts Slurm's commands first again.
-const restorePath = "PATH=$TUTTI_LINKS:$PATH; unset TUTTI_LINKS"
+// A shell's start-up files may set PATH afresh, and shells have no hook that runs after them. So the
+// #! line, which the shell would only skip, is replaced by one that puts Slurm's commands first again.
+// That line also moves the true script into place, since a script may read or submit itself.
 
-// bashStart reads the files that a login bash would, in its order. Bash itself runs nothing of ours
-// after them if the profile sets BASH_ENV, as that of Lmod does.
-//
-// Each "!" keeps a file's last status from ending a shell in which it has set -e. Under -u, an unset
-// variable ends all the start-up files, and so a trap then mends PATH before the script's first command.
-const bashStart = `if [ -n "$TUTTI_BASH_ENV" ]; then BASH_ENV=$TUTTI_BASH_ENV; else unset BASH_ENV; fi
-unset TUTTI_BASH_ENV
-case $- in *T*) ;; *u*)
-	set -T
-	trap 'if [ "${BASH_SOURCE-}" = "$0" ]; then trap - DEBUG; set +T; if [ "${TUTTI_LINKS-}" ]; then ` + restorePath + `; fi; fi' DEBUG
-esac
-if [ -r /etc/profile ]; then ! . /etc/profile; fi
-if [ -r ~/.bash_profile ]; then ! . ~/.bash_profile
-elif [ -r ~/.bash_login ]; then ! . ~/.bash_login
-elif [ -r ~/.profile ]; then ! . ~/.profile
-fi
-if eval "[ -r \"${BASH_ENV-}\" ]"; then eval "! . \"$BASH_ENV\"; :"; fi
-` + restorePath + "\n"
-
-// outlastProfile keeps Slurm's commands on the PATH of a script that starts with a line such as
-// "#!/bin/bash -l", whose profile may set PATH afresh. It returns the program and the environment to run that with.
-func outlastProfile(spec *rows.WatchdogSpec, program, env []string) (newProgram, newEnv []string, err error) {
-	start, options := program[:1], program[1:]
-	if words := strings.Fields(strings.Join(options, " ")); filepath.Base(program[0]) == "env" && len(words) > 2 && words[0] == "-S" {
-		start, options = []string{program[0], words[1]}, words[2:]
-	}
-	has := func(letter, word string) bool {
-		return slices.ContainsFunc(options, func(o string) bool {
-			return o == word || strings.HasPrefix(o, "-") && !strings.HasPrefix(o, "--") && strings.Contains(o, letter)
-		})
-	}
-	// An interactive bash reads no BASH_ENV, and no option can follow "--".
-	if spec.Links == "" || !has("l", "--login") || has("i", "--") {
-		return program, env, nil
-	}
-	links := "TUTTI_LINKS=" + jobenv.Commands(env, spec.Links)
-	switch shell := start[len(start)-1]; {
-	case filepath.Base(shell) == "bash" && !has("p", "--posix") && !slices.Contains(options, "--noprofile"):
-		file := filepath.Join(spec.Scratch, "bash-env")
-		env = jobenv.Merge(env, []string{links, "TUTTI_BASH_ENV=" + jobenv.Value(env, "BASH_ENV"), "BASH_ENV=" + file})
-		return slices.Concat(start, []string{"--noprofile"}, options), env, os.WriteFile(file, []byte(bashStart), 0o600)
-	case isDash(shell, env):
-		return slices.Concat(start, options, []string{"-c", restorePath + `; . "$0"`}), jobenv.Merge(env, []string{links}), nil
-	}
-	return program, env, nil
+// A dialect is how one family of shells says that.
+type dialect struct {
+	// line takes the folder of commands, and then the words that move the script.
+	line string
+	// escapes make a word fit between single quotes.
+	escapes *strings.Replacer
 }
 
-// isDash reports whether a shell is dash under some name. Other shells treat a script that they source differently.
-func isDash(shell string, env []string) bool {
-	paths := []string{shell}
-	if !strings.Contains(shell, "/") {
-		paths = nil
-		for _, dir := range filepath.SplitList(jobenv.Value(env, "PATH")) {
-			paths = append(paths, filepath.Join(dir, shell))
-		}
+var (
+	// A profile may have made PATH read-only, and then an assignment would end the shell.
+	bourne = dialect{`{ if (PATH=); then PATH=%s${PATH+:}${PATH-}; fi; %s || :; } 2>/dev/null`, strings.NewReplacer(`'`, `'\''`)}
+	cShell = dialect{`set path = (%s $path:q); %s`, strings.NewReplacer(`'`, `'\''`, `!`, `\!`)}
+	fish   = dialect{`set -gx PATH %s $PATH; %s`, strings.NewReplacer(`'`, `\'`, `\`, `\\`)}
+)
+
+func (d *dialect) quote(word string) string { return "'" + d.escapes.Replace(word) + "'" }
+
+// dialectOf returns nil unless the program of a #! line is a shell that reads start-up files.
+func dialectOf(program []string) *dialect {
+	words := slices.Concat(program[:1], strings.Fields(strings.Join(program[1:], " ")))
+	if filepath.Base(words[0]) == "env" {
+		words = slices.DeleteFunc(words[1:], func(word string) bool { return word == "-S" })
 	}
-	for _, path := range paths {
-		if program, err := filepath.EvalSymlinks(path); err == nil {
-			return filepath.Base(program) == "dash"
+	if len(words) == 0 || hasOperand(words) {
+		return nil
+	}
+	has := func(letter, long string) bool {
+		return slices.ContainsFunc(words[1:], func(o string) bool {
+			return o == long || strings.HasPrefix(o, "-") && !strings.HasPrefix(o, "--") && strings.Contains(o, letter)
+		})
+	}
+	switch shell := filepath.Base(words[0]); {
+	case has("r", "--restricted"), has("c", "--command"), has("s", "-s"):
+	case shell == "zsh", slices.Contains([]string{"sh", "bash", "dash", "ksh", "ksh93", "mksh"}, shell) && has("l", "--login"):
+		return &bourne
+	case (shell == "csh" || shell == "tcsh") && !has("f", "-f"):
+		return &cShell
+	case shell == "fish":
+		return &fish
+	}
+	return nil
+}
+
+// hasOperand reports whether a shell is given something else to run, so that the script may be in any language.
+func hasOperand(words []string) bool {
+	for i := 1; i < len(words); i++ {
+		if !strings.ContainsAny(words[i][:1], "-+") {
+			return true
+		}
+		if strings.HasSuffix(strings.ToLower(words[i]), "o") {
+			i++ // The next word names an option.
 		}
 	}
 	return false
+}
+
+// outlastProfile has the script in file put a folder first on its PATH, if its shell may have dropped that.
+func outlastProfile(file, text, commands string) error {
+	const move = "/bin/mv"
+	d := dialectOf(interpreter(text))
+	if d == nil || unix.Access(move, unix.X_OK) != nil {
+		return nil //nolint:nilerr // The script runs as it is.
+	}
+	kept := file + ".kept"
+	_, rest, _ := strings.Cut(text, "\n")
+	first := fmt.Sprintf(d.line, d.quote(commands), move+" -f "+d.quote(kept)+" "+d.quote(file))
+	return cmp.Or(os.WriteFile(kept, []byte(text), 0o700), os.WriteFile(file, []byte(first+"\n"+rest), 0o700))
 }

@@ -21,7 +21,7 @@ func TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile(t *testing.T) {
 			if _, err := exec.LookPath(shell); err != nil {
 				t.Skip(err)
 			}
-			r := newRig(t, "#!"+line+"\necho ${PATH%%:*} ${0##*/} $1 $(greet) ${TUTTI_LINKS-} ${HOOKED-} >said; exit 3")
+			r := newRig(t, "#!"+line+"\necho ${PATH%%:*} ${0##*/} $1 $(greet) ${HOOKED-} >said; exit 3")
 			r.scripts.Links = "/links"
 			r.order.Task.Script.Env, r.order.Task.Script.Args = []string{"HOME=" + r.work}, []string{"argument"}
 			for _, name := range []string{".profile"} {
@@ -51,22 +51,74 @@ func TestAScriptThatSetsItsPathKeepsSlurmsCommands(t *testing.T) {
 }
 
 func TestOtherLoginShellsKeepSlurmsCommands(t *testing.T) {
-	for _, line := range []string{"/bin/bash -li", "/bin/bash -lp", "/usr/bin/env -S bash -l --", "/usr/bin/env -S zsh -l"} {
+	for _, line := range []string{"bash -li", "bash -lp", "bash -l --", "zsh -l", "zsh", "ksh -l", "mksh -l", "csh", "tcsh -e", "fish"} {
 		t.Run(line, func(t *testing.T) {
-			if _, err := exec.LookPath("zsh"); err != nil && strings.Contains(line, "zsh") {
+			name, options, _ := strings.Cut(line, " ")
+			shell, err := exec.LookPath(name)
+			if err != nil {
 				t.Skip(err)
 			}
-			r := newRig(t, "#!"+line+"\necho $PATH >said")
-			r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
-			for _, name := range []string{".profile", ".zprofile"} {
-				r.write(name, "PATH=/usr/bin:/bin")
+			r := newRig(t, "#!/usr/bin/env -S "+shell+" "+options+"\nprintenv PATH >said\n")
+			r.scripts.Links, r.order.Task.Script.Env = "/o'hare!s", []string{"HOME=" + r.work, "XDG_CONFIG_HOME=" + r.work}
+			if err := os.Mkdir(r.work+"/fish", 0o755); err != nil {
+				t.Fatal(err)
 			}
-			var wrong error
-			if r.run(wire.Outcome_OUTCOME_COMPLETED); !strings.HasPrefix(r.file("said"), "/links") {
-				wrong = errors.New("its path is " + r.file("said"))
+			r.write(".profile", "PATH=/usr/bin:/bin")
+			r.write(".zshenv", "PATH=/usr/bin:/bin")
+			r.write(".cshrc", "set path = (/usr/bin /bin)\n")
+			r.write("fish/config.fish", "set -gx PATH /usr/bin /bin")
+			if r.run(wire.Outcome_OUTCOME_COMPLETED); !strings.HasPrefix(r.file("said"), "/o'hare!s/plain:") {
+				t.Errorf("its path is %q: %s", r.file("said"), r.file("tutti-1001.out"))
 			}
-			knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
 		})
+	}
+}
+
+func TestALoginShKeepsSlurmsCommandsWhicheverShellItIs(t *testing.T) {
+	for _, name := range []string{"dash", "bash"} {
+		t.Run(name, func(t *testing.T) {
+			shell, err := exec.LookPath(name)
+			if err != nil {
+				t.Skip(err)
+			}
+			r := newRig(t, "")
+			if err := os.Symlink(shell, r.work+"/sh"); err != nil {
+				t.Fatal(err)
+			}
+			r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+			r.order.Task.Script.Text = "#!" + r.work + "/sh -el\necho $PATH >said"
+			r.write(".profile", "PATH=/usr/bin:/bin")
+			if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("said") != "/links/plain:/usr/bin:/bin\n" {
+				t.Errorf("its path is %q", r.file("said"))
+			}
+		})
+	}
+}
+
+func TestALoginScriptFindsItselfUnchanged(t *testing.T) {
+	const text = "#!/bin/bash -lx\n[ $1 ] && exit 7; echo $LINENO >line; cp $0 copy; $0 again\n"
+	r := newRig(t, text)
+	r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+	if end := r.run(wire.Outcome_OUTCOME_FAILED); end.ExitCode != 7 || r.file("copy") != text || r.file("line") != "2\n" {
+		t.Errorf("it exited with %d, and found %q, at line %s", end.ExitCode, r.file("copy"), r.file("line"))
+	}
+}
+
+func TestAStrictProfileCostsALoginScriptNoMoreThanItMust(t *testing.T) {
+	for _, line := range []string{"/bin/bash -l", "/bin/bash -leu", "/bin/sh -l"} {
+		for profile, want := range map[string]string{"readonly PATH": "/usr/bin", "set -u; : $UNSET": "/links/plain"} {
+			if strings.HasSuffix(profile, "$UNSET") && line == "/bin/sh -l" {
+				continue // That shell gives up its script too.
+			}
+			t.Run(line+" "+profile, func(t *testing.T) {
+				r := newRig(t, "#!"+line+"\necho ${PATH%%:*} >said")
+				r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+				r.write(".profile", "PATH=/usr/bin:/bin\n"+profile)
+				if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("said") != want+"\n" {
+					t.Errorf("its path begins with %q", r.file("said"))
+				}
+			})
+		}
 	}
 }
 
@@ -81,7 +133,6 @@ func TestOnlyTheOwnerLearnsWhichInterpreterIsMissing(t *testing.T) {
 	}
 }
 
-// These cannot be given Slurm's commands after their profiles without changing how they run.
 func TestOtherLoginShellsRunTheirScriptsAsTheyWould(t *testing.T) {
 	for line, script := range map[string]string{
 		"/bin/bash -li":            "greet >said",
@@ -140,5 +191,16 @@ func TestBashUnderAnotherNameDoesNotSourceItsScript(t *testing.T) {
 	r.scripts.Links, r.order.Task.Script.Text = "/links", "#!"+r.work+"/sh -l\n(return 0 2>/dev/null) || echo main >said"
 	if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("said") != "main\n" {
 		t.Errorf("it said %q", r.file("said"))
+	}
+}
+
+func TestOnlyAScriptThatItsShellReadsIsGivenAFirstLine(t *testing.T) {
+	for line, want := range map[string]*dialect{
+		"/usr/bin/env -S bash -l -euo pipefail": &bourne, "/usr/bin/env tcsh": &cShell, "/bin/bash": nil, "/bin/csh -f": nil, "/usr/bin/env": nil,
+		`/usr/bin/env -S bash -lc 'python3 "$0"'`: nil, "/bin/zsh /opt/runner": nil, "/bin/bash -lr": nil, "/usr/bin/python3 -l": nil,
+	} {
+		if got := dialectOf(interpreter("#!" + line)); got != want {
+			t.Errorf("%s is given %v", line, got)
+		}
 	}
 }
