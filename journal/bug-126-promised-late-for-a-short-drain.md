@@ -15,5 +15,7 @@
 **What failed.** The first fix did this for every workflow. One that was submitted after a drain was then no longer promised at once, against the manual, and
 `TestAMonitorSeesMetricsAndNothingElse` failed in CI. We had run only some of the tests on real processes.
 
-**What stays.** A workflow that comes during an absence is promised the late start, and keeps nothing on its other clusters for the early one. To have both, a promised workflow would need a
-joint start beside its T. `TestKnownAWorkflowThatComesDuringAnAbsenceKeepsNoEarlierStart` is expected to fail.
+**The second half.** A workflow that came during an absence was promised the late start, and kept nothing for the early one. Its quote now also gives the start that the absent nodes would allow,
+and the commit passes that to all its clusters. Each keeps room from then at the part's rank, until the nodes are gone, and T moves as usual if they return.
+`TestAWorkflowThatIsPromisedDuringAnAbsenceKeepsTheEarlierStart` shows it. It costs three optional fields, and those nodes may idle for 12 minutes, as they do for a waiting workflow.
+That time does not follow jobs that end early, so a lower job that ends before it may still start. A fixed start cannot move, and keeps nothing.

@@ -99,18 +99,6 @@ func TestKnownNodesThatIdleForACancelledJobAreFree(t *testing.T) {
 	knownbug.Expect(t, "a decoy", errorIf(charge == 0, "three nodes idled for ten minutes, at no charge"))
 }
 
-func TestKnownAWorkflowThatComesDuringAnAbsenceKeepsNoEarlierStart(t *testing.T) {
-	s := machines(t)
-	s.send(0, job("a", "ann", hour, on("a", 2)))
-	s.send(0, job("b", "ann", 3*day, on("b", 2)))
-	s.send(1, &trace.Line{Upkeep: trace.Upkeep{Drain: "b4"}})
-	s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
-	s.send(3, job("low", "cy", day, on("a", 2)))
-	s.RunUntil(10)
-	state := s.get("low").Summary.State
-	knownbug.Expect(t, "a promise during an absence", errorIf(state == running, "a lower job has the nodes that it needs if b4 returns"))
-}
-
 func TestKnownANewLeaderForgetsAWorkflowThatHadJustCome(t *testing.T) {
 	s := machines(t)
 	s.send(19.999, from(2*hour, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 4)))))

@@ -192,3 +192,42 @@ func TestANewLeaderWithoutTheParentStartsWhatCanDelayNoWorkflow(t *testing.T) {
 		})
 	}
 }
+
+// Without b4 it is promised a start days away. With it, it could start when a's job ends.
+func TestAWorkflowThatIsPromisedDuringAnAbsenceKeepsTheEarlierStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		lines []*trace.Line
+		back  bool
+	}{
+		"the node returns":             {back: true},
+		"after a change of leader":     {[]*trace.Line{fault(trace.Kill, "a", trace.Leader, 1)}, true},
+		"after a change of parent":     {[]*trace.Line{fault(trace.Kill, parent, trace.Leader, 1)}, true},
+		"the node stays away for good": {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("a", "ann", 200, on("a", 2)))
+			s.send(0, job("b", "ann", 3*day, on("b", 2)))
+			s.send(1, draining("b4"))
+			s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
+			s.send(3, job("low-a", "cy", day, on("a", 2)))
+			s.send(3, job("low-b", "cy", day, on("b", 1)))
+			s.send(4, job("short", "cy", 100, on("a", 1)))
+			for _, line := range test.lines {
+				s.send(20, line)
+			}
+			s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
+			s.wantAt(10, "short", running)
+			s.wantAt(60, "low-a", pending)
+			s.wantAt(60, "low-b", pending)
+			if test.back {
+				s.send(61, &trace.Line{Upkeep: trace.Upkeep{Resume: "b4"}})
+				s.wantAt(220, "w", running)
+			} else {
+				s.wantAt(13*minute, "low-a", running)
+				s.wantAt(13*minute, "low-b", running)
+			}
+			s.finish(s.Now() + 1)
+		})
+	}
+}

@@ -744,7 +744,8 @@ type ChildHold struct {
 	Fallback      *ChildHold_Claim `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	FallbackUntil int64            `protobuf:"varint,51,opt,name=fallback_until,json=fallbackUntil,proto3" json:"fallback_until,omitempty"`
 	// Restored marks an attempt that was under way in a backup. Only its part's place in the queue is left.
-	Restored      bool `protobuf:"varint,52,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored      bool       `protobuf:"varint,52,opt,name=restored,proto3" json:"restored,omitempty"`
+	Hope          *wire.Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -875,6 +876,13 @@ func (x *ChildHold) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *ChildHold) GetHope() *wire.Hope {
+	if x != nil {
+		return x.Hope
+	}
+	return nil
 }
 
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
@@ -1074,7 +1082,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\x85\x06\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"\xab\x06\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1090,7 +1098,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x127\n" +
 	"\bfallback\x182 \x01(\v2\x1b.tutti.rows.ChildHold.ClaimR\bfallback\x12%\n" +
 	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x12\x1a\n" +
-	"\brestored\x184 \x01(\bR\brestored\x1ae\n" +
+	"\brestored\x184 \x01(\bR\brestored\x12$\n" +
+	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x1ae\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -1137,6 +1146,7 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*Ticket)(nil),             // 15: tutti.rows.Ticket
 	(*wire.Part)(nil),          // 16: tutti.wire.Part
 	(*wire.Task)(nil),          // 17: tutti.wire.Task
+	(*wire.Hope)(nil),          // 18: tutti.wire.Hope
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	4,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
@@ -1156,11 +1166,12 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	10, // 14: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
 	0,  // 15: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
 	10, // 16: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 17: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

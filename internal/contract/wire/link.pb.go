@@ -1486,7 +1486,9 @@ type Quote struct {
 	Latest int64 `protobuf:"varint,61,opt,name=latest,proto3" json:"latest,omitempty"`
 	// Growth is a step function like room, for a part of several pieces that has a range. Without
 	// it, any piece may have the nodes by which the room exceeds the part.
-	Growth        []*Growth `protobuf:"bytes,62,rep,name=growth,proto3" json:"growth,omitempty"`
+	Growth []*Growth `protobuf:"bytes,62,rep,name=growth,proto3" json:"growth,omitempty"`
+	// Hope is set if the turn has come, and absent nodes would let the part start over a horizon sooner.
+	Hope          *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1619,6 +1621,66 @@ func (x *Quote) GetGrowth() []*Growth {
 	return nil
 }
 
+func (x *Quote) GetHope() *Hope {
+	if x != nil {
+		return x.Hope
+	}
+	return nil
+}
+
+// Hope is a start that needs absent nodes to come back. They are expected until the given time.
+type Hope struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	Until         int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hope) Reset() {
+	*x = Hope{}
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hope) ProtoMessage() {}
+
+func (x *Hope) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hope.ProtoReflect.Descriptor instead.
+func (*Hope) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Hope) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *Hope) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // Growth is how many more nodes each of a part's pieces can have, all together, for starts from a time on.
 type Growth struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1630,7 +1692,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1704,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1717,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Growth) GetFrom() int64 {
@@ -1684,7 +1746,7 @@ type AskEstimates struct {
 
 func (x *AskEstimates) Reset() {
 	*x = AskEstimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1758,7 @@ func (x *AskEstimates) String() string {
 func (*AskEstimates) ProtoMessage() {}
 
 func (x *AskEstimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1771,7 @@ func (x *AskEstimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskEstimates.ProtoReflect.Descriptor instead.
 func (*AskEstimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AskEstimates) GetId() uint64 {
@@ -1738,7 +1800,7 @@ type Estimates struct {
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1812,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1825,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Estimates) GetId() uint64 {
@@ -1793,7 +1855,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1867,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1880,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -1851,7 +1913,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1925,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1938,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -1914,7 +1976,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +1988,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2001,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -1999,7 +2061,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2073,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2086,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -2065,14 +2127,16 @@ type Commit struct {
 	// Fallback replaces any that the workflow has.
 	Fallback *Fallback `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// Tasks, if there are any, replace the hold's, since a move may have changed its partners.
-	Tasks         []*Task `protobuf:"bytes,80,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Tasks []*Task `protobuf:"bytes,80,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// Hope, if it is set, has the child keep room for a move to that start, at the part's rank.
+	Hope          *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2148,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2161,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -2135,6 +2199,13 @@ func (x *Commit) GetTasks() []*Task {
 	return nil
 }
 
+func (x *Commit) GetHope() *Hope {
+	if x != nil {
+		return x.Hope
+	}
+	return nil
+}
+
 // Fallback has a child keep new work out of the room that a hold had at start, before it
 // was moved, even once the attempt is over. It lasts until a Settle or the next Commit, or
 // at most until the given time. A child may give it up whenever it needs the nodes.
@@ -2148,7 +2219,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2231,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2244,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fallback) GetStart() int64 {
@@ -2200,7 +2271,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2283,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2296,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Settle) GetJob() uint64 {
@@ -2247,7 +2318,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2330,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2343,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -2310,7 +2381,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2393,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2406,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -2373,7 +2444,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2456,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2469,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -2444,7 +2515,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2527,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2540,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -2512,7 +2583,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2524,7 +2595,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2537,7 +2608,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -2584,7 +2655,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2667,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2680,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -2665,7 +2736,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2748,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2761,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -2717,7 +2788,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2800,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2813,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -2780,7 +2851,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2863,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2876,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -2883,7 +2954,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2966,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3013,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3025,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3188,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\xe2\x02\n" +
+	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\x88\x03\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -3134,7 +3205,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\arefused\x18\x14 \x01(\bR\arefused\x12\x16\n" +
 	"\x06likely\x18< \x01(\x03R\x06likely\x12\x16\n" +
 	"\x06latest\x18= \x01(\x03R\x06latest\x12*\n" +
-	"\x06growth\x18> \x03(\v2\x12.tutti.wire.GrowthR\x06growth\"2\n" +
+	"\x06growth\x18> \x03(\v2\x12.tutti.wire.GrowthR\x06growth\x12$\n" +
+	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\"2\n" +
+	"\x04Hope\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
 	"\x06Growth\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\"2\n" +
@@ -3162,13 +3237,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x0e\n" +
-	"\x02ok\x18\x04 \x01(\bR\x02ok\"\xaa\x01\n" +
+	"\x02ok\x18\x04 \x01(\bR\x02ok\"\xd0\x01\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x120\n" +
 	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12&\n" +
-	"\x05tasks\x18P \x03(\v2\x10.tutti.wire.TaskR\x05tasks\"6\n" +
+	"\x05tasks\x18P \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12$\n" +
+	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\"6\n" +
 	"\bFallback\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"\x1a\n" +
@@ -3239,7 +3315,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -3257,91 +3333,94 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*JobNews)(nil),       // 13: tutti.wire.JobNews
 	(*Ask)(nil),           // 14: tutti.wire.Ask
 	(*Quote)(nil),         // 15: tutti.wire.Quote
-	(*Growth)(nil),        // 16: tutti.wire.Growth
-	(*AskEstimates)(nil),  // 17: tutti.wire.AskEstimates
-	(*Estimates)(nil),     // 18: tutti.wire.Estimates
-	(*Decline)(nil),       // 19: tutti.wire.Decline
-	(*Nudge)(nil),         // 20: tutti.wire.Nudge
-	(*Hold)(nil),          // 21: tutti.wire.Hold
-	(*Held)(nil),          // 22: tutti.wire.Held
-	(*Commit)(nil),        // 23: tutti.wire.Commit
-	(*Fallback)(nil),      // 24: tutti.wire.Fallback
-	(*Settle)(nil),        // 25: tutti.wire.Settle
-	(*Abort)(nil),         // 26: tutti.wire.Abort
-	(*Doubt)(nil),         // 27: tutti.wire.Doubt
-	(*Go)(nil),            // 28: tutti.wire.Go
-	(*Extend)(nil),        // 29: tutti.wire.Extend
-	(*SignalPart)(nil),    // 30: tutti.wire.SignalPart
-	(*Release)(nil),       // 31: tutti.wire.Release
-	(*Forget)(nil),        // 32: tutti.wire.Forget
-	(*Inventory)(nil),     // 33: tutti.wire.Inventory
-	(*Report)(nil),        // 34: tutti.wire.Report
-	(*JobNews_End)(nil),   // 35: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 36: tutti.wire.JobNews.Probe
-	(*tuttiv1.Piece)(nil), // 37: tutti.v1.Piece
-	(*Task)(nil),          // 38: tutti.wire.Task
-	(*Meeting)(nil),       // 39: tutti.wire.Meeting
-	(*Signals)(nil),       // 40: tutti.wire.Signals
-	(Outcome)(0),          // 41: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 42: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 43: tutti.v1.State
+	(*Hope)(nil),          // 16: tutti.wire.Hope
+	(*Growth)(nil),        // 17: tutti.wire.Growth
+	(*AskEstimates)(nil),  // 18: tutti.wire.AskEstimates
+	(*Estimates)(nil),     // 19: tutti.wire.Estimates
+	(*Decline)(nil),       // 20: tutti.wire.Decline
+	(*Nudge)(nil),         // 21: tutti.wire.Nudge
+	(*Hold)(nil),          // 22: tutti.wire.Hold
+	(*Held)(nil),          // 23: tutti.wire.Held
+	(*Commit)(nil),        // 24: tutti.wire.Commit
+	(*Fallback)(nil),      // 25: tutti.wire.Fallback
+	(*Settle)(nil),        // 26: tutti.wire.Settle
+	(*Abort)(nil),         // 27: tutti.wire.Abort
+	(*Doubt)(nil),         // 28: tutti.wire.Doubt
+	(*Go)(nil),            // 29: tutti.wire.Go
+	(*Extend)(nil),        // 30: tutti.wire.Extend
+	(*SignalPart)(nil),    // 31: tutti.wire.SignalPart
+	(*Release)(nil),       // 32: tutti.wire.Release
+	(*Forget)(nil),        // 33: tutti.wire.Forget
+	(*Inventory)(nil),     // 34: tutti.wire.Inventory
+	(*Report)(nil),        // 35: tutti.wire.Report
+	(*JobNews_End)(nil),   // 36: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 37: tutti.wire.JobNews.Probe
+	(*tuttiv1.Piece)(nil), // 38: tutti.v1.Piece
+	(*Task)(nil),          // 39: tutti.wire.Task
+	(*Meeting)(nil),       // 40: tutti.wire.Meeting
+	(*Signals)(nil),       // 41: tutti.wire.Signals
+	(Outcome)(0),          // 42: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 43: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 44: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
 	14, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	19, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	21, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	23, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	26, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	28, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	29, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	31, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	32, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	20, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	22, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	24, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	27, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	29, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	30, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	32, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	33, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	11, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	27, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	28, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	25, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
+	26, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
 	13, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
 	9,  // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
 	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
-	17, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	30, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	33, // 19: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	18, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	34, // 19: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
 	15, // 20: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	20, // 21: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	22, // 22: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	34, // 23: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	21, // 21: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 22: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	35, // 23: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
 	13, // 24: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
 	7,  // 25: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
 	3,  // 26: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	18, // 27: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	37, // 28: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	19, // 27: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	38, // 28: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	4,  // 29: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	8,  // 30: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	10, // 31: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	35, // 32: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	36, // 33: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	36, // 32: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	37, // 33: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
 	4,  // 34: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	16, // 35: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	15, // 36: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 37: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	38, // 38: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	24, // 39: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	38, // 40: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	39, // 41: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	40, // 42: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	41, // 43: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	24, // 44: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	34, // 45: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 46: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	42, // 47: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	43, // 48: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	43, // 49: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	17, // 35: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 36: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 37: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 38: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	39, // 39: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 40: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	39, // 41: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 42: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	40, // 43: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	41, // 44: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	42, // 45: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 46: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	35, // 47: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 48: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	43, // 49: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	44, // 50: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	44, // 51: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -3388,7 +3467,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

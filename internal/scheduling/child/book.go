@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"container/list"
 	"maps"
 	"slices"
@@ -150,6 +151,7 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 		if len(m.Tasks) > 0 {
 			row.Tasks = m.Tasks
 		}
+		row.Hope = cmp.Or(m.Hope, row.Hope)
 		b.lay(h)
 		b.layFallback(h)
 		b.save(h)

@@ -27,7 +27,7 @@ func (p *Parent) sendRank(w *workflow, pt *part) {
 }
 
 func (p *Parent) commitMessage(w *workflow, pt *part) *wire.ToChild {
-	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Fallback: w.row.Fallback}
+	commit := &wire.Commit{Job: w.id, Attempt: w.row.Attempt, Revision: w.row.Revision, Fallback: w.row.Fallback, Hope: w.hope}
 	if w.menu != nil && w.row.Acknowledged != 0 {
 		commit.Tasks = p.tasks(w, w.spec, pt)
 	}

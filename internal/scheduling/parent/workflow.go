@@ -46,6 +46,8 @@ type workflow struct {
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
+	// hope is from the quotes of the attempt's first start, or nil.
+	hope *wire.Hope
 
 	// pushedBy and behind are for finding and breaking circles.
 	pushedBy, behind rivals

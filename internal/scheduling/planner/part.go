@@ -158,7 +158,7 @@ func (p *Planner) refile(pt *part) {
 
 // mayMatter is false for a part that has its room already, and wants no more.
 func (pt *part) mayMatter(now int64) bool {
-	return pt.hold == nil || pt.state == asked || pt.claimsRoom(now)
+	return pt.hold == nil || pt.state == asked || pt.claimsRoom(now) || pt.hold.hopes(now)
 }
 
 // partFor returns a workflow's part, and queues it if it is new.

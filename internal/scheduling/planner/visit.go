@@ -98,6 +98,11 @@ func (p *pass) visitPart(pt *part) visit {
 	p.without(p.lifted, func() {
 		if pt.hold != nil {
 			p.visitHeld(pt)
+			if pt.state == pinned {
+				p.keepHope(pt, pt.pin)
+			} else {
+				p.keepHope(pt, p.extra[kept:])
+			}
 			return
 		}
 		at := p.takeTurn(pt)
@@ -247,6 +252,9 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	w := p.waiter()
 	if p.item.Held {
 		p.ahead += float64(pt.Cost)
+		if p.version == p.planner.version {
+			p.keepHope(pt, nil) // Its hold is in the copy as it is now.
+		}
 		return visit{w.Entry, 0, unplanned}
 	}
 	if pt.filed && pt.hold == nil && pt.state == watching {
@@ -296,19 +304,4 @@ func (p *pass) horizonOf(pt *part) int64 {
 func (p *pass) turnHasCome(pt *part, at int64) bool {
 	return at >= 0 && at <= p.lastOffered(pt) && (pt.NotBefore <= p.beginBy || pt.spec.Booked) &&
 		(at <= p.horizonOf(pt) || p.inFront(pt)) && !p.awaitsAbsent(pt, at)
-}
-
-// awaitsAbsent reports whether a part would start over a horizon sooner if the absent nodes came back. A promise
-// would end its joint start, and with that its partners' claim to the nodes that it would then need. A workflow
-// that has come since they left never had that start, and is promised what there is.
-func (p *pass) awaitsAbsent(pt *part, at int64) bool {
-	first, last := max(p.now, pt.NotBefore), at-int64(p.planner.policy.Horizon)
-	if last <= first || !p.loans.serve(pt.family) || pt.Submitted > p.planner.absences.latest {
-		return false
-	}
-	if with, _ := p.bestOf(p.offers(&pt.Entry, first, last), &pt.Entry, first, last); with != NoRoom {
-		return true
-	}
-	_, sooner := p.loans.free.Earliest(pt.Needs, first, last, pt.Length)
-	return sooner
 }
