@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 func TestAFallbackIsLostOnlyWithItsNodes(t *testing.T) {
@@ -60,6 +61,7 @@ func TestKnownNodesWithADistantWindowIdleAfterABootWithoutTheParent(t *testing.T
 	r := newRig(t)
 	r.maintain("rack", "", 1e6, 2e6)
 	r.host.Guessed, r.host.OutOfStep = true, map[int]bool{core.ParentGroup: true}
+	r.agent = agent.New(r.agentHost, r.site.Group(1), 1, nil)
 	r.lead(r.site)
 	id := r.submit(spec("u", 1, 60, 60))
 	r.until(30)

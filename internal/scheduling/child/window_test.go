@@ -188,6 +188,7 @@ func TestAGuessedClockNeitherOpensAWindowsNodesNorEndsIt(t *testing.T) {
 	r.maintain("rack", "a[01-08]", 100, 200)
 	r.host.Guessed, r.host.OutOfStep = true, map[int]bool{core.ParentGroup: true}
 	r.host.Time, r.agentHost.Time = core.Time(at(300)), core.Time(at(300))
+	r.agent = agent.New(r.agentHost, r.site.Group(1), 1, nil)
 	r.lead(r.site)
 	narrow, wide := r.submit(spec("u", 8, 1, 1)), r.submit(spec("u", 16, 1, 1))
 	r.until(310)
