@@ -85,7 +85,7 @@ func (x ChildHold_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChildHold_Phase.Descriptor instead.
 func (ChildHold_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{7, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{8, 0}
 }
 
 // ChildState is a child's single row of counters.
@@ -101,6 +101,8 @@ type ChildState struct {
 	// to be saved, or zero if there are none.
 	UnsavedFrom int64          `protobuf:"varint,110,opt,name=unsaved_from,json=unsavedFrom,proto3" json:"unsaved_from,omitempty"`
 	Absences    *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
+	// Clocks are from the last time that the cluster had windows and knew the time.
+	Clocks []*ChildClock `protobuf:"bytes,111,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// Layouts counts the layouts that the cluster had had when the holds were last fitted to its nodes.
 	Layouts int32 `protobuf:"varint,90,opt,name=layouts,proto3" json:"layouts,omitempty"`
 	// Lots says what the holds' claims count, in order. Formats 1 to 4 lack it.
@@ -176,6 +178,13 @@ func (x *ChildState) GetAbsences() *ChildAbsences {
 	return nil
 }
 
+func (x *ChildState) GetClocks() []*ChildClock {
+	if x != nil {
+		return x.Clocks
+	}
+	return nil
+}
+
 func (x *ChildState) GetLayouts() int32 {
 	if x != nil {
 		return x.Layouts
@@ -197,6 +206,75 @@ func (x *ChildState) GetRestored() uint64 {
 	return 0
 }
 
+// ChildClock is what one incarnation of an agent had on its own clock at some site time.
+type ChildClock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Agent         int32                  `protobuf:"varint,1,opt,name=agent,proto3" json:"agent,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Reading       int64                  `protobuf:"varint,3,opt,name=reading,proto3" json:"reading,omitempty"`
+	At            int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildClock) Reset() {
+	*x = ChildClock{}
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildClock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildClock) ProtoMessage() {}
+
+func (x *ChildClock) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildClock.ProtoReflect.Descriptor instead.
+func (*ChildClock) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChildClock) GetAgent() int32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *ChildClock) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ChildClock) GetReading() int64 {
+	if x != nil {
+		return x.Reading
+	}
+	return 0
+}
+
+func (x *ChildClock) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 // ChildLateEnd is an attempt that was put down as lost, and had come to its own end.
 type ChildLateEnd struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -210,7 +288,7 @@ type ChildLateEnd struct {
 
 func (x *ChildLateEnd) Reset() {
 	*x = ChildLateEnd{}
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +300,7 @@ func (x *ChildLateEnd) String() string {
 func (*ChildLateEnd) ProtoMessage() {}
 
 func (x *ChildLateEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[1]
+	mi := &file_tutti_rows_child_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +313,7 @@ func (x *ChildLateEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLateEnd.ProtoReflect.Descriptor instead.
 func (*ChildLateEnd) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChildLateEnd) GetAttempt() uint32 {
@@ -271,7 +349,7 @@ type ChildLot struct {
 
 func (x *ChildLot) Reset() {
 	*x = ChildLot{}
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +361,7 @@ func (x *ChildLot) String() string {
 func (*ChildLot) ProtoMessage() {}
 
 func (x *ChildLot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[2]
+	mi := &file_tutti_rows_child_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +374,7 @@ func (x *ChildLot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildLot.ProtoReflect.Descriptor instead.
 func (*ChildLot) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChildLot) GetClass() int32 {
@@ -327,7 +405,7 @@ type ChildAbsences struct {
 
 func (x *ChildAbsences) Reset() {
 	*x = ChildAbsences{}
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +417,7 @@ func (x *ChildAbsences) String() string {
 func (*ChildAbsences) ProtoMessage() {}
 
 func (x *ChildAbsences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[3]
+	mi := &file_tutti_rows_child_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +430,7 @@ func (x *ChildAbsences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildAbsences.ProtoReflect.Descriptor instead.
 func (*ChildAbsences) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChildAbsences) GetUp() []int32 {
@@ -419,7 +497,7 @@ type ChildJob struct {
 
 func (x *ChildJob) Reset() {
 	*x = ChildJob{}
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +509,7 @@ func (x *ChildJob) String() string {
 func (*ChildJob) ProtoMessage() {}
 
 func (x *ChildJob) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[4]
+	mi := &file_tutti_rows_child_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +522,7 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChildJob) GetId() uint64 {
@@ -607,7 +685,7 @@ type ChildPart struct {
 
 func (x *ChildPart) Reset() {
 	*x = ChildPart{}
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +697,7 @@ func (x *ChildPart) String() string {
 func (*ChildPart) ProtoMessage() {}
 
 func (x *ChildPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[5]
+	mi := &file_tutti_rows_child_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +710,7 @@ func (x *ChildPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildPart.ProtoReflect.Descriptor instead.
 func (*ChildPart) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChildPart) GetPart() *wire.Part {
@@ -669,7 +747,7 @@ type ChildUsage struct {
 
 func (x *ChildUsage) Reset() {
 	*x = ChildUsage{}
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +759,7 @@ func (x *ChildUsage) String() string {
 func (*ChildUsage) ProtoMessage() {}
 
 func (x *ChildUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[6]
+	mi := &file_tutti_rows_child_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +772,7 @@ func (x *ChildUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildUsage.ProtoReflect.Descriptor instead.
 func (*ChildUsage) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChildUsage) GetAccount() string {
@@ -752,7 +830,7 @@ type ChildHold struct {
 
 func (x *ChildHold) Reset() {
 	*x = ChildHold{}
-	mi := &file_tutti_rows_child_proto_msgTypes[7]
+	mi := &file_tutti_rows_child_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +842,7 @@ func (x *ChildHold) String() string {
 func (*ChildHold) ProtoMessage() {}
 
 func (x *ChildHold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[7]
+	mi := &file_tutti_rows_child_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +855,7 @@ func (x *ChildHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold.ProtoReflect.Descriptor instead.
 func (*ChildHold) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{7}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChildHold) GetPart() *wire.Part {
@@ -897,7 +975,7 @@ type ChildAbsences_Peak struct {
 
 func (x *ChildAbsences_Peak) Reset() {
 	*x = ChildAbsences_Peak{}
-	mi := &file_tutti_rows_child_proto_msgTypes[8]
+	mi := &file_tutti_rows_child_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +987,7 @@ func (x *ChildAbsences_Peak) String() string {
 func (*ChildAbsences_Peak) ProtoMessage() {}
 
 func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[8]
+	mi := &file_tutti_rows_child_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +1000,7 @@ func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildAbsences_Peak.ProtoReflect.Descriptor instead.
 func (*ChildAbsences_Peak) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{3, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{4, 0}
 }
 
 func (x *ChildAbsences_Peak) GetClass() int32 {
@@ -960,7 +1038,7 @@ type ChildHold_Claim struct {
 
 func (x *ChildHold_Claim) Reset() {
 	*x = ChildHold_Claim{}
-	mi := &file_tutti_rows_child_proto_msgTypes[9]
+	mi := &file_tutti_rows_child_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1050,7 @@ func (x *ChildHold_Claim) String() string {
 func (*ChildHold_Claim) ProtoMessage() {}
 
 func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[9]
+	mi := &file_tutti_rows_child_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1063,7 @@ func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChildHold_Claim.ProtoReflect.Descriptor instead.
 func (*ChildHold_Claim) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_child_proto_rawDescGZIP(), []int{7, 0}
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *ChildHold_Claim) GetRevision() uint32 {
@@ -1021,7 +1099,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x96\x02\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xc6\x02\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1029,10 +1107,17 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x12!\n" +
 	"\funsaved_from\x18n \x01(\x03R\vunsavedFrom\x125\n" +
-	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12\x18\n" +
+	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12.\n" +
+	"\x06clocks\x18o \x03(\v2\x16.tutti.rows.ChildClockR\x06clocks\x12\x18\n" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
 	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\x12\x1a\n" +
-	"\brestored\x18< \x01(\x04R\brestored\"t\n" +
+	"\brestored\x18< \x01(\x04R\brestored\"n\n" +
+	"\n" +
+	"ChildClock\x12\x14\n" +
+	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x18\n" +
+	"\areading\x18\x03 \x01(\x03R\areading\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\"t\n" +
 	"\fChildLateEnd\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12!\n" +
 	"\ffalse_starts\x18\x02 \x01(\rR\vfalseStarts\x12'\n" +
@@ -1126,52 +1211,54 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tutti_rows_child_proto_goTypes = []any{
 	(ChildHold_Phase)(0),       // 0: tutti.rows.ChildHold.Phase
 	(*ChildState)(nil),         // 1: tutti.rows.ChildState
-	(*ChildLateEnd)(nil),       // 2: tutti.rows.ChildLateEnd
-	(*ChildLot)(nil),           // 3: tutti.rows.ChildLot
-	(*ChildAbsences)(nil),      // 4: tutti.rows.ChildAbsences
-	(*ChildJob)(nil),           // 5: tutti.rows.ChildJob
-	(*ChildPart)(nil),          // 6: tutti.rows.ChildPart
-	(*ChildUsage)(nil),         // 7: tutti.rows.ChildUsage
-	(*ChildHold)(nil),          // 8: tutti.rows.ChildHold
-	(*ChildAbsences_Peak)(nil), // 9: tutti.rows.ChildAbsences.Peak
-	(*ChildHold_Claim)(nil),    // 10: tutti.rows.ChildHold.Claim
-	(*wire.RunStatus)(nil),     // 11: tutti.wire.RunStatus
-	(*tuttiv1.JobSpec)(nil),    // 12: tutti.v1.JobSpec
-	(tuttiv1.State)(0),         // 13: tutti.v1.State
-	(*tuttiv1.Event)(nil),      // 14: tutti.v1.Event
-	(*Ticket)(nil),             // 15: tutti.rows.Ticket
-	(*wire.Part)(nil),          // 16: tutti.wire.Part
-	(*wire.Task)(nil),          // 17: tutti.wire.Task
-	(*wire.Hope)(nil),          // 18: tutti.wire.Hope
+	(*ChildClock)(nil),         // 2: tutti.rows.ChildClock
+	(*ChildLateEnd)(nil),       // 3: tutti.rows.ChildLateEnd
+	(*ChildLot)(nil),           // 4: tutti.rows.ChildLot
+	(*ChildAbsences)(nil),      // 5: tutti.rows.ChildAbsences
+	(*ChildJob)(nil),           // 6: tutti.rows.ChildJob
+	(*ChildPart)(nil),          // 7: tutti.rows.ChildPart
+	(*ChildUsage)(nil),         // 8: tutti.rows.ChildUsage
+	(*ChildHold)(nil),          // 9: tutti.rows.ChildHold
+	(*ChildAbsences_Peak)(nil), // 10: tutti.rows.ChildAbsences.Peak
+	(*ChildHold_Claim)(nil),    // 11: tutti.rows.ChildHold.Claim
+	(*wire.RunStatus)(nil),     // 12: tutti.wire.RunStatus
+	(*tuttiv1.JobSpec)(nil),    // 13: tutti.v1.JobSpec
+	(tuttiv1.State)(0),         // 14: tutti.v1.State
+	(*tuttiv1.Event)(nil),      // 15: tutti.v1.Event
+	(*Ticket)(nil),             // 16: tutti.rows.Ticket
+	(*wire.Part)(nil),          // 17: tutti.wire.Part
+	(*wire.Task)(nil),          // 18: tutti.wire.Task
+	(*wire.Hope)(nil),          // 19: tutti.wire.Hope
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
-	4,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
-	3,  // 1: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
-	11, // 2: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
-	9,  // 3: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	12, // 4: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	13, // 5: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	11, // 6: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	14, // 7: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	15, // 8: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
-	2,  // 9: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	16, // 10: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	16, // 11: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	17, // 12: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	10, // 13: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	10, // 14: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 15: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	10, // 16: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	18, // 17: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
+	2,  // 1: tutti.rows.ChildState.clocks:type_name -> tutti.rows.ChildClock
+	4,  // 2: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
+	12, // 3: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
+	10, // 4: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
+	13, // 5: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	14, // 6: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	12, // 7: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	15, // 8: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	16, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	3,  // 10: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
+	17, // 11: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	17, // 12: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	18, // 13: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	11, // 14: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	11, // 15: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 16: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	11, // 17: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	19, // 18: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -1186,7 +1273,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

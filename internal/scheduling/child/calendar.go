@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -49,8 +50,8 @@ type calendar struct {
 	marks []mark
 	// closed has a span for each window, which takes all of each of its lots.
 	closed []planner.Span
-	// unsure closes the windows' nodes at all times, since the time is not known.
-	unsure bool
+	// margin widens each window by as much as the time may be wrong. With anyError their nodes are closed at all times.
+	margin time.Duration
 }
 
 // A mark is what the nodes of a lot have in common: a class, and a bit for each window that they are in.
@@ -73,7 +74,7 @@ func wholeClasses(cluster *site.Cluster) *calendar {
 // newCalendar numbers lots by class, and then with the earliest window first. So a
 // job that ends in time takes the nodes that are about to close, and leaves the
 // others to jobs that do not.
-func newCalendar(cluster *site.Cluster, windows []window, unsure bool) *calendar {
+func newCalendar(cluster *site.Cluster, windows []window, margin time.Duration) *calendar {
 	slices.SortFunc(windows, func(a, b window) int { return cmp.Or(cmp.Compare(a.From, b.From), strings.Compare(a.Name, b.Name)) })
 	bit := func(window int) uint64 { return 1 << (maxWindows - 1 - window) }
 	marks := make([]mark, len(cluster.Nodes))
@@ -97,7 +98,7 @@ func newCalendar(cluster *site.Cluster, windows []window, unsure bool) *calendar
 	slices.SortFunc(lots, mark.compare)
 	lots = slices.Compact(lots)
 
-	cal := &calendar{windows: windows, lotOf: make([]int32, len(marks)), marks: lots, unsure: unsure}
+	cal := &calendar{windows: windows, lotOf: make([]int32, len(marks)), marks: lots, margin: margin}
 	for i, m := range marks {
 		cal.lotOf[i] = cal.lotLike(m)
 	}
@@ -112,13 +113,18 @@ func newCalendar(cluster *site.Cluster, windows []window, unsure bool) *calendar
 		for _, node := range w.nodes {
 			take[cal.lotOf[node]]++
 		}
-		closed := planner.Span{From: w.from(), Until: w.until(), Take: take}
-		if unsure {
-			closed.From, closed.Until = 0, plan.Never
+		closed := planner.Span{Until: plan.Never, Take: take}
+		if margin != anyError {
+			closed.From, closed.Until = w.from()-int64(margin), w.until()+int64(margin)
 		}
 		cal.closed = append(cal.closed, closed)
 	}
 	return cal
+}
+
+// allowsFor reports whether the calendar suits a clock that may be so wrong. A small change is not worth a new plan.
+func (cal *calendar) allowsFor(wrong time.Duration) bool {
+	return len(cal.windows) == 0 || (cal.margin-wrong).Abs() < time.Second
 }
 
 // lotLike returns the lot that has a mark or, if none has, the first of its class.

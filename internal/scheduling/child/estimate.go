@@ -145,7 +145,7 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 	switch closed := o.plan.calendar.reasonToWaitUntil(s.start); {
 	case !ok:
 		return o.now, "starting"
-	case s.start == planner.NoRoom && o.plan.calendar.unsure:
+	case s.start == planner.NoRoom && o.plan.calendar.margin == anyError:
 		return 0, unsureReason
 	case s.start == planner.NoRoom && e.Possible(o.plan.capacity):
 		return 0, "over a century of work ranks ahead of it"

@@ -17,23 +17,14 @@ const guessPoll = 250 * time.Millisecond
 // upkeep is a child's maintenance windows.
 type upkeep struct {
 	*calendar
-	tending timers.Timer
-}
-
-// A clockCheck remembers that this leader's clock has been seen to keep site time.
-type clockCheck struct {
-	env  core.SchedulerEnv
-	seen bool
-}
-
-// unsure reports whether the time could be anything, for all that this leader knows.
-func (k *clockCheck) unsure() bool {
-	k.seen = k.seen || !k.env.Guessing() || k.env.InStep(core.ParentGroup)
-	return !k.seen
+	tending, noting timers.Timer
 }
 
 func (c *Child) calendarOf(windows []window) *calendar {
-	return newCalendar(c.cluster, windows, len(windows) > 0 && c.clock.unsure())
+	if len(windows) == 0 {
+		return newCalendar(c.cluster, nil, 0)
+	}
+	return newCalendar(c.cluster, windows, c.clockError())
 }
 
 func (c *Child) newWindow(row *tuttiv1.Window) (window, error) {
@@ -72,6 +63,7 @@ func (c *Child) adopt(cal *calendar) plan.Lots {
 		c.book.save(c.book.of(room))
 	}
 	c.tendLater()
+	c.noteClocks()
 	return heirs
 }
 
@@ -87,7 +79,7 @@ func (c *Child) tendLater() {
 	for _, w := range c.windows {
 		next = min(next, core.Time(w.until()))
 	}
-	if next != core.Never && (c.unsure || next <= now && c.env.Guessing()) {
+	if next != core.Never && (c.margin > 0 || next <= now && c.env.Guessing()) {
 		next = now.Add(guessPoll)
 	}
 	c.timers.Stop(&c.tending)
@@ -114,7 +106,7 @@ func (c *Child) dropWindows(drop func(window) bool) {
 			kept = append(kept, w)
 		}
 	}
-	if len(kept) == len(c.windows) && (!c.unsure || c.clock.unsure()) {
+	if len(kept) == len(c.windows) && c.allowsFor(c.clockError()) {
 		return
 	}
 	heirs := c.adopt(c.calendarOf(kept))

@@ -208,6 +208,38 @@ func TestAGuessedClockNeitherOpensAWindowsNodesNorEndsIt(t *testing.T) {
 	}
 }
 
+// By the agent's clock 1,000 s have passed, and the guess is off by so much.
+func TestAnAgentThatHasNotBootedBoundsAGuessedTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		from, off float64
+		starts    bool
+	}{
+		"a right guess":                         {1200, 0, true},
+		"a right guess, just before the window": {1050, 0, false},
+		"a wrong guess, long before the window": {1e6, -900, true},
+		"a guess that hides the window's start": {950, -900, false},
+		"a guess that is past the window's end": {950, 5000, false},
+		"a right guess, after the window's end": {100, 0, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			r.maintain("rack", "", test.from, test.from+500)
+			r.until(1)
+			r.host.Guessed, r.host.OutOfStep = true, map[int]bool{core.ParentGroup: true}
+			r.host.Time, r.agentHost.Time = core.Time(at(1000+test.off)), core.Time(at(1000))
+			r.lead(r.site)
+			id := r.submit(spec("u", 1, 60, 60))
+			for range 4 {
+				r.host.Time, r.agentHost.Time = r.host.Time.Add(guessPoll), r.agentHost.Time.Add(guessPoll)
+				r.settle()
+			}
+			if starts := !r.jobs.get(id).queued(); starts != test.starts {
+				t.Errorf("the job has started: %v", starts)
+			}
+		})
+	}
+}
+
 func TestBadUpkeepIsRefused(t *testing.T) {
 	r := newRig(t)
 	r.maintain("taken", "", 100, 200)

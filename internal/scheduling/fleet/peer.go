@@ -206,3 +206,18 @@ func (f *Fleet) readClock(p *peer) {
 func (f *Fleet) siteTime(p *peer, t core.Time) core.Time {
 	return min(t.Add(-p.offset), f.env.Now())
 }
+
+// Clock returns an agent's last reading of its own clock, or nil if it is not in touch or site time has jumped since.
+func (f *Fleet) Clock(agent int) *rows.ChildClock {
+	if agent > len(f.agents) {
+		return nil
+	}
+	p := &f.agents[agent-1]
+	if p.state != present || p.heard < f.env.SteadySince() {
+		return nil
+	}
+	return &rows.ChildClock{Agent: int32(agent), Incarnation: p.incarnation, Reading: int64(p.heard.Add(p.offset)), At: int64(p.heard)}
+}
+
+// Agents counts the cluster's agents.
+func (f *Fleet) Agents() int { return len(f.agents) }
