@@ -712,8 +712,10 @@ type FleetSilence struct {
 	Renewed int64 `protobuf:"varint,40,opt,name=renewed,proto3" json:"renewed,omitempty"`
 	// Only the row of no agent has these. Watched is when a leader was last able to hear
 	// agents, and deaf when one last had not been for a while.
-	Watched       int64 `protobuf:"varint,41,opt,name=watched,proto3" json:"watched,omitempty"`
-	Deaf          int64 `protobuf:"varint,42,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	Watched int64 `protobuf:"varint,41,opt,name=watched,proto3" json:"watched,omitempty"`
+	Deaf    int64 `protobuf:"varint,42,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	// Steady is since when that leader's site time had not jumped.
+	Steady        int64 `protobuf:"varint,110,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -786,6 +788,13 @@ func (x *FleetSilence) GetWatched() int64 {
 func (x *FleetSilence) GetDeaf() int64 {
 	if x != nil {
 		return x.Deaf
+	}
+	return 0
+}
+
+func (x *FleetSilence) GetSteady() int64 {
+	if x != nil {
+		return x.Steady
 	}
 	return 0
 }
@@ -1109,14 +1118,15 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\x120\n" +
 	"\bendpoint\x18^ \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x16\n" +
 	"\x06opened\x18_ \x01(\x03R\x06opened\x12#\n" +
-	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\"\x98\x01\n" +
+	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\"\xb0\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05found\x18\x03 \x01(\x03R\x05found\x12\x18\n" +
 	"\arenewed\x18( \x01(\x03R\arenewed\x12\x18\n" +
 	"\awatched\x18) \x01(\x03R\awatched\x12\x12\n" +
-	"\x04deaf\x18* \x01(\x03R\x04deaf\":\n" +
+	"\x04deaf\x18* \x01(\x03R\x04deaf\x12\x16\n" +
+	"\x06steady\x18n \x01(\x03R\x06steady\":\n" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +

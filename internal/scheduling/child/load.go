@@ -39,6 +39,8 @@ type loadedRows struct {
 	parts    []*rows.ChildPart
 	usage    []*rows.ChildUsage
 	windows  []window
+	// lastSubmitted is the latest of any job that has been loaded.
+	lastSubmitted core.Time
 }
 
 // Load implements core.Scheduler.
@@ -56,6 +58,7 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 	j := newJob(c.cluster, row)
 	return func() error {
 		c.addJob(j)
+		c.loaded.lastSubmitted = max(c.loaded.lastSubmitted, j.Submitted)
 		c.lobby.Loaded(j.ID, row.Ticket)
 		switch {
 		case j.queued():
@@ -132,13 +135,20 @@ func (c *Child) Start() {
 	}
 	c.planner.Tree.Decay(now)
 	for _, row := range c.loaded.usage {
-		c.planner.Tree.Restore(c.planner.Tree.Member(row.Account, row.User), row.NodeSeconds, core.Time(row.At))
+		member := c.planner.Tree.Member(row.Account, row.User)
+		c.planner.Tree.Restore(member, row.NodeSeconds, min(now, core.Time(row.At)))
+		if core.Time(row.At) > now.Add(fleet.LeastJump) {
+			c.occupancy.saveUsage(member)
+		}
 	}
+	c.redateJobs(now)
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
 		if j := c.loaded.launched[id]; j.row.Fence != 0 {
 			c.occupancy.jobs++
 		} else {
-			c.followJob(j, c.fleet.Run(j.runID()))
+			run := c.fleet.Run(j.runID())
+			c.redateLaunch(j, run)
+			c.followJob(j, run)
 		}
 	}
 	if !c.state.PartsWait {
@@ -154,7 +164,7 @@ func (c *Child) Start() {
 		c.planner.RestoreAbsences(c.state.Absences)
 	}
 	if c.state.LinkLost != 0 {
-		now = core.Time(c.state.LinkLost)
+		now = min(now, core.Time(c.state.LinkLost))
 	}
 	c.link.awaitParts()
 	c.parentLost(now)

@@ -130,6 +130,7 @@ func (f *Fleet) Start() {
 	for i := range f.agents {
 		f.agents[i].silentSince = now
 	}
+	f.redate()
 	f.startHearing()
 	for _, r := range f.loaded {
 		r.decidedAt = now

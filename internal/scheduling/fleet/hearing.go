@@ -124,7 +124,9 @@ func (f *Fleet) Checkpoint() { f.tick() }
 func (f *Fleet) saveHearing() {
 	row := f.hearing.row
 	f.hearing.saved = true
-	f.env.Put(hearingKey, &rows.FleetSilence{Since: row.Since, Renewed: row.Renewed, Watched: row.Watched, Deaf: row.Deaf})
+	f.env.Put(hearingKey, &rows.FleetSilence{
+		Since: row.Since, Renewed: row.Renewed, Watched: row.Watched, Deaf: row.Deaf, Steady: int64(f.env.SteadySince()),
+	})
 }
 
 func (f *Fleet) dropHearing() {

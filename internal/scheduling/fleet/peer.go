@@ -161,7 +161,7 @@ func (f *Fleet) silence(p *peer) {
 	f.setPresence(p, silent)
 	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
 	f.hearing.join(p)
-	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent), Renewed: int64(p.renewed)})
+	f.saveSilence(p)
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {
 			f.setArmed(s, false)

@@ -35,6 +35,10 @@ func (f *Fleet) save(r *Run) {
 
 func (f *Fleet) saveShare(s *share) { f.env.Put(s.key(), s.row) }
 
+func (f *Fleet) saveSilence(p *peer) {
+	f.env.Put(p.key(), &rows.FleetSilence{Agent: int32(p.number), Since: int64(p.lostAt), Found: int64(p.foundSilent), Renewed: int64(p.renewed)})
+}
+
 // Load takes one of the fleet's rows. They must come in key order.
 func (f *Fleet) Load(key core.Key, value []byte) error {
 	switch key.Table() {

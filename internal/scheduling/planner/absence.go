@@ -46,6 +46,7 @@ func goneAt(left core.Time) int64 {
 func (p *Planner) RestoreAbsences(row *rows.ChildAbsences) {
 	p.absences.row = row
 	for _, peak := range row.Peaks {
+		peak.Until = min(peak.Until, goneAt(p.env.Now())) // Site time may have been put back.
 		p.absences.inherited = max(p.absences.inherited, peak.Until)
 	}
 }

@@ -1,0 +1,71 @@
+package child
+
+import (
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+)
+
+const yearFast = 365 * 24 * time.Hour
+
+// withFastClock has the cluster boot with a clock that is a year fast, and put right after it has done some work.
+func withFastClock(t *testing.T, meanwhile func(*rig)) *rig {
+	r := newRig(t)
+	r.host.Time = r.host.Time.Add(yearFast)
+	r.lead(r.site)
+	meanwhile(r)
+	for range 10 {
+		r.host.Time, r.agentHost.Time = r.host.Time.Add(time.Second), r.agentHost.Time.Add(time.Second)
+		r.settle()
+	}
+	r.host.Time = r.host.Time.Add(-yearFast)
+	r.lead(r.site)
+	return r
+}
+
+func TestUsageAndOrderOutliveAFastClock(t *testing.T) {
+	var first uint64
+	r := withFastClock(t, func(r *rig) {
+		r.submit(spec("ann", 16, 1, 1))
+		r.submit(spec("zed", 16, 20, 20))
+		first = r.submit(spec("cy", 16, 5, 5))
+	})
+	r.until(11)
+	second := r.submit(spec("cy", 16, 5, 5))
+	for _, s := range call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "ann"}).Standings {
+		if s.User == "ann" && s.Usage > 17 {
+			t.Errorf("ann has used %g node-seconds", s.Usage)
+		}
+	}
+	r.until(24)
+	if r.jobs.get(first).queued() || !r.jobs.get(second).queued() {
+		t.Error("cy's second job went before her first")
+	}
+}
+
+func TestARunFromAFastClockIsPlannedAndRecordedByTheTrueOne(t *testing.T) {
+	var running uint64
+	r := withFastClock(t, func(r *rig) { running = r.submit(spec("ann", 8, 18, 18)) })
+	wide := spec("bob", 16, 60, 60)
+	wide.Priority = 5
+	high := r.submit(wide)
+	r.submit(spec("cy", 8, 1000, 1000))
+	r.until(19)
+	r.want(high, "running", 18)
+	got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: running}).Job.Summary
+	if start := core.TimeOf(got.Start).Sub(zero); start.Abs() > 3*time.Second || got.Submitted > got.Start || got.Ended-got.Start < 15 {
+		t.Errorf("its record is %v", got)
+	}
+}
+
+func TestARunFromAFastClockIsFencedByTheTrueOne(t *testing.T) {
+	var id uint64
+	r := withFastClock(t, func(r *rig) { id = r.submit(spec("ann", 8, 3600, 3600)) })
+	r.Disconnected(agentPeer)
+	r.until(200)
+	if fence := core.Time(r.jobs.get(id).row.Fence).Sub(zero); fence < 12*time.Minute || fence > 15*time.Minute {
+		t.Errorf("it may run again after %v", fence)
+	}
+}
