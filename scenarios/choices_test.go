@@ -242,3 +242,19 @@ func TestAnUrgentJobThatHasFailedTakesNoNodesFromAHold(t *testing.T) {
 	r.wantStart("w", 499.9, 501)
 	r.wantAppointmentsKept()
 }
+
+// Neither has used a, where the workflow's second piece could also go.
+func TestAnAlternativeDoesNotPutItsWorkflowBehindALaterJob(t *testing.T) {
+	s := newStage(t, 4, sim.Options{})
+	s.send(0, job("a", "zed", 3000, on("a", 4)))
+	s.send(1, job("ahead", "yan", 1000, on("a", 4)))
+	either := on("b", 4)
+	either.Or = []trace.Piece{on("a", 1)}
+	s.send(2, job("w", "ann", 600, on("a", 1), either))
+	s.send(10, job("later", "bob", 2*hour, on("a", 4)))
+	s.RunUntil(20)
+	if w, later := s.get("w").Summary, s.get("later").Summary; w.Start > later.Start {
+		t.Errorf("the workflow is %v, and the later job %v", w, later)
+	}
+	s.finish(30)
+}

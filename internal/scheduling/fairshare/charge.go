@@ -2,9 +2,9 @@ package fairshare
 
 // An item ranks by each node's usage as it will stand once the items before it have started. Two kinds count otherwise:
 //  1. A held item counts against every item that is not held, wherever that is in the order, and against all after that.
-//  2. A deferred item counts against its owner, but next to nothing against the accounts above.
+//  2. A deferred item counts against its owner, but only a node-second against the accounts above. So does one that costs nothing.
 //
-// A node's standing rises with each item, which narrowing relies on.
+// So an account's standing rises with each item, which narrowing relies on. A member's items are in order of submit time where it does not.
 
 // A charge adds up items.
 type charge struct {
@@ -18,8 +18,8 @@ func (item *Item[T]) charge() charge {
 	switch {
 	case item.Held:
 		return charge{cost: item.Cost, held: item.Cost, holds: 1}
-	case item.Deferred:
-		return charge{cost: item.Cost, spared: max(0, item.Cost-1), waiting: 1}
+	case item.Deferred || item.Cost == 0:
+		return charge{cost: item.Cost, spared: item.Cost - 1, waiting: 1}
 	}
 	return charge{cost: item.Cost, waiting: 1}
 }

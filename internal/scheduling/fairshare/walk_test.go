@@ -51,8 +51,8 @@ func slowStanding(n *Node[struct{}], next *item, ranked, left []*item) float64 {
 			continue
 		case it.Held:
 			charged, holds = charged+it.Cost, holds+1
-		case it.Deferred && n != it.Owner:
-			charged += min(it.Cost, 1)
+		case (it.Deferred || it.Cost == 0) && n != it.Owner:
+			charged++
 		default:
 			charged += it.Cost
 		}
@@ -133,8 +133,8 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 		var narrowed Walk[struct{}]
 		narrowed.Reset(tree)
 		narrowed.Narrow(items, math.MaxInt32)
-		// An item that costs nothing ties with the next, which narrowing may put first.
-		free := slices.ContainsFunc(items, func(it *item) bool { return it.Cost == 0 })
+		// No real hold costs nothing. One would tie with the next item, which narrowing may put first.
+		free := slices.ContainsFunc(items, func(it *item) bool { return it.Held && it.Cost == 0 })
 		if got := drain(&narrowed); !free && !slices.Equal(got, want) {
 			t.Fatalf("seed %d, narrowed:\n got %v\nwant %v", seed, got, want)
 		}

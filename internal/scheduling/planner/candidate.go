@@ -47,7 +47,7 @@ func (p *Planner) enlist(pt *part) {
 		p.reserveBooking(pt)
 	}
 	if pt.isAlternative() {
-		pt.Cost, pt.From, pt.wide = 1, plan.Never, false
+		pt.Cost, pt.From, pt.wide = 0, plan.Never, false
 		p.parts.alternatives[pt.spec.CandidateOf] = append(p.parts.alternatives[pt.spec.CandidateOf], pt)
 	}
 }
@@ -73,7 +73,7 @@ func (pt *part) fullCost() int64 {
 
 // recount follows a change of state, but must not be called during a pass.
 func (p *Planner) recount(pt *part) {
-	cost := int64(1)
+	var cost int64
 	if !pt.isAlternative() || pt.state == asked || pt.state == pinned {
 		cost = pt.fullCost()
 	}

@@ -164,8 +164,8 @@ func (p *pass) keepOwn(pt *part, at int64, v *visit) (own []Span) {
 		reserved.Take = slices.Clone(reserved.Take)
 		own = append([]Span{reserved}, p.keepExtra(pt, at)...)
 		p.lastKept = own
-		if p.lifted != nil {
-			// It is not the earliest start of the whole plan.
+		if p.lifted != nil || pt.Cost == 0 {
+			// It is not the earliest start of the whole plan, or not that of an entry that counts in the order.
 			v.at = unplanned
 			p.keep(own[:1])
 		}
