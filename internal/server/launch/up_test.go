@@ -86,15 +86,17 @@ func TestUpExplainsATakenPortAndLeavesNothing(t *testing.T) {
 }
 
 func TestUpAndInitClaimTheirPorts(t *testing.T) {
-	cache := t.TempDir()
-	t.Setenv("XDG_CACHE_HOME", cache)
+	// With a cache of its own, it could take the ports of another test's stopped site.
+	cache := must(os.UserCacheDir())
 	dirs := []string{t.TempDir(), t.TempDir()}
 	expect(t, 0, "6 processes", "init", "--dir", dirs[0], "--site", siteFile(t, smallSite))
 	expect(t, 0, "6 processes", "up", "--dir", dirs[1], "--site", siteFile(t, smallSite))
 	expect(t, 0, "Stopped 6 processes", "down", "--dir", dirs[1])
 	var claimed []string
 	for _, link := range must(filepath.Glob(filepath.Join(cache, "tutti", "ports", "*"))) {
-		claimed = append(claimed, must(os.Readlink(link)))
+		if dir, _ := os.Readlink(link); slices.Contains(dirs, dir) {
+			claimed = append(claimed, dir)
+		}
 	}
 	if slices.Sort(claimed); !slices.Equal(claimed, dirs) {
 		t.Errorf("%v have claims, and not %v", claimed, dirs)

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -25,9 +26,9 @@ func TestBlocksAvoidTheEphemeralRange(t *testing.T) {
 }
 
 // stoppedSite creates a site, and returns the block of its ports.
-func stoppedSite(t *testing.T, f Folder) int {
+func stoppedSite(t *testing.T, f Folder, text string) int {
 	t.Helper()
-	ports, err := f.Create(parse(t, head+a+"replicas = 1\n"), nil)
+	ports, err := f.Create(parse(t, text), nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -36,12 +37,17 @@ func stoppedSite(t *testing.T, f Folder) int {
 	return f.portBlocks()[0]
 }
 
+// siteAt gives every address, so that no port is opened. A test with a cache of its own cannot
+// see the claims of other tests' sites, and must not open theirs.
+func siteAt(block int) string {
+	return fmt.Sprintf("name = \"test\"\n[parent]\nreplicas = [%q]\n", loopback(block+1)) + a + fmt.Sprintf("replicas = [%q]\n", loopback(block+2))
+}
+
 // By chance alone, 60 sites would share a block 997 times in 1,000.
 func TestNewSitesKeepOffTheStoppedOnes(t *testing.T) {
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	taken := map[int]bool{}
 	for range 60 {
-		block := stoppedSite(t, Folder(t.TempDir()))
+		block := stoppedSite(t, Folder(t.TempDir()), head+a+"replicas = 1\n")
 		if taken[block] {
 			t.Fatalf("two sites have the block at %d", block)
 		}
@@ -52,7 +58,7 @@ func TestNewSitesKeepOffTheStoppedOnes(t *testing.T) {
 func TestAClaimEndsWithItsSite(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	f := Folder(t.TempDir())
-	old := stoppedSite(t, f)
+	old := stoppedSite(t, f, siteAt(usualPort))
 	if got := slices.Collect(unclaimedFirst([]int{old, 0})); !slices.Equal(got, []int{0, old}) {
 		t.Errorf("a claimed block must come last, and the order is %v", got)
 	}
@@ -62,14 +68,14 @@ func TestAClaimEndsWithItsSite(t *testing.T) {
 	if err := os.RemoveAll(string(f)); err != nil || claimed(old) {
 		t.Errorf("the claim outlived its folder: %v", err)
 	}
-	if block := stoppedSite(t, f); !claimed(block) || block != old && claimed(old) {
+	if block := stoppedSite(t, f, siteAt(old+blockPorts)); !claimed(block) || claimed(old) {
 		t.Errorf("a new site in the folder must claim %d, and not %d", block, old)
 	}
 }
 
 func TestASiteNeedsNoCache(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", "/dev/null")
-	if block := stoppedSite(t, Folder(t.TempDir())); claimed(block) {
+	if block := stoppedSite(t, Folder(t.TempDir()), siteAt(usualPort)); claimed(block) {
 		t.Errorf("%d is claimed, with nowhere to keep a claim", block)
 	}
 }
