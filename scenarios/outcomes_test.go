@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -102,6 +103,25 @@ func TestACompletionStandsBehindFalseStartsThatAreHeardOfInAnyOrder(t *testing.T
 			s.RunUntil(21 * minute)
 			if got := s.get("j"); got.Summary.State != tuttiv1.State_STATE_COMPLETED {
 				t.Errorf("it is %v", got)
+			}
+		})
+	}
+}
+
+func TestACancelledJobIsChargedAtOnceUpToItsLastWord(t *testing.T) {
+	for group, pieces := range map[string][]trace.Piece{"a": {on("a", 2)}, parent: {on("a", 1), on("b", 1)}} {
+		t.Run(group, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("j", "ann", hour, pieces...))
+			s.RunUntil(5 * minute)
+			s.silence(trace.Isolate, "a[1-4]", hour)
+			s.silence(trace.Isolate, "b[1-4]", hour)
+			s.RunUntil(6 * minute)
+			ask[*tuttiv1.CancelResponse](s, group, &tuttiv1.CancelRequest{Id: s.Number("j")})
+			first := ask[*tuttiv1.HistoryResponse](s, group, &tuttiv1.HistoryRequest{}).Jobs[0].NodeSeconds
+			s.RunUntil(30 * minute)
+			if last := s.get("j").Summary.NodeSeconds; last < 9*minute || math.Abs(first-last) > 1 {
+				t.Errorf("the history has %.1f node-seconds, and later %.1f", first, last)
 			}
 		})
 	}

@@ -115,7 +115,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	if status.Ended == 0 {
 		c.lobby.Changed(row.Ticket)
 		if status.Output != row.Run.Output {
-			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error}
+			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error, NodeSeconds: row.Run.NodeSeconds}
 			c.saveJob(j)
 		}
 		return
@@ -201,10 +201,13 @@ func (c *Child) cancelJob(j *job, reason string) {
 	if jobspec.Finished(j.row.State) {
 		return
 	}
-	if run := c.runOf(j); run != nil && !launched(run) {
-		// The row has only when it was sent out. The run's end will say if it started.
+	if run := c.runOf(j); run != nil {
 		j.row.Run = proto.CloneOf(j.row.Run)
-		j.row.Run.Started = 0
+		if run.Status.GetStarted() != 0 {
+			j.row.Run.NodeSeconds = new(jobspec.UsedSoFar(j.Nodes, run.Status, c.env.Now()))
+		} else {
+			j.row.Run.Started = 0 // The row has only when it was sent out. The run's end will say if it started.
+		}
 	}
 	c.finish(j.row, tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason)
 	if j.row.Until != 0 {

@@ -76,6 +76,13 @@ func Used(nodes int32, run *wire.RunStatus) float64 {
 	return shown
 }
 
+// UsedSoFar returns the node-seconds of a run that is being stopped, up to a time or its last word.
+// They stand for its charge until it has ended.
+func UsedSoFar(nodes int32, run *wire.RunStatus, until core.Time) float64 {
+	until = min(until, Stopped(run), core.Time(cmp.Or(run.GetSilence().GetSince(), int64(until))))
+	return float64(nodes) * max(0, until.Sub(core.Time(run.Started)).Seconds())
+}
+
 // UsedBy returns one piece's part of a finished job's node-seconds. If the summary does
 // not say, the first piece has them all, as an ordinary job's does.
 func UsedBy(job *tuttiv1.Summary, piece int) float64 {

@@ -230,6 +230,7 @@ func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	p.announce(w, state, start, reason)
 	job := w.job()
 	job.Ended, job.ExitCode = ended.Seconds(), exitCode
+	p.chargeUnended(w, job)
 	job.Summary = proto.CloneOf(job.Summary)
 	job.Summary.Recorded = p.env.Now().Seconds()
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
