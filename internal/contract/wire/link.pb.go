@@ -2727,9 +2727,11 @@ func (x *Release) GetScriptEnded() int64 {
 
 // Forget says that the parent has saved the attempt's end.
 type Forget struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// ChargedUntil is set for a hetjob. A piece that stood by for longer is not charged for that.
+	ChargedUntil  int64 `protobuf:"varint,3,opt,name=charged_until,json=chargedUntil,proto3" json:"charged_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2774,6 +2776,13 @@ func (x *Forget) GetJob() uint64 {
 func (x *Forget) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Forget) GetChargedUntil() int64 {
+	if x != nil {
+		return x.ChargedUntil
 	}
 	return 0
 }
@@ -3279,10 +3288,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\aoutcome\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x120\n" +
 	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12\x1a\n" +
 	"\bhopeless\x18( \x01(\bR\bhopeless\x12!\n" +
-	"\fscript_ended\x18) \x01(\x03R\vscriptEnded\"4\n" +
+	"\fscript_ended\x18) \x01(\x03R\vscriptEnded\"Y\n" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\rR\aattempt\"9\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12#\n" +
+	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\"9\n" +
 	"\tInventory\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\x8e\x02\n" +
 	"\x06Report\x12\x10\n" +

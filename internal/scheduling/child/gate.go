@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // armBy is how long after T a hold may still be armed. It leaves time for ready
@@ -241,7 +242,11 @@ func (b *book) Extend(m *wire.Extend) {
 
 func (b *book) Forget(m *wire.Forget) {
 	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Phase == ended && h.Row.Fallback == nil {
-		for _, run := range h.runs {
+		part := h.Row.Part
+		for i, run := range h.runs {
+			if excess := jobspec.Excess(part.Pieces[i].Nodes, run.Status, core.Time(m.ChargedUntil)); excess > 0 {
+				b.occupancy.refund(b.planner.Tree.Member(part.Account, part.User), excess)
+			}
 			b.fleet.Forget(run.ID)
 		}
 		b.delete(h)

@@ -104,3 +104,20 @@ func TestKnownACompletedPieceKeepsNoPlaceForItsWorkflow(t *testing.T) {
 	}
 	knownbug.Expect(t, "a piece that has completed", wrong)
 }
+
+func TestFairShareGivesBackWhatAPieceUsedAfterItsHetjobsEnd(t *testing.T) {
+	r := newRig(t)
+	r.book(r.partOf(1000, "w", 4, time.Minute), 1, 10)
+	r.until(9)
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: 1000, Attempt: 1, Revision: 1}}})
+	r.until(40) // Its lease has run out.
+	usage := func() float64 {
+		return call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "w"}).Standings[0].Usage
+	}
+	before := usage()
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: 1000, Attempt: 1, ChargedUntil: at(17)}}})
+	r.lead(r.site)
+	if after := usage(); before < 4*19 || after < 4*6.9 || after > 4*7 {
+		t.Errorf("its owner's usage is %v, and then %v", before, after)
+	}
+}

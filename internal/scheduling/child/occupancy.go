@@ -138,6 +138,14 @@ func (y *occupancy) spend(owner *planner.Member, nodeSeconds float64) {
 	y.saveUsage(owner)
 }
 
+// refund takes back a charge, as far as it has not decayed.
+func (y *occupancy) refund(owner *planner.Member, nodeSeconds float64) {
+	y.planner.Tree.Decay(y.env.Now())
+	past, _ := y.planner.Tree.Past(owner)
+	y.spend(owner, -min(nodeSeconds, past))
+	y.planner.Replan()
+}
+
 func (y *occupancy) count(o *occupant, sign int32) {
 	if planner.Total(o.take) < o.nodes {
 		y.planner.DrainingChanged()

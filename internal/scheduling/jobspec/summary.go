@@ -76,6 +76,14 @@ func Used(nodes int32, run *wire.RunStatus) float64 {
 	return shown
 }
 
+// Excess returns how much of an ended run's node-seconds came after a time, which may be zero for none.
+func Excess(nodes int32, run *wire.RunStatus, until core.Time) float64 {
+	if until == 0 || run.GetStarted() == 0 || core.Time(run.Ended).Sub(until) <= core.MaxClockError {
+		return 0
+	}
+	return max(0, Used(nodes, run)-float64(nodes)*max(0, until.Sub(core.Time(run.Started)).Seconds()))
+}
+
 // UsedSoFar returns the node-seconds of a run that is being stopped, up to a time or its last word.
 // They stand for its charge until it has ended.
 func UsedSoFar(nodes int32, run *wire.RunStatus, until core.Time) float64 {

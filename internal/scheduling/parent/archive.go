@@ -56,22 +56,6 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	return s
 }
 
-// chargeUnended charges a workflow's running pieces for their time so far, since it may be billed before they have ended.
-func (p *Parent) chargeUnended(w *workflow, job *tuttiv1.Job) {
-	runs := w.runs()
-	for _, pt := range w.parts {
-		until := p.env.Now()
-		if !pt.link.open {
-			until = pt.link.closedAt
-		}
-		for _, piece := range pt.pieces {
-			if run := runs[piece]; !notStarted(run) && run.Ended == 0 {
-				job.Runs[piece].NodeSeconds = new(jobspec.UsedSoFar(w.spec.Pieces[piece].Nodes, run, until))
-			}
-		}
-	}
-}
-
 // used returns the node-seconds of w's attempts, the current one's ended pieces included.
 func (w *workflow) used() float64 {
 	used := w.row.NodeSeconds

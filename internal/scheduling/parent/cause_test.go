@@ -300,12 +300,23 @@ func TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage(t *testing.T) {
 	r.until(130)
 	r.report(a, script)
 	r.report(b, other)
-	r.wantState(tuttiv1.State_STATE_COMPLETED, "")
-	var wrong error
-	if used := r.job().Runs[1].GetNodeSeconds(); used > 10*(2+core.KillGrace.Seconds()) {
-		wrong = fmt.Errorf("ten nodes are charged %g node-seconds for a script of 2 s", used)
+	for range 2 {
+		r.wantState(tuttiv1.State_STATE_COMPLETED, "")
+		if used := r.job().Runs[1].GetNodeSeconds(); used < 10*2 || used > 10*(2+core.KillGrace.Seconds()) {
+			t.Errorf("ten nodes are charged %g node-seconds for a script of 2 s", used)
+		}
+		var told float64
+		for _, sent := range r.drain() {
+			if forget := sent.Message.GetToChild().GetForget(); forget != nil && sent.To.Group == b {
+				told = math.Round(since(forget.ChargedUntil))
+			}
+		}
+		if told != 107 {
+			t.Errorf("their cluster is told to charge them until %v", told)
+		}
+		r.failOver() // The order to forget it is lost.
+		r.open(b, other)
 	}
-	knownbug.Expect(t, "a hetjob's other pieces are charged until they are told to stop", wrong)
 }
 
 func TestAHetjobsOtherPiecesAreToldOfALateScript(t *testing.T) {

@@ -23,16 +23,16 @@ func (p *Parent) giveUp(w *workflow, why string) {
 			p.observer.GaveUp()
 		}
 	}
-	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
+	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, 0)
 	p.restart(w, why)
 }
 
 // leaveAttempt is called as an attempt stops being current. Children that are
 // out of reach get the same from reconcile, whenever they return.
-func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome) {
+func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil core.Time) {
 	for _, pt := range w.parts {
 		if pt.ended() {
-			p.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces)
+			p.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces, chargedUntil)
 		} else {
 			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
@@ -40,9 +40,9 @@ func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome) {
 }
 
 // forgetIfHeard lets a child forget an attempt that has ended, unless it may yet correct it.
-func (p *Parent) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) {
+func (p *Parent) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus, chargedUntil core.Time) {
 	if !slices.ContainsFunc(pieces, unheard) {
-		p.sendForget(l, job, attempt)
+		p.sendForget(l, job, attempt, chargedUntil)
 	}
 }
 
@@ -187,7 +187,7 @@ func outcomeFor(state tuttiv1.State) wire.Outcome {
 func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCode int32) {
 	ended := p.env.Now()
 	if w.begun() && state != tuttiv1.State_STATE_CANCELLED {
-		ended = p.endOf(w.runs())
+		ended = p.endWithScript(w, p.endOf(w.runs()))
 	}
 	p.finishAt(w, ended, state, reason, exitCode)
 }
@@ -207,8 +207,12 @@ func (p *Parent) endOf(runs []*wire.RunStatus) (ended core.Time) {
 func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, reason string, exitCode int32) {
 	p.dropRound(w)
 	p.dropFallback(w)
+	var until core.Time
+	if w.begun() {
+		until = chargedUntil(p.task(w, 0).Script, state, ended)
+	}
 	if w.offered > 0 {
-		p.leaveAttempt(w, outcomeFor(state))
+		p.leaveAttempt(w, outcomeFor(state), until)
 	}
 	smooth := state == tuttiv1.State_STATE_COMPLETED && w.row.Stage != rows.ParentProgress_STAGE_STOPPING && !p.task(w, 0).Script.GetHetjob() &&
 		!w.anyRun(func(run *wire.RunStatus) bool { return run.Outcome != wire.Outcome_OUTCOME_COMPLETED })
@@ -230,7 +234,7 @@ func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	p.announce(w, state, start, reason)
 	job := w.job()
 	job.Ended, job.ExitCode = ended.Seconds(), exitCode
-	p.chargeUnended(w, job)
+	p.chargeLastAttempt(w, job, until)
 	job.Summary = proto.CloneOf(job.Summary)
 	job.Summary.Recorded = p.env.Now().Seconds()
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
@@ -255,19 +259,21 @@ func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
 // closeAttempt takes a report of the end of an attempt that is not current. A finished
 // workflow's last attempt may end, or be corrected, after it is archived.
 func (p *Parent) closeAttempt(l *link, report *wire.Report) {
+	var until core.Time
 	if len(report.Pieces) > 0 {
 		p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
 		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
+			until = chargedUntil(job.Spec.Pieces[0].Script, job.Summary.State, core.TimeOf(job.Ended))
 			for _, run := range report.Pieces {
 				// A hold that was never decided on may have been on another of the piece's clusters.
 				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name {
-					job.Runs[run.Piece] = jobspec.PieceRun(piece.Nodes, run)
+					job.Runs[run.Piece] = chargedRun(piece.Nodes, run, until)
 				}
 			}
 			archive.Put(p.env, report.Job, job)
 		}
 	}
-	p.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces)
+	p.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces, until)
 	if !slices.ContainsFunc(report.Pieces, fenced) {
 		p.gone(l, report.Job, report.Attempt)
 	}

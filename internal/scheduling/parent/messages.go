@@ -1,6 +1,9 @@
 package parent
 
-import "tutti/internal/contract/wire"
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
 
 func (p *Parent) sendDecline(pt *part, apart bool) {
 	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Decline{Decline: &wire.Decline{Job: pt.known().Job, Apart: apart}}})
@@ -48,6 +51,6 @@ func (p *Parent) sendRelease(l *link, job uint64, attempt uint32, outcome wire.O
 	p.send(l, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
 }
 
-func (p *Parent) sendForget(l *link, job uint64, attempt uint32) {
-	p.send(l, &wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: job, Attempt: attempt}}})
+func (p *Parent) sendForget(l *link, job uint64, attempt uint32, chargedUntil core.Time) {
+	p.send(l, &wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: job, Attempt: attempt, ChargedUntil: int64(chargedUntil)}}})
 }

@@ -24,7 +24,7 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	for _, run := range runs {
 		event.Nodes = append(event.Nodes, run.GetNodes())
 	}
-	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE)
+	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, 0)
 	p.noteLoss(w)
 	p.lobby.Ran(w.row.Ticket, w.forLobby().Started)
 	p.restart(w, why)

@@ -86,7 +86,7 @@ func (p *Parent) join(w *workflow, r *round, pt *part, hold *wire.Hold) {
 // turnAway undoes join, once the hold has been aborted.
 func (p *Parent) turnAway(w *workflow, pt *part) {
 	if pt.ended() {
-		p.sendForget(pt.link, w.id, w.row.Attempt)
+		p.sendForget(pt.link, w.id, w.row.Attempt, 0)
 	}
 	p.sendWithdraw(w, pt)
 	delete(pt.link.parts, w.id)

@@ -100,14 +100,18 @@ func (p *Parent) scriptCompleted(w *workflow, runs []*wire.RunStatus) bool {
 // outage lets it reach its limit or the end of its lease, the work is done all the same.
 func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, piece int) bool {
 	script, run := runs[0], runs[piece]
-	exited := script.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED || script.GetOutcome() == wire.Outcome_OUTCOME_FAILED && !script.Released
-	if piece == 0 || notStarted(run) || !exited || !p.task(w, 0).Script.GetHetjob() {
+	if piece == 0 || notStarted(run) || !exited(script) || !p.task(w, 0).Script.GetHetjob() {
 		return false
 	}
 	exit := &wire.End{Outcome: script.Outcome, At: int64(jobspec.Stopped(script))}
 	end := &wire.End{Outcome: run.Outcome, At: int64(jobspec.Stopped(run))}
 	unseen := end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && jobspec.ExitedUnseenBefore(exit.At, script.HeldUp, end.At)
 	return unseen || slices.Contains(script.WholePieces, int32(piece)) || p.scriptCompleted(w, runs) && jobspec.Cause(exit, end) == 0
+}
+
+// exited reports whether a piece's script has come to its own end.
+func exited(run *wire.RunStatus) bool {
+	return run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED || run.GetOutcome() == wire.Outcome_OUTCOME_FAILED && !run.Released
 }
 
 func verdictOn(piece int, run *wire.RunStatus, partEnded bool) verdict {

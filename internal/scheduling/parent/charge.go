@@ -1,0 +1,58 @@
+package parent
+
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A workflow's charge is the sum of what its pieces report, with two exceptions. One that is cancelled is in
+// the history before they have ended. A hetjob's pieces may stand by for long after it has ended with its script.
+
+// endWithScript returns a workflow's end, given that of its last piece. After a hetjob's script has exited, its
+// tasks have a grace, and so have their nodes. A piece that lasted longer had not been told.
+func (p *Parent) endWithScript(w *workflow, last core.Time) core.Time {
+	script := w.runs()[0]
+	gone := core.Time(script.GetScriptEnded())
+	if gone != 0 && exited(script) && p.task(w, 0).Script.GetHetjob() && last.Sub(gone) > 2*core.KillGrace {
+		return gone.Add(core.KillGrace)
+	}
+	return last
+}
+
+// chargedUntil returns the time after which no piece of a finished workflow's last attempt counts, or zero.
+func chargedUntil(first *tuttiv1.Script, state tuttiv1.State, ended core.Time) core.Time {
+	if first.GetHetjob() && state != tuttiv1.State_STATE_CANCELLED {
+		return ended
+	}
+	return 0
+}
+
+func chargedRun(nodes int32, status *wire.RunStatus, until core.Time) *tuttiv1.PieceRun {
+	run := jobspec.PieceRun(nodes, status)
+	if run.NodeSeconds != nil {
+		*run.NodeSeconds -= jobspec.Excess(nodes, status, until)
+	}
+	return run
+}
+
+// chargeLastAttempt sets the node-seconds of the runs with which a workflow is archived.
+func (p *Parent) chargeLastAttempt(w *workflow, job *tuttiv1.Job, until core.Time) {
+	runs := w.runs()
+	for _, pt := range w.parts {
+		heard := p.env.Now()
+		if !pt.link.open {
+			heard = pt.link.closedAt
+		}
+		for _, piece := range pt.pieces {
+			switch run, nodes := runs[piece], w.spec.Pieces[piece].Nodes; {
+			case notStarted(run):
+			case run.Ended == 0:
+				job.Runs[piece].NodeSeconds = new(jobspec.UsedSoFar(nodes, run, heard))
+			default:
+				job.Runs[piece] = chargedRun(nodes, run, until)
+			}
+		}
+	}
+}
