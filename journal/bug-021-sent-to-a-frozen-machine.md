@@ -11,4 +11,5 @@
 **Cost.** One more round trip and write before such a job starts.
 
 **What is left** is a machine that dies between its answer and the order, a few milliseconds for an ordinary job. It cannot be closed: whichever message is the last, a machine that dies just before it
-and one that dies just after starting the script look the same. `TestAJobIsKnownNotToHaveRunIfItsMachineDiesJustBeforeItsOrderArrives` is expected to fail.
+and one that dies just after starting the script look the same. Nor does it help if the machine returns with no record of the script, since it may have come back on an old or empty disk.
+`TestAJobIsKnownNotToHaveRunIfItsMachineDiesJustBeforeItsOrderArrives` is expected to fail.

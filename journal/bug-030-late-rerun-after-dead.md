@@ -9,6 +9,7 @@
 those jobs are running. That gave 120 s in the simulator. It fits what was noted of the 103 s, where the cluster seemed full, but for those two runs it is inferred.
 
 **Why it stays.** Tutti stops no running job for another. Keeping the nodes idle for ten minutes, in case an admin speaks, would go against promise 4, by which a job starts when its reserved start is now.
+Lending only to jobs that could be stopped would need preemption, and nothing tells a scheduler in advance which machine will be declared dead.
 The job is requeued at once, at its old rank, and takes the first room there is.
 
 `TestAJobRunsAgainSoonAfterItsMachineIsDeclaredDeadThoughItsNodesWereLent` is expected to fail.

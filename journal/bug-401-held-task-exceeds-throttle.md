@@ -6,11 +6,21 @@
 
 **Cause.** A held task gave up its seat unless its present attempt had begun. The lobby knew nothing of fences.
 
-**Fix, in part.** A task that Tutti holds for its lost tries leaves the queue, and keeps its seat until the fence is lifted. That goes for ensembles too.
+**Fix, in part.** A task that is held as it is requeued leaves the queue, and keeps its seat until the fence is lifted. That covers a hold for lost tries, one for a completion in doubt, and one that was asked for
+while the task was running. It goes for ensembles too. What is left is a hold that is asked for during the fence, while the task's reason says where it may be running.
 
-**What failed.** At first every held task kept its seat. But the last release's manual promises that a held task gives up its turn, and that is how an owner gets an array past a dead machine without losing the task.
-The script that first showed [the parent's crash](bug-056-cancelled-fenced-task.md) does just that, and could no longer run. The two cannot both hold, so a hold that a person asks for frees the seat as it did.
+**Why that is left.** The last release promises both that a throttle is never exceeded, and that a held task gives up its turn. Take two such holds, one with the machine dead and one with it cut off and running the script.
+The schedulers have heard the same in both, so the next task starts in both or in neither.
 
-**Tests.** `TestATaskThatIsHeldForItsTriesKeepsItsSeatWhileItMayBeRunning`. `TestKnownHoldingALostTaskLetsTheNextRunBesideIt` is expected to fail.
+| Option | What it breaks |
+| --- | --- |
+| Free the seat at once, as now | The throttle, if the machine is alive. The promise counts no held task, but the script runs all the same |
+| Free it at the fence | The turn, for 12 minutes. We built this, and undid it: it is how an owner gets an array past a dead machine without losing the task, and the script that first showed [the parent's crash](bug-056-cancelled-fenced-task.md) relies on it |
+| Refuse the hold, or answer it at the fence | The same script, and holding a queued job |
+| Stop the script first | Nothing can reach a machine that is cut off |
+
+An owner who needs the throttle can leave the task queued, or cancel it.
+
+**Tests.** `TestATaskThatIsHeldForItsTriesKeepsItsSeatWhileItMayBeRunning` and `TestATaskThatWasHeldWhileItRanKeepsItsSeatWhileItMayBeRunning`. `TestKnownHoldingALostTaskLetsTheNextRunBesideIt` is expected to fail.
 
 **Cost.** The next task waits for the fence, as it does after a cancel. A saved ticket has one more possible value.

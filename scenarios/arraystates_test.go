@@ -95,6 +95,21 @@ func TestATaskThatIsHeldForItsTriesKeepsItsSeatWhileItMayBeRunning(t *testing.T)
 	})
 }
 
+func TestATaskThatWasHeldWhileItRanKeepsItsSeatWhileItMayBeRunning(t *testing.T) {
+	withSerialArray(t, func(s *stage, group string, task func(int) *tuttiv1.Job) {
+		ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: task(0).Summary.ArrayId, Held: new(true)})
+		ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: task(1).Summary.Id, Held: new(false)})
+		s.silence(trace.Isolate, task(0).Runs[0].Nodes, 0)
+		s.RunUntil(220)
+		if first, second := task(0).Summary, task(1).Summary; first.Cause != tuttiv1.Cause_CAUSE_HELD || second.Cause != tuttiv1.Cause_CAUSE_THROTTLE {
+			s.t.Fatalf("during the fence they are %v and %v", first, second)
+		}
+		if s.RunUntil(15 * minute); task(1).Summary.State != running {
+			s.t.Errorf("after the fence, the next is %v", task(1).Summary)
+		}
+	})
+}
+
 func TestKnownHoldingALostTaskLetsTheNextRunBesideIt(t *testing.T) {
 	withSerialArray(t, func(s *stage, group string, task func(int) *tuttiv1.Job) {
 		s.silence(trace.Isolate, task(0).Runs[0].Nodes, 0)

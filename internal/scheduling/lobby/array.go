@@ -79,15 +79,10 @@ func (a *array) seat(t *rows.Ticket) {
 	}
 }
 
-// reseat seats a task afresh. One that has begun stays inside, and so does one that may still be
-// running and that nobody asked to hold.
+// reseat seats a task afresh. One that has begun stays inside.
 func (l *Lobby) reseat(a *array, id uint64, job Job) {
 	t := revised(job.Ticket)
-	switch {
-	case job.Begun:
-	case job.Fenced && t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES && seated(t):
-		t.Outside = heldInSeat
-	default:
+	if !job.Begun {
 		if seated(t) {
 			a.inside--
 		}
