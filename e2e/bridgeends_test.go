@@ -70,6 +70,15 @@ func TestBridgeWaitsOutAnEpilogForSlurmsVerdict(t *testing.T) {
 	s.wantOneRun()
 }
 
+func TestBridgeLearnsOfAScancelIfItGoesDownDuringTheEpilog(t *testing.T) {
+	epilog := openFolder(t) + "/epilog"
+	check(t, os.WriteFile(epilog, []byte("#!/bin/sh\nsleep 15\n"), 0o755))
+	s := newBridgedSite(t, true, "Epilog="+epilog, "MinJobAge=40")
+	id := s.cancelPiece(s.awaitReaper)
+	time.Sleep(4 * time.Second) // The pilot has told of its end, and been dismissed.
+	s.wantCancelledOnceForgotten(id, s.kill(ash, trace.AllReplicas))
+}
+
 func TestBridgeLearnsOfAScancelThatSlurmHasForgotten(t *testing.T) {
 	for name, change := range map[string]string{"under its own name": "Comment=ocean", "renamed": "JobName=ocean"} {
 		t.Run(name, func(t *testing.T) {

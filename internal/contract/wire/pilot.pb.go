@@ -286,7 +286,9 @@ type PilotOrders struct {
 	Signals   *Signals `protobuf:"bytes,5,opt,name=signals,proto3" json:"signals,omitempty"`
 	// Alert says that go may follow. From then on a bridge cannot tell by itself whether the
 	// piece has started, so the pilot owes it a receipt even if it never does.
-	Alert         bool `protobuf:"varint,6,opt,name=alert,proto3" json:"alert,omitempty"`
+	Alert bool `protobuf:"varint,6,opt,name=alert,proto3" json:"alert,omitempty"`
+	// Receipt has a dismissed pilot leave one all the same. Slurm says why it ended a job only once the pilot has gone.
+	Receipt       bool `protobuf:"varint,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +361,13 @@ func (x *PilotOrders) GetSignals() *Signals {
 func (x *PilotOrders) GetAlert() bool {
 	if x != nil {
 		return x.Alert
+	}
+	return false
+}
+
+func (x *PilotOrders) GetReceipt() bool {
+	if x != nil {
+		return x.Receipt
 	}
 	return false
 }
@@ -457,14 +466,15 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04kill\x18\t \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x18\n" +
 	"\asignals\x18\n" +
 	" \x01(\rR\asignals\x12\x18\n" +
-	"\aalerted\x18\v \x01(\bR\aalertedJ\x04\b\x05\x10\x06\"\xdd\x01\n" +
+	"\aalerted\x18\v \x01(\bR\aalertedJ\x04\b\x05\x10\x06\"\xf7\x01\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
 	"\x04kill\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x1c\n" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\x12-\n" +
 	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x14\n" +
-	"\x05alert\x18\x06 \x01(\bR\x05alert\"d\n" +
+	"\x05alert\x18\x06 \x01(\bR\x05alert\x12\x18\n" +
+	"\areceipt\x18\a \x01(\bR\areceipt\"d\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +

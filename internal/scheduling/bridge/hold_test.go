@@ -107,6 +107,26 @@ func TestDownNodeIsReplacedAndTheStartIsKept(t *testing.T) {
 	}
 }
 
+func TestNodesThatSlurmHasYetToHearFromCostNoStart(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 3), 675)
+	r.until(10)
+	r.slurm.did = nil
+	hush := func(unheard bool, nodes ...int) {
+		for _, n := range nodes {
+			r.slurm.state.Nodes[n].Down, r.slurm.state.Nodes[n].Unheard = unheard, unheard
+		}
+	}
+	hush(true, 0, 1, 2, 3)
+	r.until(540)
+	if r.wantDone(""); r.report().Phase != wire.Phase_PHASE_COMMITTED {
+		t.Fatalf("the report is %v", r.report())
+	}
+	hush(false, 0, 2, 3)
+	r.until(545)
+	r.wantDone("unreserve 1000-1-1, reserve 1000-1-2 n[0,2-3] from 600")
+}
+
 func TestOnlyWhatHasALabelAndNoUseIsRemoved(t *testing.T) {
 	r := newRig(t, running(1, 600, 0), pending(2, 4, 60, 600, 0, 1, 2, 3))
 	r.commit(partOf(1000, 1), 75)

@@ -25,7 +25,7 @@ func (b *book) inspect(h *hold) {
 		}
 	}
 	if t := h.row.Tentative; t != nil {
-		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" {
+		if r := t.Reservation; h.refused[r.Number] != nil || h.flaw(r) != "" || h.hasUnheard(r) {
 			b.dropTentative(h)
 			b.report(h)
 		} else if h.seen[r.Number] != 0 {
@@ -40,7 +40,15 @@ func (b *book) inspect(h *hold) {
 		b.replaceNodes(h, flaw)
 	} else if delayed := b.delayedBy(h, r); delayed != 0 {
 		b.bar(h, fmt.Sprintf("its hold delayed Slurm's job %d, which ranks higher", delayed))
+	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.LeadTime) {
+		// Such a node may yet come in time, so the hold stays if no other can be had.
+		b.moveNodes(h)
 	}
+}
+
+func (h *hold) hasUnheard(r *reservation) bool {
+	nodes, _ := h.view.find(r.Nodes...)
+	return slices.ContainsFunc(nodes, func(n int32) bool { return h.view.Nodes[n].Unheard })
 }
 
 // flaw says why a reservation's nodes will not all be there for it, or returns "".
@@ -53,7 +61,7 @@ func (h *hold) flaw(r *reservation) string {
 	from := max(core.Time(r.From), floor(v.at))
 	for _, n := range nodes {
 		switch node := v.Nodes[n]; {
-		case node.Down:
+		case node.Down && !node.Unheard:
 			return "its node " + node.Name + " is down"
 		case node.Drained && !h.atGate():
 			return "its node " + node.Name + " is drained"
@@ -67,9 +75,16 @@ func (h *hold) flaw(r *reservation) string {
 	return ""
 }
 
-// replaceNodes keeps a promised start on other nodes. Like a running job, it need not give
-// way to higher jobs for that, but it does if it can.
+// replaceNodes gives a hold other nodes, or else gives it up.
 func (b *book) replaceNodes(h *hold, flaw string) {
+	if !b.moveNodes(h) {
+		b.giveUp(h, flaw)
+	}
+}
+
+// moveNodes keeps a promised start on other nodes. Like a running job, it need not give
+// way to higher jobs for that, but it does if it can.
+func (b *book) moveNodes(h *hold) (moved bool) {
 	if h.row.Tentative != nil {
 		b.dropTentative(h)
 	}
@@ -81,13 +96,13 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 		r = b.reserveOn(b.board(h.id.Job), needs, s)
 	}
 	if r == nil || h.start().Sub(b.env.Now()) < leastLeadTime {
-		b.giveUp(h, flaw)
-		return
+		return false
 	}
 	h.number(r)
 	b.dropPieces(h)
 	h.row.Phase, h.row.Pieces, h.row.Committed.Reservation = placed, nil, r
 	h.save()
+	return true
 }
 
 // A ban says until when a workflow may have no hold, and why its last was given up.

@@ -273,7 +273,8 @@ func (p *piece) passOrders() {
 	switch kill := cmp.Or(p.row.Status.Outcome, row.Kill); {
 	case p.row.Ending != nil || row.Phase == ended:
 		if p.mayLeave() {
-			p.answer(&wire.PilotOrders{Dismissed: true})
+			j := p.job()
+			p.answer(&wire.PilotOrders{Dismissed: true, Receipt: row.Phase == going && !p.settled() && j != nil && j.State == Completing})
 		}
 	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
 		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {

@@ -79,6 +79,8 @@ type Node struct {
 	// Down and Drained nodes take no job, for Reason.
 	Down, Drained bool
 	Reason        string
+	// Unheard marks a Down node that Slurm has not given up. Every idle one is, just after the controller starts.
+	Unheard bool
 }
 
 // A JobState is where a Slurm job is in its life.

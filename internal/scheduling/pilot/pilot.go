@@ -101,7 +101,7 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	p.leaveAt, p.arm.Patience = p.answered.Add(Patience), int64(Patience)
 	switch {
 	case orders.Dismissed:
-		p.dismissed = true
+		p.dismissed, p.receipt.asked = true, orders.Receipt
 		p.Stop(wire.Outcome_OUTCOME_KILLED_ALONE)
 	case orders.Kill != wire.Outcome_OUTCOME_UNSPECIFIED:
 		p.Stop(orders.Kill)
@@ -170,5 +170,5 @@ func (p *Pilot) Done() (code int32, done bool) {
 		return 0, false
 	}
 	told := p.dismissed || p.receipt.kept
-	return exitCode(state, told), told || p.env.Now() >= p.leaveAt && !p.owesReceipt()
+	return exitCode(state, told), (told || p.env.Now() >= p.leaveAt) && !p.owesReceipt()
 }

@@ -45,18 +45,25 @@ type receipt struct {
 	saved core.Time
 	// filed is set once no more tries are needed, and kept if the bridge is then sure to see it.
 	filed, kept bool
+	// asked is set if the bridge has the ending, and wants a receipt for the reaper to write on.
+	asked bool
 }
 
 // owesReceipt reports whether the bridge may never hear of the end in any other way.
 func (p *Pilot) owesReceipt() bool {
-	return p.next.Share.GetPhase() == wire.ShareState_PHASE_ENDED && (p.next.Alerted || p.opens != 0) && !p.dismissed && !p.receipt.filed
+	return p.next.Share.GetPhase() == wire.ShareState_PHASE_ENDED && (p.next.Alerted || p.opens != 0) &&
+		(!p.dismissed || p.receipt.asked) && !p.receipt.filed
 }
 
 func (p *Pilot) advanceReceipt() (next core.Time) {
 	if !p.owesReceipt() {
 		return core.Never
 	}
-	if due := max(p.receipt.due, p.answered.Add(receiptAfter)); p.env.Now() < due {
+	due := p.receipt.due
+	if !p.receipt.asked {
+		due = max(due, p.answered.Add(receiptAfter))
+	}
+	if p.env.Now() < due {
 		return due
 	}
 	p.receipt.due = core.Never
@@ -84,7 +91,7 @@ func (p *Pilot) Filed(result Filing) {
 	case result == Made || r.saved == 0:
 		r.saved = now.Add(SaveTime)
 		// An attempt that was stopped runs again anyway, so its nodes do not wait for the disk.
-		r.filed = !ByItself(p.next.Share.Outcome)
+		r.filed = r.asked || !ByItself(p.next.Share.Outcome)
 	default:
 		r.filed, r.kept = now >= r.saved, now >= r.saved
 	}

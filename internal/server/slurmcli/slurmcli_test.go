@@ -139,6 +139,15 @@ n3: 32 CPUs, 1G memory; down false, drained "bad | disk"
 	}
 }
 
+func TestANodeThatSlurmHasNotGivenUpIsOnlyUnheard(t *testing.T) {
+	for state, unheard := range map[string]bool{"unknown": true, "unknown*": true, "idle*": true, "down*": false, "down": false} {
+		s, err := canned(t, "n1¦"+state+"¦32¦1024¦0¦(null)¦(null)¦none¦n1¦", "", "").Scan(nil)
+		if err != nil || !s.Nodes[0].Down || s.Nodes[0].Unheard != unheard {
+			t.Errorf("%s gives %+v: %v", state, s, err)
+		}
+	}
+}
+
 func TestExitCodeIsReadAsEachVersionPrintsIt(t *testing.T) {
 	for text, want := range map[string]int32{"0": 0, "1792": 7, "9": 137, "0:0": 0, "7:0": 7, "255:0": 255, "0:9": 137} {
 		if got := (record{"exit_code": text}).exitCode(); got != want {
