@@ -10,10 +10,6 @@ import (
 	"tutti/internal/contract/site"
 )
 
-// DecayStep is how often usage decays. Between steps, ranks change only when
-// jobs do.
-const DecayStep = time.Minute
-
 // A Tree holds usage and queued items. T is the items' payload.
 type Tree[T any] struct {
 	root      Node[T]
@@ -110,9 +106,13 @@ func (t *Tree[T]) grow(parent *Node[T], account, user string, weight float64) *N
 	return node
 }
 
+// DecayStep is how often usage decays, which keeps it within 1% of its true value.
+// Between steps, ranks change only when jobs do.
+func (t *Tree[T]) DecayStep() time.Duration { return min(t.halfLife/100, time.Minute) }
+
 // Decay brings past usage up to date.
 func (t *Tree[T]) Decay(now core.Time) {
-	if now.Sub(t.decayedAt) < DecayStep {
+	if now.Sub(t.decayedAt) < t.DecayStep() {
 		return
 	}
 	factor := t.factor(t.decayedAt, now)

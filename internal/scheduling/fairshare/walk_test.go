@@ -232,3 +232,19 @@ func TestUsageHalvesAndSurvivesARestart(t *testing.T) {
 		t.Errorf("b has a quarter of a's shares and usage, so it should be level: %v", b)
 	}
 }
+
+func TestUsageHalvesOnTimeWhateverTheHalfLife(t *testing.T) {
+	for _, halfLife := range []time.Duration{time.Second, time.Minute, time.Hour, 7 * 24 * time.Hour} {
+		tree := NewTree[struct{}](nil, halfLife)
+		member := tree.Member("", "ann")
+		member.Spend(1000)
+		for now := time.Duration(0); now < 10*halfLife; now += halfLife / 333 {
+			tree.Decay(core.Time(now))
+			want := 1000 * math.Exp2(-float64(now)/float64(halfLife))
+			if got, _ := tree.Past(member); math.Abs(got-want) > want/100 {
+				t.Errorf("with a half-life of %v, usage is %v after %v, want %v", halfLife, got, now, want)
+				break
+			}
+		}
+	}
+}

@@ -6,7 +6,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
-	"tutti/internal/scheduling/fairshare"
 )
 
 // Passes share one loop with heartbeats, gos and leases. So they run in slices, rest
@@ -179,7 +178,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 	case end == outOfWork && c.long != pass:
 		p.replanIn(max(copyRest, c.patience()))
 	case roomNow:
-		p.replanIn(fairshare.DecayStep)
+		p.replanIn(max(p.Tree.DecayStep(), afterStarts, c.patience()))
 	}
 	cost := time.Duration(work) * workTime
 	if s.focus == nil {
