@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -39,6 +40,8 @@ const (
 	formatVersion = 1
 )
 
+var errDamaged = errors.New("damaged")
+
 func (f folder) path(name string) string { return filepath.Join(string(f), name) }
 
 func (f folder) create(spec *rows.WatchdogSpec) error {
@@ -58,11 +61,13 @@ func (f folder) create(spec *rows.WatchdogSpec) error {
 
 func (f folder) spec() (*rows.WatchdogSpec, error) {
 	spec := &rows.WatchdogSpec{}
-	if err := f.read(specFile, spec); err != nil {
+	switch err := f.read(specFile, spec); {
+	case err != nil:
 		return nil, err
-	}
-	if spec.Version != formatVersion {
+	case spec.Version > formatVersion:
 		return nil, fmt.Errorf("%s has format %d, and this program reads format %d", f.path(specFile), spec.Version, formatVersion)
+	case spec.Order == nil || spec.Scratch == "": // A file that is cut between two fields still parses.
+		return nil, fmt.Errorf("%s is %w", f.path(specFile), errDamaged)
 	}
 	return spec, nil
 }
@@ -83,7 +88,7 @@ func (f folder) read(name string, m proto.Message) error {
 		return err
 	}
 	if err := proto.Unmarshal(data, m); err != nil {
-		return fmt.Errorf("reading %s: %w", f.path(name), err)
+		return fmt.Errorf("%s is %w: %w", f.path(name), errDamaged, err)
 	}
 	return nil
 }

@@ -129,8 +129,8 @@ func (s *Scripts) guards(f folder) bool {
 
 func (s *Scripts) adopt(f folder) error {
 	spec, err := f.spec()
-	if errors.Is(err, fs.ErrNotExist) {
-		// It was being made or removed, so it has no watchdog.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+		// It was being made or removed, or is as good as lost. A watchdog that finds it gone stops its script.
 		return os.RemoveAll(string(f))
 	}
 	if err != nil {

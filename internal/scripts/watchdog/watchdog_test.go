@@ -196,6 +196,44 @@ func TestAnAgentWithAnEmptyDiskWaitsForItsOldScripts(t *testing.T) {
 	r.wantGone(pids)
 }
 
+func TestADamagedRecordCountsAsLost(t *testing.T) {
+	for name, content := range map[string]string{"empty": "", "garbled": "\xff\xff", "cut after its version": "\x08\x01"} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, "echo $$ >> pids; sleep 600")
+			other := proto.CloneOf(r.order)
+			other.Share++
+			r.scripts.Start(r.order)
+			r.scripts.Start(other)
+			pids, record := r.pids(2), r.scripts.handles[r.order.Share].folder.path(specFile)
+			r.scripts.Close()
+			whole, err := os.ReadFile(record)
+			if err = errors.Join(err, os.WriteFile(record, []byte(content), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			if err := StopAll(r.dir); err != nil {
+				t.Fatal(errors.Join(err, os.WriteFile(record, whole, 0o600)))
+			}
+			r.wantGone(pids)
+			r.open()
+			news := r.scripts.News()
+			if len(news) != 2 || news[0].Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || news[1].Outcome != news[0].Outcome {
+				t.Errorf("a new agent hears %v", news)
+			}
+		})
+	}
+}
+
+func TestARecordOfANewerFormatIsKept(t *testing.T) {
+	f := folder(filepath.Join(t.TempDir(), "7"))
+	if err := f.create(&rows.WatchdogSpec{Version: formatVersion + 1}); err != nil {
+		t.Fatal(err)
+	}
+	_, refusal := Open(filepath.Dir(string(f)), nil)
+	if _, err := os.Stat(f.path(specFile)); refusal == nil || err != nil {
+		t.Errorf("Open returned %v, and the record gives %v", refusal, err)
+	}
+}
+
 // reboot opens the scripts as if the report had been written before the machine restarted.
 func (r *rig) reboot(report *rows.WatchdogReport) *wire.ShareState {
 	w := r.scripts.handles[r.order.Share]
