@@ -35,9 +35,10 @@ func (f *Fleet) announceUnfit() {
 }
 
 // hearFit resumes the nodes of a machine that has mended. An admin's drain stays.
-func (f *Fleet) hearFit(p *peer) { f.drain(f.nodesOf(p, isUnfit), "") }
+func (f *Fleet) hearFit(p *peer) { f.drain(f.nodesOf(p, IsUnfit), "") }
 
-func isUnfit(reason string) bool { return strings.HasPrefix(reason, unfitReason) }
+// IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.
+func IsUnfit(reason string) bool { return strings.HasPrefix(reason, unfitReason) }
 
 // nodesOf returns an agent's nodes whose reason for being drained, or lack of one, passes a test.
 func (f *Fleet) nodesOf(p *peer, test func(reason string) bool) (nodes []int32) {
@@ -51,7 +52,7 @@ func (f *Fleet) nodesOf(p *peer, test func(reason string) bool) (nodes []int32) 
 
 // unfit lists the nodes that are drained because they cannot launch jobs.
 func (f *Fleet) unfit() []int32 {
-	return slices.DeleteFunc(slices.Sorted(slices.Values(f.drained)), func(n int32) bool { return !isUnfit(f.pool.nodes[n].drained) })
+	return slices.DeleteFunc(slices.Sorted(slices.Values(f.drained)), func(n int32) bool { return !IsUnfit(f.pool.nodes[n].drained) })
 }
 
 func (f *Fleet) checkUnfitSoon() {

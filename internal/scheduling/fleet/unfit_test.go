@@ -63,6 +63,17 @@ func TestAnUnfitMachineIsDrainedUntilItMends(t *testing.T) {
 	w.wantDrained("", "a fan", "", "")
 }
 
+func TestAnUnfitDrainThatCameWithAMovedNodeEndsToo(t *testing.T) {
+	const unfit = "it cannot launch jobs: its disk is full"
+	w, machine := withUnfit(t)
+	w.do(func(f *Fleet) { f.Drain([]int32{0}, unfit) })
+	w.pass(3 * unfitCheck)
+	w.wantDrained(unfit)
+	machine.mended = true
+	w.pass(unfitCheck)
+	w.wantDrained("")
+}
+
 func TestAPieceMovesOffAnUnfitMachine(t *testing.T) {
 	w, _ := withUnfit(t)
 	w.do(func(f *Fleet) {

@@ -44,6 +44,9 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 // A drained node leaves its run's Take, since the plan must not expect it back.
 func (f *Fleet) Drain(nodes []int32, reason string) {
 	f.drain(nodes, reason)
+	if IsUnfit(reason) { // It has followed its nodes from another cluster.
+		f.checkUnfitSoon()
+	}
 	f.finish()
 }
 
