@@ -105,6 +105,24 @@ func TestAnEditThatIsUndoneStillCounts(t *testing.T) {
 	sh.shows(sh.run(1, "up"), "roster.toml is missing or old")
 }
 
+func TestARestoreFromTheAuthorityAloneCanBeRepeated(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "restart", "--site", writeFile(t, "more.toml", strings.Replace(smallSite, "ash[1-4]", "ash[1-5]", 1)))
+	sh.run(0, "down")
+	for _, path := range []string{s.Folder.SiteFile(), s.Folder.RosterFile(), s.Folder.Credential()} {
+		check(t, os.Remove(path))
+	}
+
+	// The credential is written just after the site file.
+	check(t, os.Mkdir(s.Folder.Credential(), 0o700))
+	sh.shows(sh.run(1, "restore", "site.zip"), "credential.pem")
+	check(t, os.Remove(s.Folder.Credential()))
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	sh.shows(sh.run(0, "nodes"), `ash +idle .* ash\[1-4\]`)
+}
+
 func TestABackupNeedsNoReplicaToWriteAFile(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	// As on a full disk, the list of revocations can no longer be replaced.

@@ -109,13 +109,18 @@ func (p Process) Issue(authority *pki.Authority, addr core.Addr) error {
 // authority comes last. It marks the folder as complete, and its directory keeps an
 // older roster from giving out the same numbers again.
 func (f Folder) record(s *site.Site, text []byte, authority *pki.Authority) error {
-	data, err := authority.Encode()
-	if err == nil {
-		err = f.saveRoster(s)
-	}
+	err := f.saveRoster(s)
 	if err == nil {
 		err = errors.Join(WritePrivate(f.SiteFile(), text), f.renewCreator(authority))
 	}
+	if err != nil {
+		return err
+	}
+	return f.saveAuthority(authority)
+}
+
+func (f Folder) saveAuthority(authority *pki.Authority) error {
+	data, err := authority.Encode()
 	if err != nil {
 		return err
 	}

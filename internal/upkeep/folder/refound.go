@@ -29,7 +29,11 @@ func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mar
 		err = createProcesses(fresh, s, authority, Addrs(s), seed)
 	}
 	if err == nil {
-		err = errors.Join(f.SaveRevoked(authority), f.record(s, text, authority))
+		// A site file from the backup would not suit an authority that still knows of later edits.
+		err = errors.Join(f.SaveRevoked(authority), f.saveAuthority(authority))
+	}
+	if err == nil {
+		err = f.record(s, text, authority)
 	}
 	if err != nil {
 		return "", err
