@@ -42,6 +42,9 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		if err := launch.LearnRestore(cmd.Context(), s, revision); err != nil {
 			return err
 		}
+		if err := launch.EndOldDrains(cmd.Context(), s, revision); err != nil {
+			return err
+		}
 		if err := revision.Save(); err != nil {
 			return err
 		}
