@@ -28,17 +28,7 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: probe, Interval: probe, 
 
 // Guard makes an endpoint of a TCP listener, with a configuration from Lock.
 func Guard(listener net.Listener, lock *tls.Config) net.Listener {
-	return tls.NewListener(enduringListener{listener}, lock)
-}
-
-type enduringListener struct{ net.Listener }
-
-func (l enduringListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		endure(conn.(*net.TCPConn))
-	}
-	return conn, err
+	return tls.NewListener(&junction{Listener: listener, lock: lock, streams: map[streamName]*incoming{}}, lock)
 }
 
 // knock tries an endpoint once.
@@ -47,12 +37,13 @@ func knock(ctx context.Context, dialer net.Dialer, address string, lock *tls.Con
 	if err != nil {
 		return nil, err
 	}
-	endure(plain.(*net.TCPConn))
-	conn := tls.Client(plain, lock)
+	stream := newOutgoing(plain.(*net.TCPConn))
+	conn := tls.Client(stream, lock)
 	if err := conn.HandshakeContext(ctx); err != nil {
-		plain.Close()
+		stream.Close()
 		return nil, err
 	}
+	go stream.outrunCuts(plain.RemoteAddr().String(), lock)
 	return conn, nil
 }
 

@@ -32,18 +32,23 @@ func control(t *testing.T, socket syscall.Conn, do func(fd int) error) {
 	}
 }
 
+func dropAll(fd int) error {
+	filter := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, filter)
+}
+
 // cut makes a socket drop every packet that reaches it.
 func cut(t *testing.T, socket syscall.Conn) (heal func()) {
-	dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	control(t, socket, func(fd int) error {
-		return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
-	})
+	control(t, socket, dropAll)
 	return func() {
 		control(t, socket, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0) })
 	}
 }
 
-func socketOf(conn net.Conn) *net.TCPConn { return conn.(*tls.Conn).NetConn().(*net.TCPConn) }
+// socketOf returns the lane that a connection writes on.
+func socketOf(conn net.Conn) *net.TCPConn {
+	return conn.(*tls.Conn).NetConn().(interface{ current() *lane }).current().TCPConn
+}
 
 // awaitSocket waits until a connection's state, and the longest pause that it allows, meet a condition.
 func awaitSocket(t *testing.T, conn net.Conn, met func(info *unix.TCPInfo, longest time.Duration) bool) {

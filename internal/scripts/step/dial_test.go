@@ -77,7 +77,7 @@ func TestBothEndsOfAQuietStepOutlastACut(t *testing.T) {
 		t.Fatal(err)
 	}
 	for end, conn := range map[string]net.Conn{"caller": caller, "endpoint": <-accepted} {
-		file, err := conn.(*tls.Conn).NetConn().(*net.TCPConn).File()
+		file, err := socketOf(conn).File()
 		if err != nil {
 			t.Fatal(err)
 		}

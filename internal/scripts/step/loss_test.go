@@ -2,7 +2,6 @@ package step
 
 import (
 	"crypto/tls"
-	"io"
 	"net"
 	"syscall"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -112,34 +110,4 @@ func TestOutputThatWasBackedUpInACutComesSoonAfterTheHeal(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		t.Error("the output is still on its way")
 	}
-}
-
-func TestAnOlderKernelTriesAgainSoonAfterACut(t *testing.T) {
-	t.Parallel()
-	endpoint, accepted := openEndpoint(t)
-	caller, err := Dial(t.Context(), endpoint, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	node := <-accepted
-	defer node.Close()
-	defer caller.Close()
-	heal := cut(t, socketOf(caller))
-	if _, err := node.Write([]byte("x")); err != nil {
-		t.Fatal(err)
-	}
-	// Before Linux 6.15, asking for short pauses has no effect.
-	awaitSocket(t, node, func(_ *unix.TCPInfo, longest time.Duration) bool { return longest == briskRetry })
-	control(t, socketOf(node), func(fd int) error {
-		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int(usualRetry.Milliseconds()))
-	})
-	awaitSocket(t, node, func(info *unix.TCPInfo, _ time.Duration) bool {
-		return time.Duration(info.Rto)*time.Microsecond > 12*time.Second
-	})
-	heal()
-	if err := caller.SetReadDeadline(time.Now().Add(2 * time.Second)); err != nil {
-		t.Fatal(err)
-	}
-	_, wrong := io.ReadFull(caller, make([]byte, 1))
-	knownbug.Expect(t, "late output after a cut, before Linux 6.15", wrong)
 }
