@@ -130,3 +130,25 @@ func TestAnExitStandsIfItsMachineDiesInTheRollCall(t *testing.T) {
 		})
 	}
 }
+
+func TestAForetoldExitStandsIfItsAgentComesBackOnAnOldDisk(t *testing.T) {
+	for _, away := range []time.Duration{0, 10 * time.Second} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		actors := withActors(w)
+		plot{limit: time.Hour}.begin(w, actors)
+		w.pass(3 * time.Second)
+		actors[0].tell(func(s *wire.ShareState) { s.Exit = &wire.End{Outcome: completed, At: int64(actors[0].now())} })
+		w.pass(time.Second)
+		if away > 0 {
+			w.cut(w.hosts[0])
+			w.pass(away)
+		}
+		actors[0].tell(func(s *wire.ShareState) {
+			s.Exit, s.Phase, s.Outcome = nil, wire.ShareState_PHASE_ENDED, nodeFailure
+			s.Stopped, s.Ended = s.Started+int64(time.Second), s.Started+int64(time.Second)
+		})
+		w.connectAll()
+		w.pass(10 * time.Second)
+		w.wantEnded(job1, completed)
+	}
+}

@@ -19,7 +19,7 @@ func (f *Fleet) takeExit(s *share) bool {
 	if exit == nil || s.row.Stopped {
 		return false
 	}
-	s.row.Stopped = true
+	s.row.Stopped, s.row.Unharmed = true, true
 	f.noteStopAt(s, &wire.ShareState{Outcome: exit.Outcome, ExitCode: exit.ExitCode}, exit.At)
 	return true
 }

@@ -75,6 +75,9 @@ func (f *Fleet) noteEnd(s *share, end *wire.ShareState) {
 	if end.Rebooted && end.Ran && !jobspec.Lost(end.Outcome) {
 		ended = min(ended, f.stopTime(s, end)+core.Time(end.Ended-cmp.Or(end.Stopped, end.Ended)))
 	}
+	if jobspec.Lost(end.Outcome) {
+		f.takeExit(s)
+	}
 	// An outcome is final, so an agent that goes back on one has an old disk.
 	forgot := s.row.Unharmed && jobspec.Lost(end.Outcome)
 	if forgot {
