@@ -149,14 +149,14 @@ func checkThrottle(v *Verdict, array string, tasks []*job) {
 // surelyHeld reports whether a hold was in force throughout [from, until]. Holding a whole
 // array does not stop an attempt whose start is already decided.
 func (j *job) surelyHeld(from, until float64) bool {
-	stood := func(sent float64) bool {
+	stood := func(sent float64, halt bool) bool {
 		return !slices.ContainsFunc(j.updates, func(u *record.Update) bool {
-			return u.Held != nil && !*u.Held && u.Sent < until && (u.Answer == record.Unknown || u.Replied >= sent)
+			return u.Held != nil && !*u.Held && (halt || !u.Halt) && u.Sent < until && (u.Answer == record.Unknown || u.Replied >= sent)
 		})
 	}
-	return j.submit.StartsHeld() && stood(-never) || slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+	return j.submit.StartsHeld() && stood(-never, false) || slices.ContainsFunc(j.updates, func(u *record.Update) bool {
 		begun := u.Replied+blur < from && (!u.WholeArray || u.Replied+tooLate < from)
-		return u.Held != nil && *u.Held && u.Answer == record.OK && begun && stood(u.Sent)
+		return u.Held != nil && *u.Held && u.Answer == record.OK && begun && stood(u.Sent, u.Halt)
 	})
 }
 

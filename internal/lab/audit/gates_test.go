@@ -125,3 +125,16 @@ func TestGatesAreAudited(t *testing.T) {
 		}
 	}
 }
+
+func TestASchedulerLiftsOnlyItsOwnHold(t *testing.T) {
+	for _, byUser := range []bool{false, true} {
+		d := good()
+		d.Halts = []record.Halt{{ID: "two", At: 20}, {ID: "two", At: 40, Lifted: true}}
+		if byUser {
+			d.updateTwo(30, record.Update{Held: new(true)})
+		}
+		if held := newHistory(d.Record).job("two").surelyHeld(45, 50); held != byUser {
+			t.Errorf("with a user's hold %v, it counts as held: %v", byUser, held)
+		}
+	}
+}

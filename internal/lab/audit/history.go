@@ -79,7 +79,7 @@ func newHistory(r *record.Record) *history {
 	}
 	for _, halt := range r.Halts {
 		j := h.job(halt.ID)
-		j.updates = append(j.updates, &record.Update{Sent: halt.At - lag, Replied: halt.At, Answer: record.OK, Held: new(!halt.Lifted)})
+		j.updates = append(j.updates, &record.Update{Sent: halt.At - lag, Replied: halt.At, Answer: record.OK, Held: new(!halt.Lifted), Halt: true})
 	}
 	for i := range r.Queries {
 		if q := &r.Queries[i]; q.ID != "" && q.Answer == record.OK && q.State != record.Unknown {

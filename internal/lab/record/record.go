@@ -133,6 +133,8 @@ type Update struct {
 	Answer   string  `json:"answer"`
 	Held     *bool   `json:"held,omitempty"`
 	Priority *int32  `json:"priority,omitempty"`
+	// Halt is set on one that stands for a scheduler's hold, or for its lifting. No record has such a line.
+	Halt bool `json:"-"`
 	// WholeArray is set if the request named the task's array.
 	WholeArray bool   `json:"whole_array,omitempty"`
 	Error      string `json:"error,omitempty"`
