@@ -15,6 +15,9 @@ and word that it did releases it. If its agent returns and cannot say, the hold 
 | Let the completion stand | The second attempt may have emptied the output |
 | Wait for a fixed time | The job runs again after it, with no more reason than before |
 
+**A fault of the fix.** A tester, also a model, upgraded a site whose job had been lost after a confirmed second start. Its row had no note of that, so it was held for good (852). All the earlier attempts of a row
+from an earlier version are now taken to have begun (`TestAnAttemptFromBeforeAnUpgradeIsTakenToHaveBegun`).
+
 **Tests.** `TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp`, its like for a workflow, and `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp`.
 
 **Cost.** If the second machine is dead for good, the job waits for its owner. A job's row and a loss's each have one more field.

@@ -485,8 +485,8 @@ type ChildJob struct {
 	// Late is the end of an earlier attempt, which was heard of while this one was being started.
 	// It ends the job if this one turns out to be a false start.
 	Late *ChildLateEnd `protobuf:"bytes,90,opt,name=late,proto3" json:"late,omitempty"`
-	// Began is the latest lost attempt that is known to have begun its work.
-	Began uint32 `protobuf:"varint,91,opt,name=began,proto3" json:"began,omitempty"`
+	// Began is the latest lost attempt that is known to have begun its work. If a row lacks it, all may be.
+	Began *uint32 `protobuf:"varint,91,opt,name=began,proto3,oneof" json:"began,omitempty"`
 	// Recorded is when its end was heard of. Rows that lack it go by ended.
 	Recorded int64 `protobuf:"varint,92,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// Uncounted has, for each false start that is not yet among false_starts, its count of restarts.
@@ -652,8 +652,8 @@ func (x *ChildJob) GetLate() *ChildLateEnd {
 }
 
 func (x *ChildJob) GetBegan() uint32 {
-	if x != nil {
-		return x.Began
+	if x != nil && x.Began != nil {
+		return *x.Began
 	}
 	return 0
 }
@@ -1132,7 +1132,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\x93\x05\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xa2\x05\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1153,10 +1153,11 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\brestored\x18  \x01(\bR\brestored\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12,\n" +
-	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\x12\x14\n" +
-	"\x05began\x18[ \x01(\rR\x05began\x12\x1a\n" +
+	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\x12\x19\n" +
+	"\x05began\x18[ \x01(\rH\x00R\x05began\x88\x01\x01\x12\x1a\n" +
 	"\brecorded\x18\\ \x01(\x03R\brecorded\x12\x1c\n" +
-	"\tuncounted\x18] \x03(\rR\tuncounted\"f\n" +
+	"\tuncounted\x18] \x03(\rR\tuncountedB\b\n" +
+	"\x06_began\"f\n" +
 	"\tChildPart\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +
@@ -1267,6 +1268,7 @@ func file_tutti_rows_child_proto_init() {
 		return
 	}
 	file_tutti_rows_lobby_proto_init()
+	file_tutti_rows_child_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -299,3 +299,18 @@ func TestAJobThatMayNotRunTwiceIsNotSentToAMachineThatHasJustFrozen(t *testing.T
 		t.Errorf("got %v", job)
 	}
 }
+
+func TestAnAttemptFromBeforeAnUpgradeIsTakenToHaveBegun(t *testing.T) {
+	r := withTwoAgents(t, halved, nil)
+	id := r.submit(spec("u", 8, 30, 10))
+	r.Disconnected(agentPeer)
+	r.untilAlone(130)
+	r.tellAs(secondPeer, &wire.ShareState{Share: r.orderFor(secondPeer).Share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: at(130)})
+	r.Disconnected(secondPeer)
+	r.untilAlone(400)
+	r.jobs.get(id).row.Began = nil
+	r.hearFirstAgent()
+	if row := r.findJob(id); row.State != tuttiv1.State_STATE_RUNNING || row.Attempt != 3 {
+		t.Errorf("got %v", row)
+	}
+}

@@ -88,15 +88,24 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 }
 
 func noteBegan(row *rows.ChildJob, attempt uint32, status *wire.RunStatus) {
+	row.Began = new(lastBegun(row))
 	if jobspec.Began(status) {
-		row.Began = max(row.Began, attempt)
+		*row.Began = max(*row.Began, attempt)
 	}
+}
+
+// lastBegun takes all the earlier attempts of a row from an earlier version to have begun.
+func lastBegun(row *rows.ChildJob) uint32 {
+	if row.Began == nil {
+		return row.Attempt - 1
+	}
+	return *row.Began
 }
 
 // completedInDoubt reports whether an earlier attempt has completed, and no later one is known to have begun.
 // If one may have, it is as wrong to finish the job as to run it again.
 func completedInDoubt(row *rows.ChildJob) bool {
-	return row.Late.GetRun().GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && row.Began <= row.Late.Attempt
+	return row.Late.GetRun().GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && lastBegun(row) <= row.Late.Attempt
 }
 
 // moveFence takes a job's fence from its lost attempt, and returns the job as it now is.
