@@ -73,6 +73,14 @@ func (s *scheduler) suspect(ctx context.Context) (end func()) {
 	}
 }
 
+// disown takes no answer from a dropped cluster's addresses, which another may have by now, unless it tells of a change.
+func (s *scheduler) disown(v verdict, e effect) verdict {
+	if v.answered && s.dropped.Load() && (e == reads || v.err != nil) {
+		v.answered, v.harmless = false, true
+	}
+	return v
+}
+
 // handOver ends a call to a dropped cluster, or passes it to one that has been added under that name.
 func (s *scheduler) handOver(ctx context.Context, e effect, send func(context.Context, api) error, doubt func(), uncertain bool) error {
 	if next := s.directory.first(func(other *scheduler) bool { return other.name == s.name }); next != nil && !uncertain {

@@ -60,8 +60,7 @@ func (s *scheduler) repeatNoting(ctx context.Context, e effect, send func(contex
 		if v.harmless && s.detour.needed(v.leader-1) {
 			v = s.try(ctx, replica, patience, true, send)
 		}
-		// Another cluster may have taken over the addresses of a dropped one.
-		if v.answered && (e == writes || !s.dropped.Load()) {
+		if v = s.disown(v, e); v.answered {
 			s.leader.Store(int32(replica))
 			return s.lastWord(v.err, uncertain)
 		}

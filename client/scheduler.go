@@ -123,6 +123,7 @@ func (s *scheduler) try(ctx context.Context, replica int, wait time.Duration, fo
 	dialing, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	callCtx, info := direct(httptrace.WithClientTrace(dialing, trace))
+	info.RequestHeader().Set(endpoint.SchedulerHeader, s.name)
 	if forward {
 		info.RequestHeader().Delete(endpoint.ForwardHeader)
 	}

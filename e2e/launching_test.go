@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -25,6 +26,7 @@ import (
 	"tutti/internal/server/transport"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/backup"
+	"tutti/internal/upkeep/folder"
 )
 
 func TestUpStartsNothingThatRunsFromAnotherFolder(t *testing.T) {
@@ -183,6 +185,12 @@ func TestAFolderWithOnlyALaterAuthorityIsRestored(t *testing.T) {
 	sh.run(0, "backup", "site.zip")
 	sh.run(0, "restart", "--site", writeFile(t, "grown.toml", grownSite))
 	later := writeFile(t, "later.pem", string(must(os.ReadFile(s.Folder.Credential()))(t)))
+	lost := must(pki.Load(later))(t).Schedulers[3]
+	// A folder that has the credential keeps other tests' sites off the lost cluster's ports.
+	keeper := folder.Folder(t.TempDir())
+	check(t, os.Link(later, keeper.Credential()))
+	claim := filepath.Join(must(os.UserCacheDir())(t), "tutti", "ports", fmt.Sprint(must(netip.ParseAddrPort(lost.Addresses[0]))(t).Port()/32*32))
+	check(t, errors.Join(os.Remove(claim), os.Symlink(string(keeper), claim)))
 	sh.run(0, "down")
 	for _, entry := range must(os.ReadDir(string(s.Folder)))(t) {
 		if entry.Name() != "authority.pem" {
@@ -202,12 +210,14 @@ func TestAFolderWithOnlyALaterAuthorityIsRestored(t *testing.T) {
 	}
 	sh.shows(as(2, "nodes", "-M", "elm"), "a restore has dropped elm")
 
-	// Another cluster takes the lost one's place, and then one of its name comes at other addresses.
-	oak := smallSite + strings.ReplaceAll(elm, "elm", "oak")
+	// Another cluster takes the lost one's place and addresses, and then one of its name comes at others.
+	addresses := fmt.Sprintf(`replicas = ["%s"]`, strings.Join(lost.Addresses, `", "`))
+	oak := smallSite + strings.NewReplacer(`"elm"`, `"oak"`+"\n"+addresses, "elm", "oak").Replace(elm)
 	sh.run(0, "restart", "--site", writeFile(t, "oak.toml", oak))
 	if out := as(0, "clusters"); strings.Contains(out, "elm") || !strings.Contains(out, "oak") {
 		t.Errorf("with oak in the place of elm:\n%s", out)
 	}
+	sh.shows(as(2, "maintenance", "add", "power", "--cluster", "elm", "--from", "now", "--for", "1h"), "a restore has dropped elm")
 	sh.run(0, "restart", "--site", writeFile(t, "elm.toml", oak+elm))
 	as(0, "submit", "-M", "elm", "-t", "1m", "--runtime", "1s", "--hold", "--name", "returned")
 	if out := as(0, "queue"); strings.Count(out, "returned") != 1 {

@@ -25,6 +25,8 @@ const (
 	// RestoreHeader, on every answer of a site that has been restored, rises with each restore. If it is above
 	// a client's, the clusters that the client knows of may differ from those at DirectoryPath.
 	RestoreHeader = "Tutti-Restore"
+	// SchedulerHeader, on a request, names the scheduler that it is meant for. Any other refuses it.
+	SchedulerHeader = "Tutti-Scheduler"
 	// RevokedHeader, on every answer once a replica has been revoked, changes with the list at RevokedReplicasPath.
 	RevokedHeader = "Tutti-Revoked"
 )

@@ -174,6 +174,10 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 	if digest := g.credential.Revoked.ReplicaDigest(); digest != "" {
 		w.Header().Set(endpoint.RevokedHeader, digest)
 	}
+	if meant, own := r.Header.Get(endpoint.SchedulerHeader), g.site.GroupName(g.credential.Addr.Group); meant != "" && meant != own {
+		g.refuse(w, r, connect.Errorf(connect.CodeInvalidArgument, "this is the address of %s, and not of %.80q", own, meant))
+		return
+	}
 	g.mux.ServeHTTP(w, r)
 }
 
