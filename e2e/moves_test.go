@@ -134,3 +134,26 @@ func TestDeadFindsTheClusterThatHadARemovedNodeLast(t *testing.T) {
 	sh.shows(string(said), "on birch")
 	s.await(before.Summary.Id, "a requeue", inState(tuttiv1.State_STATE_PENDING))
 }
+
+func TestADrainFollowsANodeThatGrowPutsBack(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	moved, back := writeFile(t, "moved.toml", movedSite), writeFile(t, "back.toml", smallSite)
+	sh.run(0, "restart", "--site", moved)
+	for _, step := range []struct {
+		file, cluster string
+		verbs         []string
+	}{{back, "ash", []string{"restart"}}, {moved, "birch", []string{"down", "up"}}} {
+		sh.run(0, "drain", "ash4", "--reason", "bound for "+step.cluster)
+		sh.run(0, "grow", "--site", step.file)
+		for _, verb := range step.verbs {
+			sh.run(0, verb)
+		}
+		sh.shows(sh.run(0, "nodes"), step.cluster+` +drained .* bound for `+step.cluster+`.* ash4`)
+	}
+}
+
+func TestGrowTrustsNoDrainThatEndsByItself(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	sh.run(0, "drain", "ash4", "--reason", "it cannot launch jobs: its disk is full")
+	sh.shows(sh.run(1, "grow", "--site", writeFile(t, "moved.toml", movedSite)), "ash4 cannot move")
+}

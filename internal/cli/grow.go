@@ -45,6 +45,9 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		if err := launch.EndOldDrains(cmd.Context(), s, revision); err != nil {
 			return err
 		}
+		if err := launch.MarkArrivals(dir, s, revision.Before); err != nil {
+			return err
+		}
 		if err := revision.Save(); err != nil {
 			return err
 		}

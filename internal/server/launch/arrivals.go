@@ -25,14 +25,12 @@ import (
 // Whichever command starts the new agent of a moved node first finishes the move. It goes only by the
 // folder and by what the old cluster has saved, so it needs nothing from the command that began it.
 
-// markArrivals records which stopped agents get nodes from another cluster in this revision.
-func (s *Site) markArrivals(before site.Roster) error {
-	for _, old := range s.Config.Clusters {
-		marked := map[core.Addr]bool{}
-		for _, agent := range leavingNow(s.Config, old, before) {
-			if p := s.processes[agent]; p != nil && !marked[p.addr] && hasRun(p) {
-				marked[p.addr] = true
-				if err := folder.WritePrivate(p.folder.Arriving(), nil); err != nil {
+// MarkArrivals records which agents that have run before get nodes from another cluster in a revision.
+func MarkArrivals(dir folder.Folder, s *site.Site, before site.Roster) error {
+	for _, old := range s.Clusters {
+		for _, agent := range leavingNow(s, old, before) {
+			if p := dir.Process(s, agent); exists(p.Log()) && !exists(p.Arriving()) {
+				if err := folder.WritePrivate(p.Arriving(), nil); err != nil {
 					return err
 				}
 			}
@@ -44,11 +42,16 @@ func (s *Site) markArrivals(before site.Roster) error {
 // arriving reports whether an agent is about to start for the first time since it got its moved nodes.
 func (s *Site) arriving(agent core.Addr) bool {
 	p := s.processes[agent]
-	if p == nil {
-		return false
-	}
-	_, err := os.Stat(p.folder.Arriving())
-	return err == nil || !hasRun(p)
+	return p != nil && (exists(p.folder.Arriving()) || !hasRun(p))
+}
+
+// regained returns the nodes that have left a cluster for an agent that is running, in a move that is unfinished.
+func (s *Site) regained(old *site.Cluster) map[string]core.Addr {
+	moved := movedFrom(s.Config, old)
+	maps.DeleteFunc(moved, func(_ string, agent core.Addr) bool {
+		return s.processes[agent] != nil || !exists(s.Folder.Process(s.Config, agent).Arriving())
+	})
+	return moved
 }
 
 // heldBack returns the agents that are arriving.
@@ -78,8 +81,14 @@ func (s *Site) startMoved(ctx context.Context, arriving map[core.Addr]bool) erro
 			return err
 		}
 	}
-	for _, agent := range agents {
-		if err := os.Remove(s.processes[agent].folder.Arriving()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	finished := slices.Clone(agents)
+	for _, old := range s.Config.Clusters {
+		if s.options.Restart != nil {
+			finished = slices.AppendSeq(finished, maps.Values(s.regained(old)))
+		}
+	}
+	for _, agent := range finished {
+		if err := os.Remove(s.Folder.Process(s.Config, agent).Arriving()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
@@ -102,6 +111,13 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 	listed, kept := namesIn(nodes, func(*tuttiv1.NodeSet) bool { return true }), map[string]bool{}
 	for _, set := range nodes.RemovedDrains {
 		addNames(kept, set.Names)
+	}
+	regained := s.regained(old)
+	if s.options.Restart != nil {
+		maps.Copy(unheard, regained)
+	} else {
+		// Only a restart finishes those moves.
+		maps.DeleteFunc(moved, func(name string, _ core.Addr) bool { return regained[name] != core.Addr{} })
 	}
 	var forgotten []string
 	for _, n := range old.Nodes {
@@ -137,12 +153,12 @@ func (s *Site) needingWord(old *site.Cluster, moved map[string]core.Addr, arrivi
 
 // drainAhead carries the drains of nodes that go back to a running agent. Their cluster uses them as
 // soon as it has the site file, and until then keeps the drains as it does for any removed node.
-func (s *Site) drainAhead(ctx context.Context, caller admin.Caller, before site.Roster) error {
+func (s *Site) drainAhead(ctx context.Context, caller admin.Caller) error {
 	s.probes = newProbes(caller.Credential)
 	defer s.probes.close()
 	for _, old := range s.Config.Clusters {
-		returning := s.returning(old, before)
-		if len(returning) == 0 {
+		returning := s.regained(old)
+		if len(returning) == 0 || !s.runsAReplica(old.Group) {
 			continue
 		}
 		nodes, err := s.awaitIdle(ctx, old, returning)
@@ -186,7 +202,9 @@ func (s *Site) carryDrains(ctx context.Context, old *site.Cluster, nodes *tuttiv
 		if err := s.drain(ctx, drain.group, &tuttiv1.DrainRequest{Nodes: list, Reason: drain.reason}); err != nil {
 			return fmt.Errorf("%s could not be drained in its new cluster: %w", list, err)
 		}
-		s.Drained = append(s.Drained, fmt.Sprintf("%s is drained in %s: %s", list, s.Config.GroupName(drain.group), drain.reason))
+		if said := fmt.Sprintf("%s is drained in %s: %s", list, s.Config.GroupName(drain.group), drain.reason); !slices.Contains(s.Drained, said) {
+			s.Drained = append(s.Drained, said)
+		}
 	}
 	return nil
 }

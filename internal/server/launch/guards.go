@@ -52,8 +52,10 @@ func (s *Site) checkElsewhere(ctx context.Context, caller admin.Caller, added []
 	return nil
 }
 
-func hasRun(p *process) bool {
-	_, err := os.Stat(p.folder.Log())
+func hasRun(p *process) bool { return exists(p.folder.Log()) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
 	return err == nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/admin"
@@ -95,7 +96,10 @@ func checkLeaving(ctx context.Context, caller admin.Caller, old *site.Cluster, l
 	return stillTaken(old, leaving, nodes, inTheWay)
 }
 
-func mayGetBusy(set *tuttiv1.NodeSet) bool { return set.Busy || !set.Drained }
+// mayGetBusy does not trust the drain of a node that cannot launch jobs, which ends by itself.
+func mayGetBusy(set *tuttiv1.NodeSet) bool {
+	return set.Busy || !set.Drained || fleet.IsUnfit(set.Reason)
+}
 
 // CheckMoves refuses a site file that is to be applied by hand, unless the nodes that it moves are
 // idle and will stay so.

@@ -169,10 +169,10 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 		err = cmp.Or(s.checkScripts(revision.Before), s.checkFormats(ctx, caller), s.checkElsewhere(ctx, caller, revision.Added))
 	}
 	if err == nil {
-		err = s.drainAhead(ctx, caller, revision.Before)
+		err = MarkArrivals(s.Folder, s.Config, revision.Before)
 	}
-	if err == nil {
-		err = s.markArrivals(revision.Before)
+	if err == nil && s.options.Restart != nil {
+		err = s.drainAhead(ctx, caller)
 	}
 	if err == nil {
 		err = revision.Save()

@@ -98,7 +98,7 @@ func (p Process) OpenLog() (*os.File, error) {
 	return os.OpenFile(p.Log(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
 }
 
-// Arriving returns the path of a file that is there while a stopped agent awaits nodes from another cluster.
+// Arriving returns the path of a file that is there while an agent awaits nodes from another cluster.
 func (p Process) Arriving() string { return filepath.Join(string(p), "arriving") }
 
 // Data returns the folder of a replica's store, or of an agent's scripts.
