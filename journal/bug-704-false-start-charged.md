@@ -8,6 +8,9 @@
 
 **Fix.** A run with a script costs nothing until the script is known to have begun. If word of that comes after it was given up, the charge is corrected upwards, as any other is.
 
-**Test.** `TestNodesThatStoodByForAScriptThatNeverStartedAreFree`.
+A second tester, also a model, showed that this missed a hetjob's other pieces (851). If their script is known never to have started, the parent now drops their charge, and has their clusters [give it back](bug-018-charges.md).
+If that is learnt only after the requeue, they pay for at most their first lease and a grace. So does their owner's fair-share, if that order is lost with its link.
+
+**Tests.** `TestNodesThatStoodByForAScriptThatNeverStartedAreFree` and `TestAHetjobsFalseStartIsFree`.
 
 **Cost.** If the script's machine dies for good before it has confirmed the start, the other nodes are free too.

@@ -12,6 +12,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -415,5 +416,20 @@ func TestAFalseStartIsCountedThoughALaterOneWasInDoubtWhenItWasHeardOf(t *testin
 		if job := r.job(); job.Attempt != 3 || job.FalseStarts != 2 {
 			t.Errorf("%s: attempt %d, with %d false starts", name, job.Attempt, job.FalseStarts)
 		}
+	}
+}
+
+func TestAHetjobsFalseStartIsFree(t *testing.T) {
+	r := scriptsGoing(t, true)
+	r.until(121)
+	r.report(b, stopped(b, killedAlone, 120, 0))
+	r.report(a, over(a, wire.Outcome_OUTCOME_NOT_STARTED, 120))
+	told := slices.ContainsFunc(r.drain(), func(sent coretest.Sent) bool {
+		until := sent.Message.GetToChild().GetForget().GetChargedUntil()
+		return sent.To.Group == b && until != 0 && until <= at(100)
+	})
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	if job := r.job(); job.FalseStarts != 1 || job.Summary.NodeSeconds != 0 || !told {
+		t.Errorf("its cluster is told: %v, and it is %v", told, job)
 	}
 }

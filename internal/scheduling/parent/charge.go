@@ -1,14 +1,18 @@
 package parent
 
 import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
-// A workflow's charge is the sum of what its pieces report, with two exceptions. One that is cancelled is in
-// the history before they have ended. A hetjob's pieces may stand by for long after it has ended with its script.
+// A workflow's charge is the sum of what its pieces report, with two exceptions. One that is cancelled is in the history
+// before they have ended. A hetjob's pieces may stand by for a script that has ended, or that never starts.
 
 // endWithScript returns a workflow's end, given that of its last piece. After a hetjob's script has exited, its
 // tasks have a grace, and so have their nodes. A piece that lasted longer had not been told.
@@ -27,6 +31,23 @@ func chargedUntil(first *tuttiv1.Script, state tuttiv1.State, ended core.Time) c
 		return ended
 	}
 	return 0
+}
+
+// waiveFalseStart makes a hetjob's attempt free if its script never started. It returns the time after which no
+// piece counts, or zero. A part that may yet be corrected keeps its charge, as its cluster does.
+func (p *Parent) waiveFalseStart(w *workflow) (until core.Time) {
+	if !p.task(w, 0).Script.GetHetjob() || p.mayHaveRun(w) {
+		return 0
+	}
+	for _, pt := range w.parts {
+		if !slices.ContainsFunc(pt.report.Pieces, unheard) {
+			pt.report = proto.CloneOf(pt.report)
+			for _, run := range pt.report.Pieces {
+				run.NodeSeconds, run.Partial = new(0.0), true
+			}
+		}
+	}
+	return w.start().Add(-core.ArmAhead)
 }
 
 func chargedRun(nodes int32, status *wire.RunStatus, until core.Time) *tuttiv1.PieceRun {

@@ -9,6 +9,7 @@ import (
 
 // requeue begins the next attempt, once all of one that was lost has ended.
 func (p *Parent) requeue(w *workflow, v verdict) {
+	until := p.waiveFalseStart(w)
 	runs := w.runs()
 	piece := slices.IndexFunc(runs, jobspec.CostsTry)
 	if piece >= 0 && !jobspec.CostsTry(v.run) {
@@ -24,7 +25,7 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	for _, run := range runs {
 		event.Nodes = append(event.Nodes, run.GetNodes())
 	}
-	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, 0)
+	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, until)
 	p.noteLoss(w)
 	p.lobby.Ran(w.row.Ticket, w.forLobby().Started)
 	p.restart(w, why)
