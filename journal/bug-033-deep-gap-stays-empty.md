@@ -13,6 +13,8 @@ earlier entries, which the test builds with a job that needs every node.
 
 **Fix.** For the first, the next pass waits the 5 ms. `TestADeepGapIsFilledWithinSecondsIfTheQueueIsStill` shows it. It costs nothing.
 
-**Why the second stays.** A start that was found on an old copy may delay a job that has come since, or one that an early end has moved forward. Letting the pass run on would trade an idle node
-for the order of starts. It could go on past arrivals that rank behind it, but not past ends, which a large cluster has every second. Only a much faster plan would close it.
+For the second, a pass now goes on past new jobs, and checks before a start that they all rank behind it. `TestADeepGapIsFilledWhileJobsArriveBehindIt` and `TestADeepGapIsNotFilledAheadOfAHigherArrival` show that.
+Such a pass takes up to half of the leader's time while it lasts, as it does in a still queue.
+
+**What stays.** An end or a cancel may move any higher job forward, and only a new plan can say whether into the gap. Letting the pass run on would trade an idle node for the order of starts. Only a much faster plan would close it.
 `TestKnownADeepGapStaysEmptyWhileTheQueueChanges` is expected to fail.

@@ -11,5 +11,7 @@ and so allowed 200 times that request. Every leader would load them all.
 
 **Cost.** A new limit. A user with 20,000 such jobs must wait for some to finish.
 
-**What stays.** One user can still take about 3 GB, by that rate, and as much with `max_jobs` large scripts. We did not make a task's parts smaller, or share them between tasks.
+**What stays.** One user can still take about 3 GB, by that rate, and as much with `max_jobs` large scripts. We profiled a task to see what its array could share: the lists of pieces, about 30 kB of 83.
+The rest is the id, session, openings and quote of each of its 126 ways, which differ from task to task once they are in the queue. Making those only on release would spare a held array, and leave the worst case as it is.
+We built neither. The only other bound is a lower limit, which would refuse an array that the last release took.
 `TestKnownATaskWithManyCombinationsTakesMuchMemory` is expected to fail.

@@ -69,13 +69,14 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 	if !j.queued() {
 		return
 	}
-	c.planner.Add(&j.Entry)
-	// A job that cannot start may still push a reserved start away from room that another fits.
-	if j.Priority != 0 || c.planner.FitsNow(&j.Entry, int64(c.env.Now())) {
-		c.planner.ReplanFor(&j.Entry)
-	} else {
-		c.planner.ReplanSoon()
-	}
+	c.planner.Arrive(&j.Entry, func() {
+		// A job that cannot start may still push a reserved start away from room that another fits.
+		if j.Priority != 0 || c.planner.FitsNow(&j.Entry, int64(c.env.Now())) {
+			c.planner.ReplanFor(&j.Entry)
+		} else {
+			c.planner.ReplanSoon()
+		}
+	})
 }
 
 func (c *Child) saveJob(j *job) {

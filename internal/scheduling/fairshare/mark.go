@@ -3,7 +3,7 @@ package fairshare
 // A Mark is the place in the order that a walk had come to.
 type Mark struct{ rank }
 
-// Mark returns the place of the last item of a walk that has not been narrowed.
+// Mark returns the place of the last item of a walk.
 func (w *Walk[T]) Mark() Mark { return Mark{w.last} }
 
 // SurelyAfter reports whether a queued item ranks after a mark. It leaves out the work of

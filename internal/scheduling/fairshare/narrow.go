@@ -37,6 +37,7 @@ func (w *Walk[T]) nextOfOnly() *Item[T] {
 		item := &w.only[w.onlyAt].item
 		w.onlyAt++
 		if !w.skips(item) {
+			w.last = w.only[w.onlyAt-1].rank
 			return item
 		}
 	}

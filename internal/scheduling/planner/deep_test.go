@@ -38,15 +38,40 @@ func TestADeepGapIsFilledWithinSecondsIfTheQueueIsStill(t *testing.T) {
 	}
 }
 
-func TestKnownADeepGapStaysEmptyWhileTheQueueChanges(t *testing.T) {
+func TestADeepGapIsFilledWhileJobsArriveBehindIt(t *testing.T) {
 	r, last, add := deepGap(t)
 	for step := range 200 {
 		add(1, 2, 3600)
 		r.until(5 + float64(step+1)/20)
 	}
+	if r.started[last.ID] == 0 {
+		t.Error("the job did not start in 10 s")
+	}
+}
+
+// The newcomer ranks first, and needs the idle node as soon as the others are free. It comes just before the gap would be filled.
+func TestADeepGapIsNotFilledAheadOfAHigherArrival(t *testing.T) {
+	r, last, _ := deepGap(t)
+	r.until(9)
+	due := r.started[last.ID].Sub(zero).Seconds()
+
+	r, last, _ = deepGap(t)
+	r.until(due - 0.02)
+	r.add("", "new", &tuttiv1.Piece{Nodes: 1001}, 0, 60, 60)
+	if r.until(due + 1); r.started[last.ID] != 0 {
+		t.Error("the lower job has started")
+	}
+}
+
+func TestKnownADeepGapStaysEmptyWhileTheQueueChanges(t *testing.T) {
+	r, last, add := deepGap(t)
+	for step := range 200 {
+		r.Remove(add(1, 2, 3600))
+		r.until(5 + float64(step+1)/20)
+	}
 	var wrong error
 	if r.started[last.ID] == 0 {
-		wrong = errors.New("the job did not start in 10 s of arrivals behind it")
+		wrong = errors.New("the job did not start in 10 s of cancels")
 	}
 	knownbug.Expect(t, "a deep gap", wrong)
 }

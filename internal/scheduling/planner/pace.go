@@ -29,7 +29,7 @@ const (
 	afterStarts   = time.Second
 
 	// A pass that needs more slices goes on from a copy for up to oldestCopy, or for as long as
-	// nothing changes. If it is given up, no other begins for copyRest.
+	// nothing changes but for arrivals behind its starts. If it is given up, no other begins for copyRest.
 	oldestCopy = 100 * time.Millisecond
 	copyRest   = 400 * time.Millisecond
 )
@@ -192,13 +192,19 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 
 func (p *Planner) resumePass(now core.Time) {
 	c, pass := &p.pace, p.pace.long
-	if pass.version != p.version && now.Sub(core.Time(pass.now)) > oldestCopy {
+	current, old := pass.version == p.version, pass.isOld()
+	end := outOfWork
+	if current || !old {
+		end = pass.run(pass.done() + sliceWork)
+	}
+	if old && (!current || len(pass.starts) > 0 && pass.mayPassArrival(pass.lastStarted)) {
+		for _, s := range pass.starts {
+			p.offer(s.Entry)
+		}
 		c.long, c.nextLong = nil, now.Add(copyRest)
 		p.replanIn(copyRest)
 		return
 	}
-	current := pass.version == p.version
-	end := pass.run(pass.done() + sliceWork)
 	if len(pass.starts) > 0 {
 		pass.carryOut()
 		p.replanIn(afterStarts)
@@ -222,3 +228,16 @@ func (c *pace) rest(now core.Time, cost time.Duration) {
 	c.busyUntil = max(c.busyUntil, now.Add(-burst)).Add(loadDivisor * cost)
 	c.next = max(c.busyUntil, now.Add(min(10*(cost-shortPass), longestRest)))
 }
+
+// Arrive adds a new job, and then has replan ask for a pass. A long one may go on, since the job may rank behind all that it starts.
+func (p *Planner) Arrive(e *Entry, replan func()) {
+	long := p.pace.long
+	current := long != nil && long.version == p.version && len(long.arrivals) < mostArrivals
+	p.Add(e)
+	replan()
+	if current {
+		long.version, long.arrivals = p.version, append(long.arrivals, e)
+	}
+}
+
+const mostArrivals = 4096

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/fairshare"
 )
 
 // Work is counted and not timed, so that a simulation repeats. A unit takes about 10 ns.
@@ -64,6 +65,9 @@ type pass struct {
 	unsure bool
 
 	starts []Start
+	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
+	arrivals    []*Entry
+	lastStarted fairshare.Mark
 	// trail has a start, or a note, for each entry visited. extra has the spans
 	// that are neither in padded nor an entry's reserved start.
 	trail []visit
@@ -112,7 +116,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 		p.extra = append(p.extra, pt.pin...)
 	}
 	swap(&p.line.Timeline, nil, p.extra)
-	p.movable, p.lastKept, p.presumptions = 0, nil, presumptions{}
+	p.movable, p.lastKept, p.presumptions, p.arrivals = 0, nil, presumptions{}, nil
 	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0
 	if !s.brief {
 		p.findMovers()
@@ -208,6 +212,13 @@ func (p *pass) carryOut() {
 		p.planner.offer(s.Entry)
 	}
 	p.starts = p.starts[:0]
+}
+
+func (p *pass) isOld() bool { return p.planner.env.Now().Sub(core.Time(p.now)) > oldestCopy }
+
+// mayPassArrival reports whether an old copy lacks a job that may rank before some place in the order.
+func (p *pass) mayPassArrival(place fairshare.Mark) bool {
+	return p.isOld() && slices.ContainsFunc(p.arrivals, func(e *Entry) bool { return !e.Queued() || !e.SurelyAfter(place) })
 }
 
 // overtaken reports whether a start that was planned on a copy no longer has its nodes.

@@ -120,8 +120,7 @@ func (r *rig) add(account, user string, piece *tuttiv1.Piece, begin core.Time, l
 	e.ID, e.Submitted, r.runtimes[r.lastID] = r.lastID, r.world.Time, core.DurationOf(runtime)
 	e.Describe(r.cluster, []*tuttiv1.Piece{piece}, begin, core.DurationOf(limit), core.DurationOf(limit)+core.KillGrace)
 	r.Own(e, account, user)
-	r.Add(e)
-	r.Replan()
+	r.Arrive(e, r.Replan)
 	return e
 }
 

@@ -83,6 +83,7 @@ func (p *pass) visitJob(e *Entry) visit {
 		}
 	case e.filed && e.Since <= p.version: // or it has left the queue since the copy was made
 		p.planner.retract(e)
+		p.lastStarted = p.walk.Mark()
 		p.starts, p.work = append(p.starts, Start{e, slices.Clone(reserved.Take)}), p.work+startWork
 	}
 	return visit{e, 0, reserved.From}
@@ -258,7 +259,8 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 		return visit{w.Entry, 0, unplanned}
 	}
 	if pt.filed && pt.hold == nil && pt.state == watching {
-		if at := p.find(w.Entry, 0); p.worthANudge(pt, at) && !p.standsBack(pt, at) && p.sure(p.spanAt(w.Entry, at)) {
+		at := p.find(w.Entry, 0)
+		if p.worthANudge(pt, at) && !p.standsBack(pt, at) && p.sure(p.spanAt(w.Entry, at)) && !p.mayPassArrival(p.walk.Mark()) {
 			pt.found = &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
 			p.nudge(pt, at)
 			if pt.state == offered {
