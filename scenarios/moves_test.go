@@ -82,3 +82,22 @@ func TestPromisedWorkflowsThatFillAClusterMoveWhenItEmpties(t *testing.T) {
 		})
 	}
 }
+
+// The promised workflow has had room on a all along, and waits for b. The first frees both at once.
+func TestAPromisedWorkflowGetsTheRoomThatAnotherLeavesOnAllItsClusters(t *testing.T) {
+	for name, first := range map[string]*trace.Line{
+		"a running one":  job("first", "zed", 3000, on("a", 2), on("b", 4)),
+		"a promised one": from(100, fixed(ranked(10, job("first", "zed", 250, on("a", 2), on("b", 4))))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, first)
+			s.send(1, ranked(10, job("held", "ann", hour, on("a", 2), on("b", 2))))
+			s.send(2, job("low", "bob", 200, on("a", 4)))
+			s.wantAt(9, "held", tuttiv1.State_STATE_PROMISED)
+			s.send(10, &trace.Line{Cancel: "first"})
+			s.wantAt(15, "held", running)
+			s.finish(20)
+		})
+	}
+}

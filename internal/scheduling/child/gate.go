@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/planner"
 )
 
 // armBy is how long after T a hold may still be armed. It leaves time for ready
@@ -85,7 +86,7 @@ func (b *book) armHold(h *hold, takes [][]int32) {
 func (b *book) followPiece(h *hold, run *fleet.Run) {
 	spec := h.Row.Part
 	nodes := spec.Pieces[len(h.runs)].Nodes
-	h.runs = append(h.runs, run)
+	h.runs, h.busy = append(h.runs, run), h.busy+planner.Total(run.Take)
 	if !h.released() && len(h.runs) == 1 {
 		b.planner.Arm(&h.Hold)
 		// Agents that fall silent after go report neither a start nor an end.
@@ -120,6 +121,7 @@ func (b *book) holdChanged(h *hold) {
 	b.report(h)
 	row := h.Row
 	b.keepPlace(h)
+	b.noteYield(h)
 	if !h.released() {
 		b.noteNodes(h)
 		switch {
@@ -134,6 +136,18 @@ func (b *book) holdChanged(h *hold) {
 		b.save(h)
 	}
 	b.layFallback(h)
+}
+
+// noteYield tells the planner if a hold's runs have fewer nodes than they had.
+func (b *book) noteYield(h *hold) {
+	had := h.busy
+	h.busy = 0
+	for _, run := range h.runs {
+		h.busy += planner.Total(run.Take)
+	}
+	if h.busy < had {
+		b.planner.WorkflowYields()
+	}
 }
 
 // noteNodes witnesses the armed nodes, and again if the fleet replaces one.
@@ -180,6 +194,7 @@ func (b *book) release(h *hold, outcome wire.Outcome, reason string) {
 	if was == placed {
 		b.stopWaiting(h)
 		b.planner.Retire(&h.Hold)
+		b.planner.WorkflowYields()
 		row.Tasks = nil
 	}
 	b.settlePlace(h, outcome)

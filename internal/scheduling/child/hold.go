@@ -40,6 +40,8 @@ type hold struct {
 	inLine *list.Element
 
 	runs []*fleet.Run
+	// busy counts their nodes.
+	busy int32
 	// nodes is the host list that was last witnessed.
 	nodes      string
 	unreported bool

@@ -37,6 +37,7 @@ type holds struct {
 	floor int32
 	// No placed hold that may move has a priority above ceiling.
 	ceiling int32
+	rousing rousing
 	// scratch is memory that coverShortfalls reuses.
 	scratch plan.Timeline
 }

@@ -145,6 +145,7 @@ func (p *Planner) passIfDue(now core.Time) {
 
 func (p *Planner) beginPass(now core.Time, s scope) {
 	c := &p.pace
+	p.rouseHolds(now)
 	p.shiftForBookings(now)
 	p.coverShortfalls(now)
 	p.dropSparesOnBookings(now)

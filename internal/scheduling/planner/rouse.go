@@ -1,0 +1,44 @@
+package planner
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// A hold that has nudged in vain claims no room. But a workflow that frees nodes here may be freeing those that the hold lacked
+// on its other clusters, so all such holds nudge and claim again. That idles their room for keepFor, and so is
+// done once in rouseEvery on average, with bursts that use up rouseBurst.
+const (
+	rouseEvery = 5 * time.Second
+	rouseBurst = time.Minute
+	// The claims that were made within rouseGap still stand.
+	rouseGap = keepFor / 4
+)
+
+type rousing struct {
+	wanted bool
+	// last is when holds were last roused, and paidUntil when the times so far will have been spread out enough.
+	last, paidUntil core.Time
+}
+
+// WorkflowYields follows a workflow's giving up nodes, or a hold.
+func (p *Planner) WorkflowYields() { p.holds.rousing.wanted = true }
+
+func (p *Planner) rouseHolds(now core.Time) {
+	r := &p.holds.rousing
+	wanted := r.wanted && now.Sub(r.last) >= rouseGap && r.paidUntil <= now
+	r.wanted = false
+	if !wanted {
+		return
+	}
+	for _, h := range p.holds.placed {
+		if state := h.part.state; h.movable(int64(now)) && (state == offered || state == awaitingPartners || state == resting) {
+			p.become(h.part, watching)
+			r.last = now
+		}
+	}
+	if r.last == now {
+		r.paidUntil = max(r.paidUntil, now.Add(-rouseBurst)).Add(rouseEvery)
+	}
+}
