@@ -288,3 +288,21 @@ func TestALastingHoldHasItsSpareNodeToo(t *testing.T) {
 	r.tryHold(r.partOf(1000, "w", 8, time.Minute), 1, 20)
 	r.want(r.submit(spec("u", 8, 100, 100)), "pending", 25)
 }
+
+// The higher job's start is a second late, as it is behind a job that takes all of its grace.
+func TestAHoldLeavesAHigherJobsStartRoomToSlip(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("zed", 16, 6, 6))
+	high := r.submit(spec("ann", 16, 200, 200))
+	r.until(1)
+	lower := r.partOf(1000, "bob", 16, time.Hour)
+	r.book(lower, 1, core.Time(r.quote(lower).Estimate).Sub(zero).Seconds())
+	r.Disconnected(agentPeer)
+	r.until(12)
+	r.Connected(agentPeer)
+	r.agent.Connected(core.Peer{Group: 1})
+	r.until(13)
+	if r.jobs.get(high).queued() {
+		t.Error("the hold has shut it out")
+	}
+}
