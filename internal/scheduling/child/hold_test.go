@@ -16,8 +16,8 @@ func TestQuoteListsTheWindowsAtItsRank(t *testing.T) {
 	r.submit(spec("u", 16, 100, 100))
 	r.until(1)
 	q := r.quote(r.partOf(1000, "u", 4, time.Minute))
-	// The hole ends at 205, and a hold is 12 s longer than its limit.
-	if want := []int64{at(1), at(135) + 1, at(312)}; !q.Turn || !slices.Equal(q.From[:3], want) || q.Room[0] != 4 || q.Room[1] != 0 {
+	// The hole ends at 205, and a hold is 12 s longer than its limit. The second job is left 4 s to slip.
+	if want := []int64{at(1), at(135) + 1, at(316)}; !q.Turn || !slices.Equal(q.From[:3], want) || q.Room[0] != 4 || q.Room[1] != 0 {
 		t.Errorf("quote = %v, want steps at %v", q, want)
 	}
 }
