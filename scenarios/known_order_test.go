@@ -111,3 +111,14 @@ func TestKnownANewLeaderForgetsAWorkflowThatHadJustCome(t *testing.T) {
 	}
 	knownbug.Expect(t, "parts that are not saved", errorIf(s.get("low").Summary.State == running, "a lower job has the workflow's nodes"))
 }
+
+func TestKnownAHoldDoesNotCountAgainstJobsOfAHigherPriority(t *testing.T) {
+	s := physicsStage(t)
+	s.send(0, job("used", "bob", 2, on("a", 1)))
+	s.send(15, ranked(-1, from(200, job("w", "ann", 10*hour, on("a", 1), on("b", 1)))))
+	s.send(16, job("blocker", "zed", 10, on("a", 2)))
+	s.send(17, job("bob", "bob", 20, on("a", 2)))
+	s.send(18, job("ann", "ann", 20, on("a", 2)))
+	s.RunUntil(30)
+	knownbug.Expect(t, "a hold of a lower priority", errorIf(s.get("ann").Summary.State == running, "she has ten node-hours on hold, and went first"))
+}

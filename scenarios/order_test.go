@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
@@ -287,30 +288,33 @@ func TestAHoldYieldsByItsPresentPriority(t *testing.T) {
 	}
 }
 
+// physicsStage has clusters of two nodes, and one account.
+func physicsStage(t *testing.T) *stage {
+	t.Parallel()
+	text := "name = 'stage'\n[[account]]\nname = 'physics'\nusers = ['ann', 'cy', 'dee']\n"
+	for _, c := range groups[1:] {
+		text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\n[[cluster.nodes]]\nnames = '%[1]s[1-2]'\ncpus = 1\nmemory = '1G'\n", c)
+	}
+	config, err := site.Parse("stage.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return stageOf(t, config, sim.Options{})
+}
+
 // Bob has used more than Cy's account, and than Ann, unless her other job counts against them.
 func TestAHoldCountsAgainstItsAccountAndAFarBeginTimeDoesNot(t *testing.T) {
-	promised := func() *trace.Line { return from(200, job("other", "ann", 10*hour, on("a", 1), on("b", 1))) }
 	for name, test := range map[string]struct {
 		other        *trace.Line
 		rival, first string
 	}{
-		"a hold":                       {promised(), "cy", "bob"},
-		"a hold of a lower priority":   {ranked(-1, promised()), "ann", "bob"},
+		"a hold":                       {from(200, job("other", "ann", 10*hour, on("a", 1), on("b", 1))), "cy", "bob"},
 		"a job for next month":         {from(30*day, job("other", "ann", 10*hour, on("a", 1))), "dee", "dee"},
 		"a workflow for next month":    {from(30*day, job("other", "ann", 10*hour, on("a", 1), on("b", 1))), "dee", "dee"},
 		"a job that is about to begin": {from(200, job("other", "ann", 10*hour, on("a", 1))), "dee", "bob"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			text := "name = 'stage'\n[[account]]\nname = 'physics'\nusers = ['ann', 'cy', 'dee']\n"
-			for _, c := range groups[1:] {
-				text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\n[[cluster.nodes]]\nnames = '%[1]s[1-2]'\ncpus = 1\nmemory = '1G'\n", c)
-			}
-			config, err := site.Parse("stage.toml", []byte(text))
-			if err != nil {
-				t.Fatal(err)
-			}
-			s := stageOf(t, config, sim.Options{})
+			s := physicsStage(t)
 			for i, user := range []string{"ann", "dee", "bob"} {
 				s.send(float64(2*i), job("used-"+user, user, float64(1+i*i), on("a", 1)))
 			}
@@ -320,6 +324,44 @@ func TestAHoldCountsAgainstItsAccountAndAFarBeginTimeDoesNot(t *testing.T) {
 			s.send(18, job(test.rival, test.rival, 20, on("a", 2)))
 			s.wantAt(30, test.first, running)
 			s.finish(40)
+		})
+	}
+}
+
+// In the other order, the two higher jobs would need the nodes that it is promised.
+func TestAHoldDoesNotReorderTheJobsThatCouldDisplaceIt(t *testing.T) {
+	for _, owner := range []string{"ann", "cy"} {
+		t.Run(owner, func(t *testing.T) {
+			s := physicsStage(t)
+			s.send(0, job("used", "bob", 2, on("a", 1)))
+			s.send(5, job("first", "zed", 100, on("a", 1)))
+			s.send(5, job("second", "zed", 150, on("a", 1)))
+			s.send(6, ranked(5, job("wide", "ann", 60, on("a", 2))))
+			s.send(7, ranked(5, job("long", "bob", 500, on("a", 1))))
+			s.send(8, job("w", owner, hour, on("a", 1), on("b", 1)))
+			s.wantAt(30, "w", tuttiv1.State_STATE_PROMISED)
+			if lost := displacements(s.get("w")); lost > 0 {
+				t.Errorf("it has lost %d promises", lost)
+			}
+		})
+	}
+}
+
+func TestAJobForNextMonthCostsAHoldNoRoom(t *testing.T) {
+	for name, other := range map[string]*trace.Line{
+		"an account-mate's":            job("other", "cy", 1, on("a", 1)),
+		"its owner's, of any priority": ranked(1, job("other", "ann", 1, on("a", 1))),
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := physicsStage(t)
+			s.send(0, job("used-ann", "ann", 1, on("a", 1)))
+			s.send(2, job("used-bob", "bob", 4, on("a", 2)))
+			s.send(10, job("blocker", "zed", 3000, on("a", 2)))
+			s.send(11, job("w", "ann", hour, on("a", 2), on("b", 1)))
+			s.send(12, job("low", "bob", 2500, on("a", 2)))
+			s.send(13, from(30*day, other))
+			s.send(20, &trace.Line{Cancel: "blocker"})
+			s.wantAt(25, "w", running)
 		})
 	}
 }

@@ -13,6 +13,6 @@ func (item *Item[T]) SurelyAfter(m Mark) bool {
 	for top.parent.parent != nil {
 		top = top.parent
 	}
-	least := item.rankAt(top.meter().standing(item.Owner.queue.before(item), item.Held))
+	least := top.meter().rank(item.rankAt(0), item.Owner.queue.before(item))
 	return m.before(&least)
 }

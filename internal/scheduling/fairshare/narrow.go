@@ -50,7 +50,7 @@ func (w *Walk[T]) rankOf(item *Item[T]) rank {
 	ahead := n.queue.before(item)
 	w.Work += heapWork + len(n.queue.blocks)/2
 	for {
-		r := item.rankAt(n.meter().standing(ahead, item.Held))
+		r := n.meter().rank(item.rankAt(0), ahead)
 		if n.parent.parent == nil {
 			return r
 		}
@@ -67,7 +67,7 @@ func (w *Walk[T]) rankOf(item *Item[T]) rank {
 // costAhead sums the items below a node that come before a rank among its siblings.
 func (w *Walk[T]) costAhead(n *Node[T], r *rank) (cost charge) {
 	comesBefore := func(item *Item[T], spent charge) bool {
-		own := item.rankAt(n.meter().standing(spent, item.Held))
+		own := n.meter().rank(item.rankAt(0), spent)
 		return own.before(r)
 	}
 	if len(n.active) > 0 {

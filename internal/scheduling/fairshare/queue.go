@@ -72,7 +72,7 @@ func (item *Item[T]) queuedCopy() *Item[T] {
 // Enqueue adds the item to its owner's queue.
 func (item *Item[T]) Enqueue() {
 	member := item.Owner
-	member.addQueued(item.charge())
+	member.addQueued(item.Priority, 1, item.charge())
 	if first := member.queue.insert(item, member.tree.era); first || item.Held {
 		member.rerank()
 	}
@@ -83,7 +83,7 @@ func (item *Item[T]) Enqueue() {
 // Dequeue removes a queued item.
 func (item *Item[T]) Dequeue() {
 	member, priorities := item.Owner, item.Owner.tree.priorities
-	member.addQueued(charge{}.minus(item.charge()))
+	member.addQueued(item.Priority, -1, charge{}.minus(item.charge()))
 	if first := member.queue.remove(item, member.tree.era); first || item.Held {
 		member.rerank()
 	}
@@ -113,10 +113,14 @@ func (t *Tree[T]) TopPriority() int32 {
 	return top
 }
 
-func (n *Node[T]) addQueued(more charge) {
-	for ; n != nil; n = n.parent {
+func (n *Node[T]) addQueued(priority, items int32, more charge) {
+	for ; ; n = n.parent {
 		n.queued = n.queued.plus(more)
-		if n.parent != nil && n.slot != noSlot {
+		if n.parent == nil {
+			return
+		}
+		n.addToTier(priority, items, more)
+		if n.slot != noSlot {
 			n.parent.active[n.slot].queued = float64(n.queued.cost)
 		}
 	}

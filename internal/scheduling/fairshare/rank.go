@@ -12,11 +12,12 @@ type rank struct {
 	submitted core.Time
 	id        uint64
 	priority  int32
-	held      bool
+	// A deferred item is neither held nor waits.
+	held, waits bool
 }
 
 func (item *Item[T]) rankAt(standing float64) rank {
-	return rank{standing, item.Submitted, item.ID, item.Priority, item.Held}
+	return rank{standing, item.Submitted, item.ID, item.Priority, item.Held, !item.Held && !item.Deferred}
 }
 
 func (a *rank) before(b *rank) bool {
@@ -73,8 +74,7 @@ func (n *Node[T]) rank() (r rank) {
 	} else {
 		r = n.active[0].rank
 	}
-	r.standing = n.meter().standing(charge{}, r.held)
-	return r
+	return n.meter().rank(r, charge{})
 }
 
 // rerank follows a change to a member's usage or first item.

@@ -87,6 +87,9 @@ func (w *Walk[T]) Detach() {
 			}
 		}
 	}
+	for i := range w.cursors {
+		w.cursors[i].tiers = slices.Clone(w.cursors[i].tiers)
+	}
 	w.tree.era++
 }
 
@@ -217,10 +220,9 @@ func (w *Walk[T]) advance(c *cursor[T], isRoot bool) (cost charge) {
 	c.spent = c.spent.plus(cost)
 	switch {
 	case len(top.heap) > 0:
-		first.rank = top.heap[0].rank
-		first.standing = top.standing(top.spent, first.held)
+		first.rank = top.rank(top.heap[0].rank, top.spent)
 	case len(top.items) > 0:
-		first.rank = top.items[0].rankAt(top.standing(top.spent, top.items[0].Held))
+		first.rank = top.rank(top.items[0].rankAt(0), top.spent)
 	default:
 		last := len(c.heap) - 1
 		*first, c.heap = c.heap[last], c.heap[:last]

@@ -44,7 +44,7 @@ func slowStanding(n *Node[struct{}], next *item, ranked, left []*item) float64 {
 		return above != nil
 	}
 	var charged, holding, holds int64
-	onlyHolds := next.Held
+	onlyHolds := next.Held || next.Deferred
 	for _, it := range ranked {
 		switch {
 		case !below(it):
@@ -56,10 +56,10 @@ func slowStanding(n *Node[struct{}], next *item, ranked, left []*item) float64 {
 		default:
 			charged += it.Cost
 		}
-		onlyHolds = onlyHolds && it.Held
+		onlyHolds = onlyHolds && (it.Held || it.Deferred || it.Priority > next.Priority)
 	}
 	for _, it := range left {
-		if it.Held && below(it) && !onlyHolds {
+		if it.Held && it.Priority == next.Priority && below(it) && !onlyHolds {
 			holding += it.Cost
 		}
 	}
