@@ -27,6 +27,8 @@ func TestMain(m *testing.M) {
 		err = Main(os.Args[2:])
 	case treeWord:
 		err = keepTree(cgroup(os.Args[2]), os.Args[3:])
+	case starvedWord:
+		err = killStarved()
 	case layoutWord:
 		err = awaitLayout()
 	case delegatedWord:

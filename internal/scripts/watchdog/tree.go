@@ -11,13 +11,13 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/scripts/lineage"
 )
 
 // A sweep reads every process of the machine, which takes seconds on a busy one. So a kill
-// sweeps only after the first of these times, or after the second if all that it finds are dying.
-const sweepAfter, sweepDyingAfter = 50 * time.Millisecond, time.Second
+// sweeps only after the first of these counts of tries, or after the second if all that it finds are dying.
+// Time would be no measure, since on a starved machine the first try can outlast any.
+const sweepAfter, sweepDyingAfter = 3, 50
 
 // orderPatience is how long a freeze waits for parents to stop before their children.
 const orderPatience = 500 * time.Millisecond
@@ -26,9 +26,9 @@ const orderPatience = 500 * time.Millisecond
 type tree struct {
 	// cgroup, if there is one, has those that have not moved to another.
 	cgroup cgroup
-	// killedAt is when the first SIGKILL was sent, and killed has those who have had one.
-	killedAt core.Time
-	killed   map[identity]bool
+	// kills counts the tries, and killed has those who have had SIGKILL.
+	kills  int
+	killed map[identity]bool
 	// frozen has the processes as they were when a sweep last found them all stopped.
 	frozen []identity
 	// freezing is set from a freeze to its thaw, and suspended has the identities of the processes that
@@ -82,11 +82,11 @@ func (t *tree) pass(p stat, sig syscall.Signal) {
 func (t *tree) kill() {
 	t.cgroup.kill()
 	if t.killed == nil {
-		t.killedAt, t.killed = Now(), map[identity]bool{}
+		t.killed = map[identity]bool{}
 	}
 	all, found := sweep{member: isBelow, groups: true}, glimpse()
 	dying := !slices.ContainsFunc(found, func(p stat) bool { return !t.killed[p.identity()] })
-	if waited := Now().Sub(t.killedAt); waited > sweepDyingAfter || waited > sweepAfter && !dying {
+	if t.kills++; t.kills > sweepDyingAfter || t.kills > sweepAfter && !dying {
 		all.kill()
 		return
 	}

@@ -9,10 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/wire"
@@ -163,5 +165,47 @@ func TestAScriptsCgroupGoesWithAllThatIsInIt(t *testing.T) {
 				t.Error("the group is left behind:", err)
 			}
 		})
+	}
+}
+
+// starvedWord makes the test program try twice to kill its children, a while apart, and print how many reads that took.
+const starvedWord = "starved"
+
+func killStarved() error {
+	var processes tree
+	for _, wait := range []time.Duration{0, 1200 * time.Millisecond} {
+		if err := exec.Command("sleep", "100").Start(); err != nil {
+			return err
+		}
+		time.Sleep(wait)
+		processes.kill()
+	}
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	used, err := self.IO()
+	fmt.Print(used.SyscR)
+	return err
+}
+
+func TestAKillThatIsStarvedDoesNotReadEveryProcessOfTheMachine(t *testing.T) {
+	const others = 400
+	t.Parallel()
+	for _, name := range []string{"/proc/thread-self/children", "/proc/self/io"} {
+		if _, err := os.Stat(name); err != nil {
+			t.Skip(err)
+		}
+	}
+	for range others {
+		other := exec.CommandContext(t.Context(), "sleep", "100")
+		if err := other.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = other.Wait() })
+	}
+	said, err := exec.Command("/proc/self/exe", starvedWord).Output()
+	if reads, _ := strconv.Atoi(string(said)); err != nil || reads >= others {
+		t.Errorf("it made %s reads: %v", said, err)
 	}
 }
