@@ -9,8 +9,9 @@ ran on beside the node's next job. A hard limit on file locks at the site had th
 
 **Fix, in part.** The same value is now also the soft limit on real-time running, where it stands for 146,000 years or more. Either mark is enough.
 
-**What remains.** A process that sets both limits, and sheds its session and environment or changes user, is not found.
-`sudo` with `pam_limits` can do all of that. Without a control group the kernel keeps nothing that a process cannot shed:
+`sudo` with `pam_limits` can still shed them all. So a watchdog with no control group also lists, each second, the processes below it that have lost both. Its agent kills those too, and all that are below them.
+
+**What remains.** A process that sheds every mark and leaves its listed parents after the watchdog's last look is not found. Without a control group the kernel keeps nothing that a process cannot shed:
 
 | mark | against it |
 | --- | --- |
@@ -20,6 +21,6 @@ ran on beside the node's next job. A hard limit on file locks at the site had th
 
 The package's units delegate a control group, which has no such gap.
 
-**Tests.** `TestADaemonThatSetsItsLimitOnLocksDoesNotOutliveItsWatchdog`. `TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog` is expected to fail.
+**Tests.** `TestADaemonThatSetsItsLimitOnLocksDoesNotOutliveItsWatchdog`. `TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog`. `TestADaemonThatHasJustShedEveryMarkDoesNotOutliveItsWatchdog` is expected to fail.
 
-**Cost.** `ulimit -R` shows a large number in place of `unlimited`.
+**Cost.** `ulimit -R` shows a large number in place of `unlimited`. The looks take up to 1% of a core, unless one takes over 0.15 s.

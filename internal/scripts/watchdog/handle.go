@@ -255,7 +255,7 @@ func (w *handle) conclude() {
 	if state.Phase != wire.ShareState_PHASE_ENDED {
 		// Its script may have missed it at any time since its last sign of life.
 		died := int64(cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery)))
-		killOrphans(w.spec, report)
+		killOrphans(w.folder, w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {
 			setEnd(state, w.folder.diedAt())

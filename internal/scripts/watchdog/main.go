@@ -68,6 +68,9 @@ func Main(args []string) error {
 	if err := w.prepare(spec); err != nil {
 		return err
 	}
+	if spec.Cgroup == "" {
+		go listUntagged(f, spec)
+	}
 	w.run()
 	removeScratch(spec)
 	<-w.recorder.done

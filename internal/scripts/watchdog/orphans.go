@@ -30,21 +30,28 @@ func takeTag(spec *rows.WatchdogSpec) {
 	}
 }
 
+func hasTag(pid int, spec *rows.WatchdogSpec) bool {
+	limits, _ := readProc(fmt.Sprint(pid, "/limits")) // One that has ended has none.
+	return bytes.Contains(limits, fmt.Append(nil, " ", tag(spec), " "))
+}
+
 // killOrphans kills what is left of a script whose watchdog died, and returns once nothing is.
 // With their subreaper gone, its processes are those in its control group, those with its
-// tag, and those of its owner that are in the watchdog's session or carry its mark.
-func killOrphans(spec *rows.WatchdogSpec, report *rows.WatchdogReport) {
+// tag, those that it had listed, and those of its owner that are in the watchdog's session or carry its mark.
+func killOrphans(f folder, spec *rows.WatchdogSpec, report *rows.WatchdogReport) {
 	cgroup(spec.Cgroup).remove()
 	owner, _ := findOwner(spec.Order.Task.GetUser()) // Without one, the tag must do.
-	tagged := fmt.Append(nil, " ", tag(spec), " ")
+	var listed map[identity]bool
+	if !report.State.Rebooted {
+		listed = f.untagged()
+	}
 	for ; ; time.Sleep(killRetry) {
 		session := int(report.Pid)
 		if leader, err := statOf(session); err == nil && leader.start != report.PidStart {
 			session = 0 // The id has gone to a stranger.
 		}
 		orphans := sweep{member: func(p stat) bool {
-			limits, _ := readProc(fmt.Sprint(p.pid, "/limits")) // One that has ended has none.
-			if bytes.Contains(limits, tagged) {
+			if hasTag(p.pid, spec) || isOrBelowOneOf(p, listed) {
 				return true
 			}
 			return owner != nil && userOf(p.pid) == owner.Uid && (session != 0 && p.session == session || hasInEnvironment(p.pid, mark(spec)))

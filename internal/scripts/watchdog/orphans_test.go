@@ -10,32 +10,59 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// outlivesWatchdog reports whether a daemon with these options of prlimit is left when its share is said to be empty.
-func outlivesWatchdog(t *testing.T, limits string) bool {
+// shedAll are the options of prlimit that take both tags off.
+const shedAll = "--locks=100 --rttime=100"
+
+// startDaemon starts a script that makes a daemon, with these options of prlimit, once it is told to.
+func startDaemon(t *testing.T, limits string) *rig {
 	if _, err := exec.LookPath("prlimit"); err != nil {
 		t.Skip(err)
 	}
-	r := newRig(t, "prlimit "+limits+" setsid env -i sh -c 'echo $$ >pids; exec sleep 600' & wait")
+	r := newRig(t, awaitsEnd+"; prlimit "+limits+" setsid env -i sh -c 'echo $$ >pids; until [ -e fork ]; do sleep 0.01; done; sleep 600 & echo $! >>pids; wait' & wait")
 	r.scripts.Start(r.order)
-	daemon := r.pids(1)[0]
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	return r
+}
+
+// outlivesWatchdog reports whether the daemon, or a child that it makes while its watchdog cannot look, is left when its share is said to be empty.
+func (r *rig) outlivesWatchdog() (left bool) {
+	r.send(syscall.SIGSTOP, r.watchdogPid())
+	r.write("end", "")
+	r.write("fork", "")
+	pids := r.pids(2)
 	r.send(syscall.SIGKILL, r.watchdogPid())
 	r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
-	if !alive(daemon) {
-		return false
+	for _, pid := range pids {
+		if alive(pid) {
+			left = true
+			_ = syscall.Kill(pid, syscall.SIGKILL)
+		}
 	}
-	r.send(syscall.SIGKILL, daemon)
-	return true
+	return left
 }
 
 func TestADaemonThatSetsItsLimitOnLocksDoesNotOutliveItsWatchdog(t *testing.T) {
-	if outlivesWatchdog(t, "--locks=100") {
+	if startDaemon(t, "--locks=100").outlivesWatchdog() {
 		t.Error("it is still there")
 	}
 }
 
 func TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) {
+	r := startDaemon(t, shedAll)
+	r.write("end", "")
+	daemon, err := statOf(r.pids(1)[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.eventually("the daemon is listed", func() bool { return r.scripts.handles[r.order.Share].folder.untagged()[daemon.identity()] })
+	if r.outlivesWatchdog() {
+		t.Error("it is still there")
+	}
+}
+
+func TestADaemonThatHasJustShedEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) {
 	var wrong error
-	if outlivesWatchdog(t, "--locks=100 --rttime=100") {
+	if startDaemon(t, shedAll).outlivesWatchdog() {
 		wrong = errors.New("it is still there")
 	}
 	knownbug.Expect(t, "a process that sheds every mark outlives a killed watchdog", wrong)
