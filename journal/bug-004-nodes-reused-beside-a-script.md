@@ -12,7 +12,7 @@ one dead machine would idle a whole wide job's nodes. Both cannot hold. A shorte
 
 **A hetjob's grace.** Each other piece was freed as soon as its own tasks were dead. It now keeps its nodes until it hears that the script has gone: from the script's run on the same cluster, or else
 from the parent, which repeats its release with that time. With no word it waits 7 s, which covers the grace, and still frees a piece whose lease ran out within 30 s of T. It never waits past the grace after its own limit,
-since the plan has given the nodes away from then. A piece that Slurm runs is not kept.
+since the plan has given the nodes away from then. We had also listed pieces that Slurm runs as open, but a hetjob on such a cluster is refused.
 
 **Tests.** `TestAHetjobsOtherPieceIsKeptForItsScriptOnAnotherCluster`, `TestAHetjobsOtherPieceIsKeptForItsScriptOnTheSameCluster`, `TestAHetjobsOtherPiecesAreToldWhenItsScriptHasGone`, and on real processes `TestAHetjobsOtherNodesAreNotReusedDuringItsScriptsGrace`.
 

@@ -10,9 +10,9 @@
 
 A hetjob's other pieces were charged until they were told to stop. The release now says [when the script ended](bug-004-nodes-reused-beside-a-script.md), and they count for at most 5 s past that, which a step's tasks may take to die (`TestAHetjobsOtherPieceIsNotChargedForALateRelease`).
 
-A piece whose lease or limit ran out first had been charged before that word came, and so had one that Slurm runs. If a piece outlasts a script that exited by over two graces, the hetjob's end is now a grace after
+A piece whose lease or limit ran out first had been charged before that word came. If a piece outlasts a script that exited by over two graces, the hetjob's end is now a grace after
 the script's, and nothing past that counts. The order to forget the attempt carries that time, so the cluster gives the rest back to its owner's fair-share exactly once
 (`TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage`, `TestFairShareGivesBackWhatAPieceUsedAfterItsHetjobsEnd`).
 
-**What is left.** Slurm's own accounts are Slurm's. If the script was stopped or lost, its tasks may really have run on, so such a piece counts until it ends.
+**What is left.** If the script was stopped or lost, its tasks may really have run on, so such a piece counts until it ends.
 A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design.

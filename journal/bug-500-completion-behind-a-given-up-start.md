@@ -7,7 +7,7 @@
 **Cause.** A start that is given up counts as a run until its agent says otherwise, and a later run overrules an earlier completion. Workflows had the same fault once the fence had passed.
 
 **Fix.** Only an attempt that is known to have begun overrules a completion. If one only may have, the job is held, as a workflow is whose end Slurm has forgotten. Word that it never began completes the job,
-and word that it did releases it. If its agent returns and cannot say, the hold stays.
+and word that it did releases it. If its agent returns and cannot say, the hold stays. A job that a person had already held gets the same words in its reason.
 
 | Option | Why not |
 | --- | --- |

@@ -35,8 +35,8 @@ func addHistoryFlags(cmd *cobra.Command, since string) *historyFlags {
 	flags.BoolVar(&h.mine, "me", false, "only your own jobs")
 	flags.StringVarP(&h.search.Account, "account", "A", "", "only the jobs of this `account`")
 	flags.StringVar(&h.search.Name, "name", "", "only the jobs with this `name`")
-	flags.StringVar(&h.since, "since", since, "only jobs that ended at this `time` or later: 7d (ago), 09:00 or 2027-03-01")
-	flags.StringVar(&h.until, "until", "", "only jobs that ended before this `time`")
+	flags.StringVar(&h.since, "since", since, "only jobs whose end was heard of at this `time` or later: 7d (ago), 09:00 or 2027-03-01")
+	flags.StringVar(&h.until, "until", "", "only jobs whose end was heard of before this `time`")
 	cmd.MarkFlagsMutuallyExclusive("user", "me")
 	return h
 }

@@ -3,6 +3,7 @@ package child
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
@@ -312,5 +313,28 @@ func TestAnAttemptFromBeforeAnUpgradeIsTakenToHaveBegun(t *testing.T) {
 	r.hearFirstAgent()
 	if row := r.findJob(id); row.State != tuttiv1.State_STATE_RUNNING || row.Attempt != 3 {
 		t.Errorf("got %v", row)
+	}
+}
+
+func TestAJobThatItsOwnerHoldsSaysThatItMayHaveCompleted(t *testing.T) {
+	r := withTwoAgents(t, halved, nil)
+	id := r.submit(spec("u", 8, 30, 10))
+	r.Disconnected(agentPeer)
+	r.untilAlone(130)
+	order := r.orderFor(secondPeer)
+	r.Disconnected(secondPeer)
+	r.untilAlone(400)
+	coretest.Call(r.Child, "u", held(id, true))
+	r.hearFirstAgent()
+	if got := r.stored(id).Summary; got.Cause != tuttiv1.Cause_CAUSE_HELD || !strings.Contains(got.Reason, "may have completed") {
+		t.Errorf("it is %v", got)
+	}
+	r.Receive(secondPeer, &wire.Message{Body: &wire.Message_FromAgent{FromAgent: &wire.FromAgent{
+		Clock: int64(r.host.Time), Greeting: &wire.Greeting{Incarnation: order.Window.Incarnation, Layout: agent.Layout(r.cluster, 2)},
+		Shares: []*wire.ShareState{{Share: order.Share, Phase: wire.ShareState_PHASE_ENDED, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true, Started: at(130), Ended: at(131)}},
+	}}})
+	r.untilAlone(401)
+	if got := r.stored(id).Summary; got.Reason != "it is held" {
+		t.Errorf("once its second attempt is known to have begun, it is %v", got)
 	}
 }

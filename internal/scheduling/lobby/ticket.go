@@ -34,13 +34,17 @@ func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
 
 // why says what keeps a job out of the queue. The ticket must not be open.
 func why(t *rows.Ticket) (tuttiv1.Cause, string) {
+	var doubt string
+	if untold(t) {
+		doubt = "; it may have completed, and a release runs it again; " + t.LastTry
+	}
 	switch {
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD:
-		return t.Hold, "it is held"
+		return t.Hold, "it is held" + doubt
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:
 		return t.Hold, heldAfterTries(t)
 	case t.Hold != 0:
-		return t.Hold, "an admin holds it"
+		return t.Hold, "an admin holds it" + doubt
 	case len(t.After) > maxNamed:
 		return tuttiv1.Cause_CAUSE_DEPENDENCY,
 			fmt.Sprintf("it waits for %s and %d more", jobspec.FormatAfter(t.After[:maxNamed]...), len(t.After)-maxNamed)

@@ -58,10 +58,16 @@ func (l *Lobby) Untold(id uint64, how string) {
 	l.saveTries(id, t)
 }
 
-// Told ends the hold that Untold made, if it still stands, once it is known that the job must run again.
+// Told undoes Untold, once it is known that the job must run again. A person's hold stands.
 func (l *Lobby) Told(id uint64) {
 	job, ok := l.changeable(id)
-	if !ok || job.Ticket.GetHold() != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || job.Ticket.Tries != 0 {
+	if !ok || !untold(job.Ticket) {
+		return
+	}
+	if job.Ticket.Hold != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+		t := revised(job.Ticket)
+		t.LastTry = ""
+		l.host.SetTicket(id, t)
 		return
 	}
 	if l.env.Witnessing() {
@@ -69,6 +75,8 @@ func (l *Lobby) Told(id uint64) {
 	}
 	l.setHold(id, 0, "its scheduler, since a later attempt had begun")
 }
+
+func untold(t *rows.Ticket) bool { return t.GetTries() == 0 && t.GetLastTry() != "" }
 
 func (l *Lobby) holdAfterTry(id uint64, t *rows.Ticket, note string) {
 	t.Hold = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
@@ -79,7 +87,7 @@ func (l *Lobby) holdAfterTry(id uint64, t *rows.Ticket, note string) {
 }
 
 func heldAfterTries(t *rows.Ticket) string {
-	if t.Tries == 0 {
+	if untold(t) {
 		return "it may have completed, so it is held: release it to run it again, or cancel it; " + t.LastTry
 	}
 	return fmt.Sprintf("it is held after %d tries, until it is released; in the last, %s", t.Tries, t.LastTry)
