@@ -1,6 +1,7 @@
 package child
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/lobby"
@@ -337,4 +339,19 @@ func TestAJobThatItsOwnerHoldsSaysThatItMayHaveCompleted(t *testing.T) {
 	if got := r.stored(id).Summary; got.Reason != "it is held" {
 		t.Errorf("once its second attempt is known to have begun, it is %v", got)
 	}
+}
+
+func TestAClientThatGoesByEndsHasALateJobInOneOfTwoAdjoiningHistories(t *testing.T) {
+	r := withTwoAgents(t, halved, nil)
+	r.submit(spec("u", 8, 30, 10))
+	r.Disconnected(agentPeer)
+	r.untilAlone(20)
+	cut := r.host.Time.Seconds()
+	before := coretest.Call(r.Child, "u", &tuttiv1.HistoryRequest{})
+	r.hearFirstAgent()
+	var wrong error
+	if len(before.Response.(*tuttiv1.HistoryResponse).Jobs)+len(call[*tuttiv1.HistoryResponse](r, &tuttiv1.HistoryRequest{Since: cut}).Jobs) == 0 {
+		wrong = errors.New("it is in neither")
+	}
+	knownbug.Expect(t, "the last release's history and usage", wrong)
 }
