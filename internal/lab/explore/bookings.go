@@ -2,10 +2,12 @@ package explore
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
@@ -18,7 +20,9 @@ const (
 	bookerAccount = "\n[[account]]\nname = \"beam\"\nusers = [\"" + booker + "\"]\nbooking_node_hours = 100000\n"
 )
 
-func (r *run) hasBookings() bool { return r.seed&bookingSeeds != 0 && !hasRelays(r.seed) }
+func (r *run) hasBookings() bool {
+	return r.seed&bookingSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0
+}
 
 // addBookings gives each booking the shape of one of the trace's jobs, and rivals that would run past its start.
 func (r *run) addBookings(t *trace.Trace, d dice) {
@@ -91,4 +95,41 @@ func (r *run) planForgetting(d dice) {
 func fairlyRefused(played *record.Record, submit record.Submit) bool {
 	faulty := slices.ContainsFunc(played.Faults, func(f record.Fault) bool { return f.At <= submit.Replied })
 	return submit.Book && (faulty || strings.Contains(submit.Error, "too few nodes"))
+}
+
+// playShortBooking takes a node that a booking needs away for long, and brings it back in time. Jobs
+// that come meanwhile would run past the booking's start on its other nodes.
+func (r *run) playShortBooking(seed uint64, log io.Writer) (*record.Record, error) {
+	if err := r.prepare(r.drawPair(2, 4)+bookerAccount, r.drawShortBooking, log); err != nil {
+		return nil, err
+	}
+	played, err := sim.Play(r.site, r.trace, sim.Options{Seed: seed, Log: log})
+	if err != nil {
+		return nil, err
+	}
+	return played, r.checkEnds(played)
+}
+
+func (r *run) drawShortBooking() *trace.Trace {
+	from := r.seconds(1, 600)
+	until := from + r.scale(60, 7200)
+	booking := &trace.Line{ID: "booked", User: booker, Book: true, Begin: new(until + r.scale(60, 3600)), Limit: 600, Runtime: new(500.0)}
+	clusters := r.site.Clusters[:r.between(1, 2)]
+	for _, cluster := range clusters {
+		booking.Pieces = append(booking.Pieces, trace.Piece{Cluster: cluster.Name, Nodes: int32(len(cluster.Nodes))})
+	}
+	lines, node := []*trace.Line{booking}, pick(r.dice, pick(r.dice, clusters...).Nodes...).Name
+	if r.chance(0.5) {
+		lines = append(lines, &trace.Line{At: from, NodeDown: node, For: until - from})
+	} else {
+		lines = append(lines, &trace.Line{At: from, Upkeep: trace.Upkeep{Drain: node}}, &trace.Line{At: until, Upkeep: trace.Upkeep{Resume: node}})
+	}
+	for i := range r.between(1, 4) {
+		rival := &trace.Line{ID: fmt.Sprint("r", i+1), User: pick(r.dice, users...), At: r.seconds(from, until), Limit: r.scale(600, 20000), Priority: pick[int32](r.dice, 0, 3)}
+		for _, n := range r.Perm(2)[:r.between(1, 2)] {
+			rival.Pieces = append(rival.Pieces, trace.Piece{Cluster: r.site.Clusters[n].Name, Nodes: 1})
+		}
+		rival.Runtime, lines = new(rival.Limit), append(lines, rival)
+	}
+	return inOrder(lines, 200_000)
 }

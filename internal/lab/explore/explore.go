@@ -70,6 +70,10 @@ func Run(seed uint64, log io.Writer) Result {
 	result := Result{Seed: seed, Aimed: r.aimed}
 	play := r.playFaults
 	switch {
+	case seed&focusedSeeds != 0:
+		play = func(seed uint64, log io.Writer) (*record.Record, error) {
+			return focuses[seed%uint64(len(focuses))](r, seed, log)
+		}
 	case losesMachines(seed):
 		play = r.playMachines
 	case hasLongQueues(seed):
@@ -95,7 +99,7 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 		return err
 	}
 	r.trace = draw()
-	if r.seed&choiceSeeds != 0 && !hasRelays(r.seed) {
+	if r.seed&choiceSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0 {
 		r.addChoices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 7))})
 	}
 	if r.hasBookings() {

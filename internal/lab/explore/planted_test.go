@@ -72,10 +72,14 @@ var bugs = []bug{
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
-			// It exits non-zero when it finds the bug, and the output tells either way.
-			out, _ := exec.Command(build(t, b), "explore", "--seeds", "10000", "--max-failures", "1").Output()
-			var seed uint64
-			if _, err := fmt.Sscanf(string(out), "FAIL tutti explore --seed %d", &seed); err != nil {
+			program, seed, out := build(t, b), uint64(0), []byte(nil)
+			caught := slices.ContainsFunc([][2]int{{focusedSeeds, 500}, {1, 10000}}, func(seeds [2]int) bool {
+				// It exits non-zero when it finds the bug, and the output tells either way.
+				out, _ = exec.Command(program, "explore", "--first", fmt.Sprint(seeds[0]), "--seeds", fmt.Sprint(seeds[1]), "--max-failures", "1").Output()
+				_, err := fmt.Sscanf(string(out), "FAIL tutti explore --seed %d", &seed)
+				return err == nil
+			})
+			if !caught {
 				t.Fatalf("not caught:\n%s", out)
 			}
 			if err := Run(seed, nil).Err; err != nil {
