@@ -12,6 +12,9 @@ A launcher that Tutti does not know sees only group 0 of a hetjob, as in Slurm, 
 
 Under `strace`, such a program never touches the PMI descriptor that it still has. The only settings that it reads from a file are those of UCX and of the resolver.
 
+Failing the step is no answer either. All that Tutti could see is a process with an MPI library in its memory and no `PMI_*` in its environment. A serial tool that is linked with a parallel HDF5 looks the same,
+as does a program whose wrapper drops those variables so that it runs alone. Both are right today, and would be killed. This was reasoned, not built.
+
 **Tests.** `TestRealMPIProgramIsNotRunBehindAnEmptiedEnvironment`. `TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne` is expected to fail.
 
 **Cost.** None.

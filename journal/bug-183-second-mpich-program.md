@@ -10,6 +10,7 @@
 | --- | --- |
 | a pseudo-terminal, which `shutdown` cannot end | Every task of every step would use one of the machine's 4,096, which logins need too. |
 | a pair of netlink sockets, which it cannot end either | It was built, and both programs ran. But each read takes a whole message, so PMI-2 programs hung, and a reader of single bytes lost the rest. A task's kind is not known before it starts. |
+| a TCP socket, which its other holder can connect afresh after `shutdown` | That works on plain sockets. But a program that starts before it is done still dies, so the failure would only become rare. Every task would have a port. |
 | `PMI_PORT`, where each program connects afresh | MPICH takes it only without `PMI_FD`, which other libraries need. Any account could connect, and its only secret is one number. |
 
 **Test.** `TestRealMPITaskCanRunTwoMPICHPrograms` is expected to fail.
