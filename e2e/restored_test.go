@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -121,6 +122,19 @@ func TestARestoreFromTheAuthorityAloneCanBeRepeated(t *testing.T) {
 	sh.run(0, "restore", "site.zip")
 	sh.run(0, "up")
 	sh.shows(sh.run(0, "nodes"), `ash +idle .* ash\[1-4\]`)
+}
+
+func TestASiteStartsAsItWasAfterARestoreThatFailed(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	id := strings.TrimSpace(sh.run(0, "submit", "-q", "-M", "ash", "-t", "1m", "--hold"))
+	sh.run(0, "down")
+	credential := s.Folder.Credential()
+	check(t, errors.Join(os.Rename(credential, credential+".kept"), os.Mkdir(credential, 0o700)))
+	sh.shows(sh.run(1, "restore", "site.zip"), "credential.pem")
+	check(t, errors.Join(os.Remove(credential), os.Rename(credential+".kept", credential)))
+	sh.run(0, "up")
+	sh.shows(sh.run(0, "show", id), "held")
 }
 
 func TestABackupNeedsNoReplicaToWriteAFile(t *testing.T) {

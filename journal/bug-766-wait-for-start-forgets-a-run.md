@@ -4,6 +4,6 @@
 
 **Cause.** The command looked only at the present attempt.
 
-**Fix.** A start in the job's history counts.
+**Fix.** For a job that has finished, a start in its history counts. We first let it count for a requeued job too, which [was wrong](bug-870-wait-for-a-promise-ends-early.md).
 
 **Test.** `TestWaitForAStartCountsAnEarlierAttempt`.

@@ -87,11 +87,6 @@ code is then 0 unless one of them ended without starting.`,
 
 // waitFor returns a job once it has passed a milestone. An array passes one with its first task.
 func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone) (*tuttiv1.Job, error) {
-	if m.states != nil {
-		if job, err := v.Peek(ctx, id); err != nil || jobspec.HasRun(job) {
-			return job, err
-		}
-	}
 	promised := func(job *tuttiv1.Summary) bool { return job.State == tuttiv1.State_STATE_PROMISED }
 	// An ensemble's own state shows its tasks' starts, and not their promises.
 	for began := time.Now(); slices.Contains(m.states, tuttiv1.State_STATE_PROMISED); {

@@ -16,7 +16,10 @@ func TestWaitForAStartCountsAnEarlierAttempt(t *testing.T) {
 		history := []*tuttiv1.Event{{Text: "started on b1"}, {Text: "requeued: b1 fell silent"}}
 		return &tuttiv1.GetResponse{Job: &tuttiv1.Job{Summary: &tuttiv1.Summary{Id: id, State: state}, History: history}}, nil
 	}).Credential)
-	if output, code := runUserVerb("wait --for start --timeout 5s 1001 2001"); code != 0 {
-		t.Errorf("it exited with %d, and printed %q", code, output)
+	if output, code := runUserVerb("wait --for start 2001"); code != 0 {
+		t.Errorf("for one that has ended, it exited with %d, and printed %q", code, output)
+	}
+	if output, code := runUserVerb("wait --for promise --timeout 1s 1001"); code != exitUnavailable {
+		t.Errorf("for one that waits again, it exited with %d, and printed %q", code, output)
 	}
 }

@@ -29,8 +29,12 @@ func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mar
 		err = createProcesses(fresh, s, authority, Addrs(s), seed)
 	}
 	if err == nil {
-		// A site file from the backup would not suit an authority that still knows of later edits.
-		err = errors.Join(f.SaveRevoked(authority), f.saveAuthority(authority))
+		err = f.SaveRevoked(authority)
+	}
+	// A site file from the backup would not suit an authority that still knows of later edits.
+	// Otherwise the authority waits, since its mark shuts the old data out.
+	if _, missing := os.Stat(f.SiteFile()); err == nil && errors.Is(missing, fs.ErrNotExist) {
+		err = f.saveAuthority(authority)
 	}
 	if err == nil {
 		err = f.record(s, text, authority)
