@@ -4,7 +4,7 @@
 
 **Cause.** The hold is a saved change of its own, and Ctrl-C came before the cancel.
 
-**Fix.** The hold is the beginning of that array's cancel, so the cancel follows even if the caller's context has ended, for up to 3 s. The commands catch the signal for that long, and then die of it. If the cancel fails, the error says that the array may be left held.
+**Fix.** The hold is the beginning of that array's cancel, so the cancel follows even if the caller's context has ended, for up to 3 s. The commands catch the signal for that long, print which jobs were not changed, and then die of it. If the cancel fails, the error says that the array may be left held.
 
 **Turned down.** Releasing the array would also release tasks that their owner had held before.
 

@@ -133,11 +133,12 @@ func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe fu
 	}
 	var jobs []*tuttiv1.Summary
 	order := orderOf(ids)
-	interrupt.Delay(ctx, func(ctx context.Context) {
+	err = interrupt.Delay(ctx, func(ctx context.Context) (err error) {
 		jobs, err = client.ChangeInOrder(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			job, err := change(ctx, id)
 			return job, aboutJob(id, err)
 		}, order)
+		return err
 	})
 	slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return places[a.GetId()] - places[b.GetId()] })
 	if v.json {

@@ -6,13 +6,16 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"time"
+
+	"tutti/internal/text/term"
 )
 
 // Delay calls work with a context that such a signal cancels. The signal ends the process once
-// work has returned, so that a shell sees an interrupt and not a failure. A second one ends it at once.
-func Delay(ctx context.Context, work func(context.Context)) {
+// work has returned and its error is printed, so that a shell sees an interrupt and not a failure. A second one ends it at once.
+func Delay(ctx context.Context, work func(context.Context) error) error {
 	signals, caught := make(chan os.Signal, 1), make(chan os.Signal, 1)
 	for _, s := range []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP} {
 		if !signal.Ignored(s) {
@@ -27,10 +30,17 @@ func Delay(ctx context.Context, work func(context.Context)) {
 		cancel(fmt.Errorf("signal: %v", s))
 		caught <- s
 	}()
-	work(ctx)
+	err := work(ctx)
 	signal.Stop(signals)
 	close(signals)
-	if s, ok := (<-caught).(syscall.Signal); ok && syscall.Kill(os.Getpid(), s) == nil {
+	s, interrupted := (<-caught).(syscall.Signal)
+	if interrupted && err != nil {
+		for line := range strings.SplitSeq(err.Error(), "\n") {
+			fmt.Fprintln(os.Stderr, term.Escape(line))
+		}
+	}
+	if interrupted && syscall.Kill(os.Getpid(), s) == nil {
 		time.Sleep(time.Second) // Another thread may be the one to take it.
 	}
+	return err
 }

@@ -108,9 +108,9 @@ func (s *selection) narrowed() bool {
 }
 
 // apply calls do for every id, batch after batch, for as long as answers come.
-func apply(ctx context.Context, order client.Order, do func(context.Context, uint64) error) (err error) {
-	interrupt.Delay(ctx, func(ctx context.Context) {
-		_, err = client.ChangeInOrder(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) { return id, do(ctx, id) }, order)
+func apply(ctx context.Context, order client.Order, do func(context.Context, uint64) error) error {
+	return interrupt.Delay(ctx, func(ctx context.Context) error {
+		_, err := client.ChangeInOrder(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) { return id, do(ctx, id) }, order)
+		return err
 	})
-	return err
 }
