@@ -8,7 +8,7 @@
 
 **Fix.** Until its begin time is within three horizons, a job or workflow counts only against its own user, as the manual says that it does.
 
-**Test.** `TestAHoldCountsAgainstItsAccountAndAFarBeginTimeDoesNot`.
+**Test.** `TestAFarBeginTimeDoesNotCountAgainstAnAccount`.
 
 **Cost.** None that we measured.
 

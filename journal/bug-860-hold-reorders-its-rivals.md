@@ -6,8 +6,8 @@
 
 **Cause.** Its hold now counted against that job, which changed the order of the two. In the new order they needed its nodes. With the hold gone the old order was back, and so was the start.
 
-**Fix.** A hold counts against no higher priority. Only those can displace it, so nothing that it changes can undo it.
+**Fix.** We narrowed that change, and undid it when [another find](bug-866-promise-delays-a-higher-job.md) showed that that was not enough.
 
 **Test.** `TestAHoldDoesNotReorderTheJobsThatCouldDisplaceIt`.
 
-**Cost.** 701 is open again. Quoting as if the hold were there would settle one workflow, but the holds of two owners could still turn the order back and forth between them.
+**Cost.** The bug that it fixed is open again.

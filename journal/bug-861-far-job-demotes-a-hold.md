@@ -6,10 +6,8 @@
 
 **Cause.** A hold that ranked behind any other entry of its account was ranked with its own cost, since that entry had been.
 
-**Fix.** Only a waiting entry of the same priority does that now, and not one whose begin time is far off.
+**Fix.** We narrowed that change, and undid it when [another find](bug-866-promise-delays-a-higher-job.md) showed that that was not enough.
 
 **Test.** `TestAJobForNextMonthCostsAHoldNoRoom`.
 
-**Cost.** None.
-
-**What stays.** A mate's job that is ready to run ranks before the hold within the account, and behind other accounts because of it. The hold then follows it, at the usage that `tutti share` shows.
+**Cost.** The bug that it fixed is open again.

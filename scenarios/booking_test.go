@@ -274,22 +274,48 @@ func TestABookingOutlastsAnElectionAndIsRefusedAtOnceInAnOutage(t *testing.T) {
 	}
 }
 
-// Both bookings hold nodes with GPUs, since the others are busy. A drain then leaves one of those, and the others come free.
+// Both bookings hold nodes with GPUs, since the others are busy. A drain then leaves one of those, and a plain one comes free.
+// The workflow on a5 is in nobody's way, and the other plain node is reserved for a job that ranks ahead of it.
 func TestABookingThatLostItsHoldGetsNodesThatAnotherCanSpare(t *testing.T) {
 	t.Parallel()
-	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 40\n[[cluster]]\nname = 'a'\nnodes_per_agent = 1\n" +
-		"[[cluster.nodes]]\nnames = 'a[1-2]'\ncpus = 1\nmemory = '1G'\n[[cluster.nodes]]\nnames = 'a[3-4]'\ncpus = 1\nmemory = '1G'\ngpus = 1\n"
+	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 40\n"
+	nodes := func(names, more string) string {
+		return "[[cluster.nodes]]\nnames = '" + names + "'\ncpus = 1\nmemory = '1G'\n" + more + "\n"
+	}
+	text += "[[cluster]]\nname = 'a'\nnodes_per_agent = 1\n" + nodes("a[1-2]", "features = ['plain']") + nodes("a[3-4]", "gpus = 1") +
+		nodes("a5", "features = ['big']") + "[[cluster]]\nname = 'b'\n" + nodes("b1", "")
 	config, err := site.Parse("stage.toml", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
+	with := func(feature string) trace.Piece {
+		return trace.Piece{Cluster: "a", Nodes: 1, Features: []string{feature}}
+	}
 	s := stageOf(t, config, sim.Options{})
-	s.send(0, job("busy", "ann", hour, on("a", 2)))
-	s.send(1, booking("plain", "bea", 600, 60, on("a", 1)))
-	s.send(2, booking("gpu", "bea", 600, 60, trace.Piece{Cluster: "a", Nodes: 1, GPUs: 1}))
+	s.send(0, job("used", "bob", 1, on("a", 1)))
+	s.send(2, job("busy", "zed", 20*hour, with("plain")))
+	s.send(2, job("short", "zed", 630, with("plain")))
+	s.send(2, job("big", "zed", 630, with("big")))
+	s.send(3, booking("any", "bea", 600, 10*hour, on("a", 1)))
+	s.send(4, booking("gpu", "bea", 600, 10*hour, trace.Piece{Cluster: "a", Nodes: 1, GPUs: 1}))
+	s.send(5, from(700, job("high", "ann", 600, with("plain"))))
+	s.send(6, from(650, job("low", "bob", 8*hour, on("a", 1), on("b", 1))))
 	s.send(10, draining("a4"))
 	s.wantAt(19, "gpu", waiting)
 	s.send(20, &trace.Line{Cancel: "busy"})
 	s.wantAt(30, "gpu", tuttiv1.State_STATE_PROMISED)
-	s.finish(700).wantUndisturbed("plain", "gpu")
+	for _, id := range []string{"any", "gpu", "high", "low"} {
+		s.wantAt(710, id, running)
+	}
+	s.finish(720)
+}
+
+func TestABookingIsAcceptedBehindALongQueue(t *testing.T) {
+	s := bookingStage(t, sim.Options{})
+	queue := ranked(2, job("queue", "nick", 60, on("a", 1)))
+	queue.Tasks = 15_000
+	s.send(0, queue)
+	s.send(5, booking("free", "bea", 30*day, 600, on("a", 8)))
+	s.wantAt(10, "free", tuttiv1.State_STATE_PROMISED)
+	s.wantRefused(booking("taken", "bea", 30*hour, 600, on("a", 8)), connect.CodeFailedPrecondition, "too few nodes")
 }

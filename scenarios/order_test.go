@@ -302,16 +302,15 @@ func physicsStage(t *testing.T) *stage {
 	return stageOf(t, config, sim.Options{})
 }
 
-// Bob has used more than Cy's account, and than Ann, unless her other job counts against them.
-func TestAHoldCountsAgainstItsAccountAndAFarBeginTimeDoesNot(t *testing.T) {
+// Bob has used more than Dee's account, unless Ann's other job counts against it.
+func TestAFarBeginTimeDoesNotCountAgainstAnAccount(t *testing.T) {
 	for name, test := range map[string]struct {
-		other        *trace.Line
-		rival, first string
+		other *trace.Line
+		first string
 	}{
-		"a hold":                       {from(200, job("other", "ann", 10*hour, on("a", 1), on("b", 1))), "cy", "bob"},
-		"a job for next month":         {from(30*day, job("other", "ann", 10*hour, on("a", 1))), "dee", "dee"},
-		"a workflow for next month":    {from(30*day, job("other", "ann", 10*hour, on("a", 1), on("b", 1))), "dee", "dee"},
-		"a job that is about to begin": {from(200, job("other", "ann", 10*hour, on("a", 1))), "dee", "bob"},
+		"a job for next month":         {from(30*day, job("other", "ann", 10*hour, on("a", 1))), "dee"},
+		"a workflow for next month":    {from(30*day, job("other", "ann", 10*hour, on("a", 1), on("b", 1))), "dee"},
+		"a job that is about to begin": {from(200, job("other", "ann", 10*hour, on("a", 1))), "bob"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := physicsStage(t)
@@ -321,7 +320,7 @@ func TestAHoldCountsAgainstItsAccountAndAFarBeginTimeDoesNot(t *testing.T) {
 			s.send(15, test.other)
 			s.send(16, job("blocker", "zed", 10, on("a", 2)))
 			s.send(17, job("bob", "bob", 20, on("a", 2)))
-			s.send(18, job(test.rival, test.rival, 20, on("a", 2)))
+			s.send(18, job("dee", "dee", 20, on("a", 2)))
 			s.wantAt(30, test.first, running)
 			s.finish(40)
 		})
@@ -364,4 +363,27 @@ func TestAJobForNextMonthCostsAHoldNoRoom(t *testing.T) {
 			s.wantAt(25, "w", running)
 		})
 	}
+}
+
+// With the hold counted against their account, Bob's job would go first, and Cy's would no longer fit before the hold.
+func TestAPromiseDelaysNoAccountMateThatRanksAhead(t *testing.T) {
+	s := physicsStage(t)
+	s.send(0, job("used-ann", "ann", 1, on("a", 1)))
+	s.send(0, job("used-bob", "bob", 3, on("a", 1)))
+	s.send(5, job("first", "zed", 100, on("a", 1)))
+	s.send(5, job("second", "zed", 150, on("a", 1)))
+	s.send(6, job("wide", "cy", 60, on("a", 2)))
+	s.send(7, job("long", "bob", 500, on("a", 1)))
+	s.send(8, job("w", "ann", 10*hour, on("a", 1), on("b", 1)))
+	s.wantAt(20, "w", tuttiv1.State_STATE_PROMISED)
+	s.wantAt(170, "wide", running)
+}
+
+// The wide job is so much work ahead that the workflow is not in the front of the queue, and nothing else happens on a.
+func TestAWorkflowIsPromisedBeforeItsBeginTimeBehindTheFront(t *testing.T) {
+	s := newStage(t, 4, sim.Options{})
+	s.send(0, from(800, fixed(job("hold", "ann", 10*hour, on("a", 2), on("c", 1)))))
+	s.send(1, from(2000, job("w", "ann", hour, on("a", 2), on("b", 1))))
+	s.send(900, ranked(9, job("wide", "zed", hour, on("a", 4))))
+	s.wantAt(1995, "w", tuttiv1.State_STATE_PROMISED)
 }

@@ -76,6 +76,16 @@ func TestAWorkflowThatIsNotRequeuedKeepsNoNodes(t *testing.T) {
 	}
 }
 
+func TestAWorkflowThatMayNotBeRequeuedKeepsNoNodesInASilence(t *testing.T) {
+	s := machines(t)
+	w := ranked(10, job("w", "ann", 40, on("a", 4), on("b", 4)))
+	w.NoRequeue = true
+	s.send(0, w)
+	s.send(10, job("low", "bob", hour, on("b", 1)))
+	s.At(30, func() { s.silence(trace.Isolate, "b4", 60) })
+	s.wantAt(45, "low", running)
+}
+
 func TestKnownAFailedPieceIdlesItsNodesWhileAPartnerIsSilent(t *testing.T) {
 	s := machines(t)
 	w := ranked(10, job("w", "ann", 40, on("a", 4), on("b", 4)))

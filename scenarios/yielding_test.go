@@ -231,3 +231,35 @@ func TestAWorkflowThatIsPromisedDuringAnAbsenceKeepsTheEarlierStart(t *testing.T
 		})
 	}
 }
+
+// The last workflow's joint start is in a gap that the saved ones are too wide for, so no pass has any need of those.
+func TestANewLeaderWithoutTheParentKeepsAGapForAWorkflowThatWasNotSaved(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("a", "zed", 5000, on("a", 1)))
+	s.send(0, job("b", "zed", 10*hour, on("b", 4)))
+	s.send(0, job("c", "zed", 1000, on("c", 4)))
+	s.send(1, ranked(9, job("next-a", "zed", hour, on("a", 4))))
+	s.send(1, ranked(9, job("next-b", "zed", 1000, on("b", 4))))
+	s.send(1, ranked(9, job("next-c", "zed", 1000, on("c", 4))))
+	ensemble := ranked(5, job("ensemble", "ann", hour, on("a", 4), on("b", 4)))
+	ensemble.Tasks = 520
+	s.send(2, ensemble)
+	s.send(5, ranked(5, job("w", "ann", 600, on("a", 3), on("c", 4))))
+	s.send(15, job("low", "bob", 4500, on("a", 1)))
+	s.send(20, fault(trace.Kill, parent, trace.AllReplicas, hour))
+	s.send(20, fault(trace.Kill, "a", trace.Leader, 1))
+	s.wantAt(40, "low", pending)
+}
+
+// A higher job takes one of the nodes that the earlier start needed.
+func TestAPromisedWorkflowKeepsNothingForAStartThatItCanNoLongerHave(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("b", "zed", 3*day, on("b", 2)))
+	s.send(1, draining("b4"))
+	s.send(2, ranked(5, job("w", "ann", hour, on("a", 4), on("b", 2))))
+	s.send(3, job("low", "bob", 600, on("a", 1)))
+	s.wantAt(9, "low", pending)
+	s.send(10, ranked(9, job("high", "yan", 3*day-600, on("b", 1))))
+	s.wantAt(12, "low", running)
+	s.finish(20)
+}

@@ -725,7 +725,9 @@ type Part struct {
 	// Booked marks a part that starts at begin or never, however far ahead. Its turn has come if it fits
 	// then, and its hold never yields. Without a hold it stays reserved from then, through any outage,
 	// until that time has passed, it is withdrawn, or a Watched comes in a session that has not mentioned it.
-	Booked        bool `protobuf:"varint,90,opt,name=booked,proto3" json:"booked,omitempty"`
+	Booked bool `protobuf:"varint,90,opt,name=booked,proto3" json:"booked,omitempty"`
+	// NoRequeue says that no attempt follows one that has run.
+	NoRequeue     bool `protobuf:"varint,110,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -854,6 +856,13 @@ func (x *Part) GetLimits() []int64 {
 func (x *Part) GetBooked() bool {
 	if x != nil {
 		return x.Booked
+	}
+	return false
+}
+
+func (x *Part) GetNoRequeue() bool {
+	if x != nil {
+		return x.NoRequeue
 	}
 	return false
 }
@@ -1906,7 +1915,9 @@ type Nudge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Revision is that of the committed hold, or zero for a waiting part.
-	Revision      uint32 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint32 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// HopeLost makes it no hint, but says that the hold has no room at its Hope. A Commit with an empty one answers it.
+	HopeLost      bool `protobuf:"varint,110,opt,name=hope_lost,json=hopeLost,proto3" json:"hope_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1953,6 +1964,13 @@ func (x *Nudge) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Nudge) GetHopeLost() bool {
+	if x != nil {
+		return x.HopeLost
+	}
+	return false
 }
 
 // Hold asks for a tentative hold at exactly start, and is answered by Held.
@@ -2128,7 +2146,7 @@ type Commit struct {
 	Fallback *Fallback `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	// Tasks, if there are any, replace the hold's, since a move may have changed its partners.
 	Tasks []*Task `protobuf:"bytes,80,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	// Hope, if it is set, has the child keep room for a move to that start, at the part's rank.
+	// Hope, if it is set, has the child keep room for a move to that start, at the part's rank. It counts in a repeat too.
 	Hope          *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3135,7 +3153,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xf4\x02\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x93\x03\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -3151,7 +3169,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03way\x18Q \x01(\rR\x03way\x12\x17\n" +
 	"\aat_once\x18R \x01(\bR\x06atOnce\x12\x16\n" +
 	"\x06limits\x18S \x03(\x03R\x06limits\x12\x16\n" +
-	"\x06booked\x18Z \x01(\bR\x06booked\"-\n" +
+	"\x06booked\x18Z \x01(\bR\x06booked\x12\x1d\n" +
+	"\n" +
+	"no_requeue\x18n \x01(\bR\tnoRequeue\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +
@@ -3230,10 +3250,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06quotes\x18\x02 \x03(\v2\x11.tutti.wire.QuoteR\x06quotes\"1\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05apart\x18\x02 \x01(\bR\x05apart\"5\n" +
+	"\x05apart\x18\x02 \x01(\bR\x05apart\"R\n" +
 	"\x05Nudge\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\rR\brevision\"\xbf\x01\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1b\n" +
+	"\thope_lost\x18n \x01(\bR\bhopeLost\"\xbf\x01\n" +
 	"\x04Hold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +

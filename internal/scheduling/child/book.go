@@ -156,6 +156,10 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 		b.layFallback(h)
 		b.save(h)
 		b.witness(h, row.Committed, &wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED})
+	} else if m.Hope != nil {
+		row.Hope = m.Hope
+		b.planner.Replan()
+		b.save(h)
 	}
 	b.report(h)
 	return true

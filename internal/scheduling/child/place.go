@@ -39,14 +39,14 @@ func (b *book) keepPlace(h *hold) {
 	}
 }
 
-// yieldsInDoubt leaves out a booking, which has no second start.
+// yieldsInDoubt leaves out the workflows that have no second start.
 func (h *hold) yieldsInDoubt() bool {
 	timedOut := slices.ContainsFunc(h.runs, func(run *fleet.Run) bool {
 		return run.Status.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT && !run.HadItsTime()
 	})
 	// A machine that dies just before the limit is missed only after it.
 	unheard := h.anyRun(func(s *wire.RunStatus) bool { return s.GetSilence() != nil || timedOut && s.GetEnded() == 0 })
-	return unheard && !h.Row.Part.Booked && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
+	return unheard && !h.Row.Part.Booked && !h.Row.Part.NoRequeue && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
 }
 
 func (h *hold) mayRetry(outcome wire.Outcome) bool {

@@ -20,7 +20,7 @@ type Item[T any] struct {
 	Length   int64
 	Kind     int32
 	Priority int32
-	// Held puts the item before its owner's others of the same priority, and has it count as usage.
+	// Held puts the item before its owner's others of the same priority, so that they all count its cost.
 	// Deferred says that it will not start for a long time.
 	Held, Deferred bool
 	Owner          *Node[T]
@@ -72,8 +72,8 @@ func (item *Item[T]) queuedCopy() *Item[T] {
 // Enqueue adds the item to its owner's queue.
 func (item *Item[T]) Enqueue() {
 	member := item.Owner
-	member.addQueued(item.Priority, 1, item.charge())
-	if first := member.queue.insert(item, member.tree.era); first || item.Held {
+	member.addQueued(item.charge())
+	if member.queue.insert(item, member.tree.era) {
 		member.rerank()
 	}
 	item.count(item.Cost)
@@ -83,8 +83,8 @@ func (item *Item[T]) Enqueue() {
 // Dequeue removes a queued item.
 func (item *Item[T]) Dequeue() {
 	member, priorities := item.Owner, item.Owner.tree.priorities
-	member.addQueued(item.Priority, -1, charge{}.minus(item.charge()))
-	if first := member.queue.remove(item, member.tree.era); first || item.Held {
+	member.addQueued(charge{}.minus(item.charge()))
+	if member.queue.remove(item, member.tree.era) {
 		member.rerank()
 	}
 	item.count(-item.Cost)
@@ -113,14 +113,10 @@ func (t *Tree[T]) TopPriority() int32 {
 	return top
 }
 
-func (n *Node[T]) addQueued(priority, items int32, more charge) {
-	for ; ; n = n.parent {
+func (n *Node[T]) addQueued(more charge) {
+	for ; n != nil; n = n.parent {
 		n.queued = n.queued.plus(more)
-		if n.parent == nil {
-			return
-		}
-		n.addToTier(priority, items, more)
-		if n.slot != noSlot {
+		if n.parent != nil && n.slot != noSlot {
 			n.parent.active[n.slot].queued = float64(n.queued.cost)
 		}
 	}

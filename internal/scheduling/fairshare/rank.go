@@ -12,12 +12,10 @@ type rank struct {
 	submitted core.Time
 	id        uint64
 	priority  int32
-	// A deferred item is neither held nor waits.
-	held, waits bool
 }
 
 func (item *Item[T]) rankAt(standing float64) rank {
-	return rank{standing, item.Submitted, item.ID, item.Priority, item.Held, !item.Held && !item.Deferred}
+	return rank{standing, item.Submitted, item.ID, item.Priority}
 }
 
 func (a *rank) before(b *rank) bool {

@@ -39,8 +39,6 @@ type Node[T any] struct {
 	past    float64
 	running int64
 	queued  charge
-	// tiers divides queued by priority, but for the root.
-	tiers []tier
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.

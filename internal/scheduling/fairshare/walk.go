@@ -87,9 +87,6 @@ func (w *Walk[T]) Detach() {
 			}
 		}
 	}
-	for i := range w.cursors {
-		w.cursors[i].tiers = slices.Clone(w.cursors[i].tiers)
-	}
 	w.tree.era++
 }
 

@@ -34,45 +34,9 @@ func drain(w *Walk[struct{}]) (ids []uint64) {
 	return ids
 }
 
-// slowStanding ranks an item at a node above it, given the items that have been ranked and those that are left.
-func slowStanding(n *Node[struct{}], next *item, ranked, left []*item) float64 {
-	below := func(it *item) bool {
-		above := it.Owner
-		for above != nil && above != n {
-			above = above.parent
-		}
-		return above != nil
-	}
-	var charged, holding, holds int64
-	onlyHolds := next.Held || next.Deferred
-	for _, it := range ranked {
-		switch {
-		case !below(it):
-			continue
-		case it.Held:
-			charged, holds = charged+it.Cost, holds+1
-		case (it.Deferred || it.Cost == 0) && n != it.Owner:
-			charged++
-		default:
-			charged += it.Cost
-		}
-		onlyHolds = onlyHolds && (it.Held || it.Deferred || it.Priority > next.Priority)
-	}
-	for _, it := range left {
-		if it.Held && it.Priority == next.Priority && below(it) && !onlyHolds {
-			holding += it.Cost
-		}
-	}
-	used := n.usage() + float64(charged+holding)
-	if next.Held && !onlyHolds {
-		used -= 1 / float64(2+holds)
-	}
-	return used / n.weight
-}
-
 // slowOrder finds each next item by searching the whole tree.
 func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
-	var ranked []*item
+	charged := map[*Node[struct{}]]float64{}
 	var best func(n *Node[struct{}]) *item
 	best = func(n *Node[struct{}]) (first *item) {
 		var firstKey rank
@@ -86,7 +50,7 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 				continue
 			}
 			if it := best(below); it != nil {
-				k := it.rankAt(slowStanding(below, it, ranked, items))
+				k := it.rankAt((below.usage() + charged[below]) / below.weight)
 				if first == nil || k.before(&firstKey) {
 					first, firstKey = it, k
 				}
@@ -96,7 +60,13 @@ func slowOrder(t *Tree[struct{}], items []*item) (ids []uint64) {
 	}
 	for len(items) > 0 {
 		it := best(&t.root)
-		ranked = append(ranked, it)
+		for n := it.Owner; n != nil; n = n.parent {
+			if n != it.Owner && (it.Deferred && !it.Held || it.Cost == 0) {
+				charged[n]++
+			} else {
+				charged[n] += float64(it.Cost)
+			}
+		}
 		ids, items = append(ids, it.ID), slices.DeleteFunc(items, func(other *item) bool { return other == it })
 	}
 	return ids

@@ -100,7 +100,9 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 	case *wire.ToParent_Estimates:
 		p.estimated(l, body.Estimates)
 	case *wire.ToParent_Nudge:
-		if w, pt := p.findWay(l, body.Nudge.Job); w != nil && (body.Nudge.Revision == w.row.Revision || body.Nudge.Job != w.id) {
+		if w, pt := p.findWay(l, body.Nudge.Job); w != nil && body.Nudge.HopeLost {
+			p.endHope(w)
+		} else if w != nil && (body.Nudge.Revision == w.row.Revision || body.Nudge.Job != w.id) {
 			w.noteNudge(pt)
 			p.noteTurn(w, pt)
 			p.wake(w)

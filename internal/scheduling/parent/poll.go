@@ -179,15 +179,3 @@ func (pl *poll) outlook(now core.Time) outlook {
 func (b bid) estimate() core.Time {
 	return cmp.Or(core.Time(b.quote.Estimate), core.Never)
 }
-
-// hope returns the start that absent nodes would allow, or nil if no part awaits any.
-func (pl *poll) hope() *wire.Hope {
-	var start, until int64
-	for _, b := range pl.bids {
-		start, until = max(start, cmp.Or(b.quote.Hope.GetStart(), b.quote.Estimate)), max(until, b.quote.Hope.GetUntil())
-	}
-	if until == 0 {
-		return nil
-	}
-	return &wire.Hope{Start: start, Until: until}
-}

@@ -110,6 +110,7 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.
 				AtOnce:     len(pieces) == 1 && !spec.Book,
 				Booked:     spec.Book,
 				FixedStart: spec.FixedStart,
+				NoRequeue:  spec.NoRequeue,
 			}})
 		}
 		parts[i].pieces = append(parts[i].pieces, index)

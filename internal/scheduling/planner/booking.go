@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -50,6 +51,34 @@ func asRequeued(spec *wire.Part) *wire.Part {
 		spec.Priority = core.KeptPriority
 	}
 	return spec
+}
+
+// quoteBookingLater answers an ask that no pass has reached from a plan in the background. To put it off would refuse it.
+func (p *Planner) quoteBookingLater(pt *part) {
+	q, session, now := &wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job}, p.parts.session, int64(p.env.Now())
+	p.become(pt, deferred)
+	snapshot, at := p.Snapshot(now), int64(NoRoom)
+	p.env.Background(func() {
+		for e, slot := range snapshot.Plan(math.MaxInt) {
+			if e == &pt.Entry {
+				at = slot.Start
+				break
+			}
+		}
+	}, func() {
+		if session != p.parts.session || p.parts.byJob[pt.ID] != pt {
+			return
+		}
+		if at >= 0 {
+			q.Estimate = pt.StartFor(at, now)
+		}
+		if at == max(now, pt.NotBefore) {
+			p.parts.quotes++
+			q.Turn, q.Serial, q.KeptUntil = true, p.parts.quotes, at+int64(core.ArmAhead)
+			q.From, q.Room = []int64{q.Estimate, q.Estimate + 1}, []int32{pt.Nodes, 0}
+		}
+		p.host.Quote(q)
+	})
 }
 
 // shiftForBookings moves holds to other kinds of node, where that gives an accepted booking its start back.

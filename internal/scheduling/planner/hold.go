@@ -24,6 +24,8 @@ type Hold struct {
 	spans, spare []Span
 	// movesUntil is the time from which the start can no longer come earlier.
 	movesUntil int64
+	// doubtedIn is the session in which the parent was told that its hope is lost.
+	doubtedIn uint64
 	// slot is its index in the list of placed holds, or of armed ones.
 	slot int
 }

@@ -19,7 +19,10 @@ func (p *pass) awaitsAbsent(pt *part, at int64) bool {
 // startWithAbsent returns the start that a part would have if the absent nodes came back, if that
 // is over a horizon before a time. Otherwise it returns NoRoom.
 func (p *pass) startWithAbsent(pt *part, at int64) int64 {
-	first, last := max(p.now, pt.NotBefore), at-int64(p.planner.policy.Horizon)
+	return p.firstWithAbsent(pt, max(p.now, pt.NotBefore), at-int64(p.planner.policy.Horizon))
+}
+
+func (p *pass) firstWithAbsent(pt *part, first, last int64) int64 {
 	if last <= first || !p.loans.serve(pt.family) {
 		return NoRoom
 	}
@@ -55,14 +58,36 @@ func (p *pass) keepHope(pt *part, claimed []Span) {
 	p.planner.replanIn(time.Duration(hope.Until - p.now))
 	first := max(p.now, pt.NotBefore, hope.Start-int64(core.ArmAhead))
 	last := min(held.From-int64(p.planner.policy.Horizon), p.lastStart(pt.family))
+	own := slices.Concat(h.spans, claimed)
+	if !p.mayStartSoonAfter(pt, first, own) {
+		p.planner.doubtHope(h)
+		return
+	}
 	if first > last {
 		return
 	}
-	second, more := p.reserveSecond(&pt.Entry, first, last, slices.Concat(h.spans, claimed)...)
+	second, more := p.reserveSecond(&pt.Entry, first, last, own...)
 	p.keep(more)
 	if second.Take != nil {
 		p.keep(p.reserveSlip(&pt.Entry, second, hope.Until, held))
 	} else {
 		p.keep(p.borrow(&pt.Entry, first, last, held))
+	}
+}
+
+// mayStartSoonAfter reports whether a part has room within a horizon of a time, with its own spans and the absent nodes.
+func (p *pass) mayStartSoonAfter(pt *part, first int64, own []Span) (fits bool) {
+	last := first + int64(p.planner.policy.Horizon)
+	swap(&p.line.Timeline, own, nil)
+	defer swap(&p.line.Timeline, nil, own)
+	_, fits = p.line.Earliest(pt.Needs, first, last, pt.Length)
+	return fits || p.firstWithAbsent(pt, first, last) != NoRoom
+}
+
+// doubtHope asks the parent, once in a session, to end a hope on all of the workflow's clusters.
+func (p *Planner) doubtHope(h *Hold) {
+	if h.doubtedIn != p.parts.session {
+		h.doubtedIn = p.parts.session
+		p.host.Nudge(&wire.Nudge{Job: h.part.ID, HopeLost: true})
 	}
 }

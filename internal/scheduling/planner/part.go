@@ -138,8 +138,10 @@ func (pt *part) inLine() bool {
 // refile tells passes when they may skip the part.
 func (p *Planner) refile(pt *part) {
 	kind, from := pt.family.kindOf(pt.Nodes), pt.NotBefore
+	// A narrowed pass may leave out any contender.
+	neverLeftOut := pt.saved && p.LacksParts() || p.lingers(pt)
 	switch {
-	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads || pt.saved && p.LacksParts() || p.lingers(pt):
+	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads || neverLeftOut:
 		kind, from = kindVisited, math.MinInt64
 	case pt.inLine():
 	case pt.From == plan.Never:
@@ -149,7 +151,7 @@ func (p *Planner) refile(pt *part) {
 	}
 	pt.SetKind(kind)
 	p.retract(&pt.Entry)
-	if pt.state == watching && pt.hold == nil {
+	if pt.state == watching && pt.hold == nil && !neverLeftOut {
 		p.offer(&pt.Entry)
 	} else {
 		p.index.fileOther(&pt.Entry, from)

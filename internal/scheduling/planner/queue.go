@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"time"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
@@ -79,17 +81,26 @@ func (q *Queue) Remove(e *Entry) {
 	q.planner.ReplanFor(e)
 }
 
+// partsLead is how much sooner a part is a contender. Its start must be agreed before it comes, or a tight gap is lost.
+const partsLead = 10 * time.Second
+
 // offer makes a queued entry a contender, from its begin time on.
 func (q *Queue) offer(e *Entry) {
 	p, begin := q.planner, core.Time(e.NotBefore)
+	if e.part != nil && !e.part.spec.AtOnce {
+		begin = begin.Add(-partsLead)
+	}
 	q.index.unfile(e)
 	if begin <= 0 || q.started && begin <= p.env.Now() {
 		q.index.fileContender(e)
+		if due := core.Time(e.NotBefore); due > 0 && due > p.env.Now() {
+			q.begins.Set(&e.begin, due, func() { p.ReplanFor(e) })
+		}
 		return
 	}
 	q.index.fileOther(e, e.NotBefore)
-	if turn := begin.Add(-p.beginHorizon()); e.part != nil && turn > p.env.Now() {
-		begin = turn
+	if turn := core.Time(e.NotBefore).Add(-p.beginHorizon()); e.part != nil && turn > p.env.Now() {
+		begin = min(begin, turn)
 	}
 	q.begins.Set(&e.begin, begin, func() {
 		q.offer(e)

@@ -95,6 +95,8 @@ func (p *pass) putOffAsks() {
 			}
 			p.sendQuote(pt, found.Quote)
 			p.planner.become(pt, offered)
+		case pt.spec.Booked && !pt.ask.Dry:
+			p.planner.quoteBookingLater(pt)
 		default:
 			p.putOff(pt, leftOut)
 		}

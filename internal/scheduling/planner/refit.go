@@ -24,14 +24,7 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	for lot, up := range p.capacity {
 		down[lot] -= up
 	}
-	ownNodes := func(_ *Hold, b *Claim) (needs []plan.Need) {
-		for lot, n := range b.Take {
-			if n > 0 {
-				needs = append(needs, plan.Need{Nodes: n, Classes: []int32{int32(lot)}})
-			}
-		}
-		return heirs.Needs(needs)
-	}
+	ownNodes := func(h *Hold, b *Claim) []plan.Need { return heirs.Needs(sameNodes(h, b)) }
 	touched := slices.DeleteFunc(slices.Clone(holds), func(h *Hold) bool { return p.refit(h, down, changed, ownNodes) })
 	var left []*Hold
 	shifts := mostShifts
@@ -45,6 +38,15 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	}
 	p.refitFallbacks(down, changed)
 	p.Replan()
+}
+
+func sameNodes(_ *Hold, b *Claim) (needs []plan.Need) {
+	for lot, n := range b.Take {
+		if n > 0 {
+			needs = append(needs, plan.Need{Nodes: n, Classes: []int32{int32(lot)}})
+		}
+	}
+	return needs
 }
 
 func (p *Planner) anyNodes(h *Hold, _ *Claim) []plan.Need { return p.lots.Needs(h.part.Needs) }
@@ -93,7 +95,7 @@ func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []i
 		}
 		p.setSpans(other, nil)
 	}
-	if lay() && !slices.ContainsFunc(others, func(one *Hold) bool { return !p.refit(one, down, func(*Hold) {}, p.anyNodes) }) {
+	if lay() && p.refitAll(others, down) {
 		for _, one := range others {
 			changed(one)
 		}
@@ -106,6 +108,20 @@ func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []i
 		p.laySpans(other)
 	}
 	return false
+}
+
+// refitAll lays lifted holds down. They keep their own nodes as far as they can, unless that leaves one without room.
+func (p *Planner) refitAll(holds []*Hold, down []int32) bool {
+	unsaved := func(*Hold) {}
+	lacksRoom := func(h *Hold) bool { return !p.refit(h, down, unsaved, p.anyNodes) }
+	moved := slices.DeleteFunc(slices.Clone(holds), func(h *Hold) bool { return p.refit(h, down, unsaved, sameNodes) })
+	if !slices.ContainsFunc(moved, lacksRoom) {
+		return true
+	}
+	for _, h := range holds {
+		p.setSpans(h, nil)
+	}
+	return !slices.ContainsFunc(holds, lacksRoom)
 }
 
 // byStart puts the older workflow first, of two with one start.
