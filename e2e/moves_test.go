@@ -157,3 +157,23 @@ func TestGrowTrustsNoDrainThatEndsByItself(t *testing.T) {
 	sh.run(0, "drain", "ash4", "--reason", "it cannot launch jobs: its disk is full")
 	sh.shows(sh.run(1, "grow", "--site", writeFile(t, "moved.toml", movedSite)), "ash4 cannot move")
 }
+
+func TestARestartChecksAMoveBackThatWasSavedEarlier(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.run(0, "drain", "ash4")
+	sh.run(0, "grow", "--site", writeFile(t, "back.toml", smallSite))
+	sh.run(0, "resume", "ash4")
+	sh.shows(sh.run(1, "restart"), "ash4 cannot move")
+}
+
+func TestARestartCarriesNoDrainOfAMoveThatIsOver(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.run(0, "drain", "ash4")
+	growByHand(sh, s, smallSite)
+	sh.run(0, "restart")
+	if nodes := sh.run(0, "nodes"); strings.Contains(nodes, "drained") {
+		t.Errorf("after the restart:\n%s", nodes)
+	}
+}

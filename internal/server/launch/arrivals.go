@@ -104,20 +104,20 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 	}
 	unheard := maps.Clone(moved)
 	maps.DeleteFunc(unheard, func(_ string, agent core.Addr) bool { return !arriving[agent] })
-	nodes, err := s.awaitIdle(ctx, old, s.needingWord(old, unheard, arriving))
-	if err != nil {
-		return err
-	}
-	listed, kept := namesIn(nodes, func(*tuttiv1.NodeSet) bool { return true }), map[string]bool{}
-	for _, set := range nodes.RemovedDrains {
-		addNames(kept, set.Names)
-	}
-	regained := s.regained(old)
+	awaited, regained := s.needingWord(old, unheard, arriving), s.regained(old)
 	if s.options.Restart != nil {
-		maps.Copy(unheard, regained)
+		maps.Copy(awaited, regained)
 	} else {
 		// Only a restart finishes those moves.
 		maps.DeleteFunc(moved, func(name string, _ core.Addr) bool { return regained[name] != core.Addr{} })
+	}
+	nodes, err := s.awaitIdle(ctx, old, awaited)
+	if err != nil {
+		return err
+	}
+	listed, kept := namesIn(nodes, anySet), map[string]bool{}
+	for _, set := range nodes.RemovedDrains {
+		addNames(kept, set.Names)
 	}
 	var forgotten []string
 	for _, n := range old.Nodes {
@@ -151,19 +151,30 @@ func (s *Site) needingWord(old *site.Cluster, moved map[string]core.Addr, arrivi
 	return moved
 }
 
-// drainAhead carries the drains of nodes that go back to a running agent. Their cluster uses them as
-// soon as it has the site file, and until then keeps the drains as it does for any removed node.
+// drainAhead checks the nodes that go back to a running agent, whenever their file was saved, and carries their
+// drains. Their cluster uses them as soon as it has that file, and until then keeps the drains as for any removed node.
 func (s *Site) drainAhead(ctx context.Context, caller admin.Caller) error {
 	s.probes = newProbes(caller.Credential)
 	defer s.probes.close()
 	for _, old := range s.Config.Clusters {
-		returning := s.regained(old)
-		if len(returning) == 0 || !s.runsAReplica(old.Group) {
+		regained := s.regained(old)
+		if len(regained) == 0 {
 			continue
 		}
-		nodes, err := s.awaitIdle(ctx, old, returning)
+		// Where the move is over, by hand or in an earlier try, the new cluster's word on the drain stands.
+		due := s.notYetListed(ctx, caller, regained)
+		if err := checkLeaving(ctx, caller, old, due, mayGetBusy); err != nil {
+			return err
+		}
+		if err := stillTaken(old, regained, askBriefly(ctx, caller, old), mayGetBusy); err != nil {
+			return err
+		}
+		if len(due) == 0 {
+			continue
+		}
+		nodes, err := s.awaitIdle(ctx, old, due)
 		if err == nil {
-			err = s.carryDrains(ctx, old, nodes, returning)
+			err = s.carryDrains(ctx, old, nodes, due)
 		}
 		if err != nil {
 			return err
@@ -171,6 +182,20 @@ func (s *Site) drainAhead(ctx context.Context, caller admin.Caller) error {
 	}
 	return nil
 }
+
+// notYetListed returns those of some moved nodes that their new clusters do not say that they have.
+func (s *Site) notYetListed(ctx context.Context, caller admin.Caller, moved map[string]core.Addr) map[string]core.Addr {
+	due, listed := maps.Clone(moved), map[int]map[string]bool{}
+	maps.DeleteFunc(due, func(name string, agent core.Addr) bool {
+		if listed[agent.Group] == nil {
+			listed[agent.Group] = namesIn(askBriefly(ctx, caller, s.Config.Group(agent.Group)), anySet)
+		}
+		return listed[agent.Group][name]
+	})
+	return due
+}
+
+func anySet(*tuttiv1.NodeSet) bool { return true }
 
 // carryDrains drains some moved nodes in their new clusters, if the old one has them drained or in a window.
 // A window is there only if a stopped site could not be asked about it, or if it was booked during the move.
@@ -202,9 +227,7 @@ func (s *Site) carryDrains(ctx context.Context, old *site.Cluster, nodes *tuttiv
 		if err := s.drain(ctx, drain.group, &tuttiv1.DrainRequest{Nodes: list, Reason: drain.reason}); err != nil {
 			return fmt.Errorf("%s could not be drained in its new cluster: %w", list, err)
 		}
-		if said := fmt.Sprintf("%s is drained in %s: %s", list, s.Config.GroupName(drain.group), drain.reason); !slices.Contains(s.Drained, said) {
-			s.Drained = append(s.Drained, said)
-		}
+		s.Drained = append(s.Drained, fmt.Sprintf("%s is drained in %s: %s", list, s.Config.GroupName(drain.group), drain.reason))
 	}
 	return nil
 }
