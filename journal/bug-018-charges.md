@@ -14,5 +14,9 @@ A piece whose lease or limit ran out first had been charged before that word cam
 the script's, and nothing past that counts. The order to forget the attempt carries that time, so the cluster gives the rest back to its owner's fair-share exactly once
 (`TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage`, `TestFairShareGivesBackWhatAPieceUsedAfterItsHetjobsEnd`).
 
-**What is left.** If the script was stopped or lost, its tasks may really have run on, so such a piece counts until it ends.
+A tester, which is a model, showed that this missed a hetjob that was cancelled during such an outage (893). Its pieces now count until a grace after the end of its first
+(`TestAHetjobThatIsCancelledLongAfterItsScriptIsNotChargedForStandingBy`).
+
+**What is left.** If the script was stopped or lost, its tasks may really have run on, so such a piece counts until it ends. To do better its nodes would have to report when their last task ended, which was not built
+(`TestAHetjobThatTimesOutInAnOutageIsNotChargedForStandingBy` is expected to fail).
 A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design.

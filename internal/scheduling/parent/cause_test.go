@@ -433,3 +433,30 @@ func TestAHetjobsFalseStartIsFree(t *testing.T) {
 		t.Errorf("its cluster is told: %v, and it is %v", told, job)
 	}
 }
+
+func TestAHetjobThatIsCancelledLongAfterItsScriptIsNotChargedForStandingBy(t *testing.T) {
+	r := scriptsGoing(t, true)
+	r.report(b, running(b, core.LeaseStep))
+	r.until(102)
+	r.report(a, stopped(a, completed, 102, 0))
+	r.until(130)
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	atOnce := r.job().Runs[1].GetNodeSeconds()
+	r.report(b, stopped(b, killedAlone, 120, 0))
+	if later := r.job().Runs[1].GetNodeSeconds(); math.Abs(atOnce-70) > 1 || math.Abs(later-70) > 1 {
+		t.Errorf("ten nodes are charged %g node-seconds for a script of 2 s, and then %g", atOnce, later)
+	}
+}
+
+func TestAHetjobThatTimesOutInAnOutageIsNotChargedForStandingBy(t *testing.T) {
+	r := scriptsGoing(t, true)
+	r.until(130)
+	r.report(a, stopped(a, timedOut, 102, 0))
+	r.report(b, stopped(b, killedAlone, 120, 0))
+	r.wantState(tuttiv1.State_STATE_TIMEOUT, "")
+	var wrong error
+	if used := r.job().Runs[1].GetNodeSeconds(); used > 10*(2+2*core.KillGrace.Seconds()) {
+		wrong = fmt.Errorf("ten nodes are charged %g node-seconds for a script of 2 s", used)
+	}
+	knownbug.Expect(t, "a stopped hetjob's other pieces", wrong)
+}

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -26,9 +27,13 @@ func (p *Parent) endWithScript(w *workflow, last core.Time) core.Time {
 }
 
 // chargedUntil returns the time after which no piece of a finished workflow's last attempt counts, or zero.
-func chargedUntil(first *tuttiv1.Script, state tuttiv1.State, ended core.Time) core.Time {
-	if first.GetHetjob() && state != tuttiv1.State_STATE_CANCELLED {
+func chargedUntil(first *tuttiv1.Script, state tuttiv1.State, ended, firstEnded core.Time) core.Time {
+	switch {
+	case !first.GetHetjob():
+	case state != tuttiv1.State_STATE_CANCELLED:
 		return ended
+	case firstEnded != 0 && ended.Sub(firstEnded) > 2*core.KillGrace:
+		return firstEnded.Add(core.KillGrace) // The cancel found only pieces that had not been told.
 	}
 	return 0
 }
@@ -66,6 +71,7 @@ func (p *Parent) chargeLastAttempt(w *workflow, job *tuttiv1.Job, until core.Tim
 		if !pt.link.open {
 			heard = pt.link.closedAt
 		}
+		heard = min(heard, cmp.Or(until, heard))
 		for _, piece := range pt.pieces {
 			switch run, nodes := runs[piece], w.spec.Pieces[piece].Nodes; {
 			case notStarted(run):

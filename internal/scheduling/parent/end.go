@@ -209,7 +209,7 @@ func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	p.dropFallback(w)
 	var until core.Time
 	if w.begun() {
-		until = chargedUntil(p.task(w, 0).Script, state, ended)
+		until = chargedUntil(p.task(w, 0).Script, state, ended, core.Time(w.runs()[0].GetEnded()))
 	}
 	if w.offered > 0 {
 		p.leaveAttempt(w, outcomeFor(state), until)
@@ -263,7 +263,7 @@ func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 	if len(report.Pieces) > 0 {
 		p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
 		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
-			until = chargedUntil(job.Spec.Pieces[0].Script, job.Summary.State, core.TimeOf(job.Ended))
+			until = chargedUntil(job.Spec.Pieces[0].Script, job.Summary.State, core.TimeOf(job.Ended), core.TimeOf(job.Runs[0].Ended))
 			for _, run := range report.Pieces {
 				// A hold that was never decided on may have been on another of the piece's clusters.
 				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name {
