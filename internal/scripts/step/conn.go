@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -39,11 +40,17 @@ func knock(ctx context.Context, dialer net.Dialer, address string, lock *tls.Con
 	}
 	stream := newOutgoing(plain.(*net.TCPConn))
 	conn := tls.Client(stream, lock)
-	if err := conn.HandshakeContext(ctx); err != nil {
+	// The endpoint may not know of the stream yet, so a handshake that meets a cut is given up.
+	handshake, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go stream.outrunCuts(func() error {
+		giveUp(syscall.ETIMEDOUT)
+		return stream.openLane(plain.RemoteAddr().String(), lock)
+	})
+	if err := conn.HandshakeContext(handshake); err != nil {
 		stream.Close()
-		return nil, err
+		return nil, cmp.Or(context.Cause(handshake), err)
 	}
-	go stream.outrunCuts(plain.RemoteAddr().String(), lock)
 	return conn, nil
 }
 

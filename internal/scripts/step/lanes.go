@@ -49,9 +49,9 @@ func ticket(lock *tls.Config, name streamName, number uint64) []byte {
 type outgoing struct {
 	*stream
 	once sync.Once
-	name streamName
-	// opening guards number, which is that of its last lane.
+	// opening guards its name, and the number of its last lane.
 	opening sync.Mutex
+	name    streamName
 	number  uint64
 }
 
@@ -63,12 +63,16 @@ func newOutgoing(conn *net.TCPConn) *outgoing {
 }
 
 func (o *outgoing) Write(data []byte) (int, error) {
-	o.once.Do(func() { o.name = nameOf(data) })
+	o.once.Do(func() {
+		o.opening.Lock()
+		defer o.opening.Unlock()
+		o.name = nameOf(data)
+	})
 	return o.stream.Write(data)
 }
 
-// outrunCuts opens a lane after each cut, until the stream has ended.
-func (o *outgoing) outrunCuts(address string, lock *tls.Config) {
+// outrunCuts calls mend after each cut until that succeeds, for as long as the stream lasts.
+func (o *outgoing) outrunCuts(mend func() error) {
 	looks := time.NewTicker(lookEvery)
 	defer looks.Stop()
 	for unanswered := 0; ; {
@@ -83,7 +87,7 @@ func (o *outgoing) outrunCuts(address string, lock *tls.Config) {
 		default:
 			unanswered++
 		}
-		if unanswered >= cutAfter && o.openLane(address, lock) == nil {
+		if unanswered >= cutAfter && mend() == nil {
 			unanswered = 0
 		}
 	}

@@ -2,6 +2,7 @@ package step
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
@@ -191,5 +192,33 @@ func TestAResetStillEndsAStream(t *testing.T) {
 			t.Errorf("the read gave %v", err)
 		}
 		conn.Close()
+	}
+}
+
+func TestAHandshakeThatMeetsACutIsBegunAgain(t *testing.T) {
+	t.Parallel()
+	var plain net.ListenConfig
+	plain.SetMultipathTCP(false) // Such a socket takes no filter.
+	listener, listenErr := plain.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	lock, lockErr := Lock("key")
+	if err := errors.Join(listenErr, lockErr); err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	failed := make(chan error, 1)
+	go func() {
+		_, err := knock(ctx, net.Dialer{}, listener.Addr().String(), lock)
+		failed <- err
+	}()
+	node, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer node.Close()
+	cut(t, node.(*net.TCPConn))
+	if err := <-failed; !outOfReach(err) {
+		t.Errorf("the call gave %v", err)
 	}
 }
