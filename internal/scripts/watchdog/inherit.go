@@ -66,7 +66,7 @@ func prepareScript(spec *rows.WatchdogSpec, owner *user.User, dir, file string) 
 		warn(err)
 	}
 	if spec.Links != "" {
-		if err := outlastProfile(file, clean(spec.Order.Task.Script.Text), jobenv.Commands(env, spec.Links)); err != nil {
+		if env, err = outlastProfile(file, clean(spec.Order.Task.Script.Text), jobenv.Commands(env, spec.Links), env); err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnsaved, err)
 		}
 	}

@@ -9,11 +9,14 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"tutti/internal/scripts/jobenv"
 )
 
 // A shell's start-up files may set PATH afresh, and shells have no hook that runs after them. So the
 // #! line, which the shell would only skip, is replaced by one that puts Slurm's commands first again.
 // That line also moves the true script into place, since a script may read or submit itself.
+// Csh is left alone, because any error would end its script, and it has no way to try something first.
 
 // A dialect is how one family of shells says that.
 type dialect struct {
@@ -23,39 +26,35 @@ type dialect struct {
 	escapes *strings.Replacer
 }
 
+// mendPath tries first, since a profile may have made PATH read-only, and an assignment would then end the shell.
+const mendPath = `{ case ${PATH-} in %[1]s:*) ;; *) if (PATH=); then PATH=%[1]s${PATH+:}${PATH-}; fi; esac; } 2>/dev/null`
+
 var (
-	// A profile may have made PATH read-only, and then an assignment would end the shell.
-	bourne = dialect{`{ if (PATH=); then PATH=%s${PATH+:}${PATH-}; fi; %s || :; } 2>/dev/null`, strings.NewReplacer(`'`, `'\''`)}
-	cShell = dialect{`set path = (%s $path:q); %s`, strings.NewReplacer(`'`, `'\''`, `!`, `\!`)}
+	// A shell that its profile has restricted may do neither.
+	bourne = dialect{`{ case $- in *r*) ;; *) ` + mendPath + `; { %[2]s || :; } 2>/dev/null; esac; }`, strings.NewReplacer(`'`, `'\''`)}
 	fish   = dialect{`set -gx PATH %s $PATH; %s`, strings.NewReplacer(`'`, `\'`, `\`, `\\`)}
 )
 
 func (d *dialect) quote(word string) string { return "'" + d.escapes.Replace(word) + "'" }
 
-// dialectOf returns nil unless the program of a #! line is a shell that reads start-up files.
-func dialectOf(program []string) *dialect {
+// A shell is the program of a #! line, and its options. It has no name unless it is the one to read the script.
+type shell struct {
+	name    string
+	options []string
+}
+
+func shellOf(program []string) shell {
 	words := slices.Concat(program[:1], strings.Fields(strings.Join(program[1:], " ")))
 	if filepath.Base(words[0]) == "env" {
 		words = slices.DeleteFunc(words[1:], func(word string) bool { return word == "-S" })
 	}
 	if len(words) == 0 || hasOperand(words) {
-		return nil
+		return shell{}
 	}
-	has := func(letter, long string) bool {
-		return slices.ContainsFunc(words[1:], func(o string) bool {
-			return o == long || strings.HasPrefix(o, "-") && !strings.HasPrefix(o, "--") && strings.Contains(o, letter)
-		})
+	if s := (shell{filepath.Base(words[0]), words[1:]}); !s.has("c", "--command") && !s.has("s", "-s") {
+		return s
 	}
-	switch shell := filepath.Base(words[0]); {
-	case has("r", "--restricted"), has("c", "--command"), has("s", "-s"):
-	case shell == "zsh", slices.Contains([]string{"sh", "bash", "dash", "ksh", "ksh93", "mksh"}, shell) && has("l", "--login"):
-		return &bourne
-	case (shell == "csh" || shell == "tcsh") && !has("f", "-f"):
-		return &cShell
-	case shell == "fish":
-		return &fish
-	}
-	return nil
+	return shell{}
 }
 
 // hasOperand reports whether a shell is given something else to run, so that the script may be in any language.
@@ -71,15 +70,52 @@ func hasOperand(words []string) bool {
 	return false
 }
 
-// outlastProfile has the script in file put a folder first on its PATH, if its shell may have dropped that.
-func outlastProfile(file, text, commands string) error {
-	const move = "/bin/mv"
-	d := dialectOf(interpreter(text))
-	if d == nil || unix.Access(move, unix.X_OK) != nil {
-		return nil //nolint:nilerr // The script runs as it is.
+func (s shell) has(letter, long string) bool {
+	return slices.ContainsFunc(s.options, func(o string) bool {
+		return o == long || strings.HasPrefix(o, "-") && !strings.HasPrefix(o, "--") && strings.Contains(o, letter)
+	})
+}
+
+func (s shell) isLogin() bool      { return s.has("l", "--login") }
+func (s shell) isRestricted() bool { return s.has("r", "--restricted") }
+
+// dialect returns nil unless the shell reads start-up files, and can run a first line.
+func (s shell) dialect() *dialect {
+	switch {
+	case s.isRestricted():
+	case s.name == "zsh", slices.Contains([]string{"sh", "bash", "dash", "ksh", "ksh93", "mksh"}, s.name) && s.isLogin():
+		return &bourne
+	case s.name == "fish":
+		return &fish
 	}
-	kept := file + ".kept"
-	_, rest, _ := strings.Cut(text, "\n")
-	first := fmt.Sprintf(d.line, d.quote(commands), move+" -f "+d.quote(kept)+" "+d.quote(file))
-	return cmp.Or(os.WriteFile(kept, []byte(text), 0o700), os.WriteFile(file, []byte(first+"\n"+rest), 0o700))
+	return nil
+}
+
+// outlastProfile has the script in file put a folder first on its PATH, if its shell may have dropped that.
+// It returns the environment to run it with.
+func outlastProfile(file, text, commands string, env []string) ([]string, error) {
+	const move = "/bin/mv"
+	s := shellOf(interpreter(text))
+	env, err := precedeBashEnv(s, file+".env", commands, env)
+	if d := s.dialect(); d != nil && err == nil && unix.Access(move, unix.X_OK) == nil {
+		kept := file + ".kept"
+		_, rest, _ := strings.Cut(text, "\n")
+		first := fmt.Sprintf(d.line, d.quote(commands), move+" -f "+d.quote(kept)+" "+d.quote(file))
+		err = cmp.Or(os.WriteFile(kept, []byte(text), 0o700), os.WriteFile(file, []byte(first+"\n"+rest), 0o700))
+	}
+	return env, err
+}
+
+// precedeBashEnv serves a login bash for which the first line is too late: one that reads the user's BASH_ENV
+// before that, or is restricted by then. The "!" keeps that file's last status from ending a shell under -e.
+func precedeBashEnv(s shell, file, commands string, env []string) ([]string, error) {
+	users, then := jobenv.Value(env, "BASH_ENV"), "unset BASH_ENV"
+	if s.name != "bash" || !s.isLogin() || s.has("i", "-i") || s.has("p", "--posix") || users == "" && !s.isRestricted() {
+		return env, nil
+	}
+	if users != "" {
+		then = "BASH_ENV=" + bourne.quote(users) + `; if eval "[ -r \"$BASH_ENV\" ]"; then eval "! . \"$BASH_ENV\"; :"; fi`
+	}
+	text := fmt.Sprintf(mendPath, bourne.quote(commands)) + "\n" + then + "\n"
+	return jobenv.Merge(env, []string{"BASH_ENV=" + file}), os.WriteFile(file, []byte(text), 0o600)
 }

@@ -51,7 +51,7 @@ func TestAScriptThatSetsItsPathKeepsSlurmsCommands(t *testing.T) {
 }
 
 func TestOtherLoginShellsKeepSlurmsCommands(t *testing.T) {
-	for _, line := range []string{"bash -li", "bash -lp", "bash -l --", "zsh -l", "zsh", "ksh -l", "mksh -l", "csh", "tcsh -e", "fish"} {
+	for _, line := range []string{"bash -li", "bash -lp", "bash -l --", "zsh -l", "zsh", "ksh -l", "mksh -l", "fish"} {
 		t.Run(line, func(t *testing.T) {
 			name, options, _ := strings.Cut(line, " ")
 			shell, err := exec.LookPath(name)
@@ -65,7 +65,6 @@ func TestOtherLoginShellsKeepSlurmsCommands(t *testing.T) {
 			}
 			r.write(".profile", "PATH=/usr/bin:/bin")
 			r.write(".zshenv", "PATH=/usr/bin:/bin")
-			r.write(".cshrc", "set path = (/usr/bin /bin)\n")
 			r.write("fish/config.fish", "set -gx PATH /usr/bin /bin")
 			if r.run(wire.Outcome_OUTCOME_COMPLETED); !strings.HasPrefix(r.file("said"), "/o'hare!s/plain:") {
 				t.Errorf("its path is %q: %s", r.file("said"), r.file("tutti-1001.out"))
@@ -196,11 +195,37 @@ func TestBashUnderAnotherNameDoesNotSourceItsScript(t *testing.T) {
 
 func TestOnlyAScriptThatItsShellReadsIsGivenAFirstLine(t *testing.T) {
 	for line, want := range map[string]*dialect{
-		"/usr/bin/env -S bash -l -euo pipefail": &bourne, "/usr/bin/env tcsh": &cShell, "/bin/bash": nil, "/bin/csh -f": nil, "/usr/bin/env": nil,
+		"/usr/bin/env -S bash -l -euo pipefail": &bourne, "/usr/bin/env fish": &fish, "/bin/bash": nil, "/bin/tcsh": nil, "/usr/bin/env": nil,
 		`/usr/bin/env -S bash -lc 'python3 "$0"'`: nil, "/bin/zsh /opt/runner": nil, "/bin/bash -lr": nil, "/usr/bin/python3 -l": nil,
 	} {
-		if got := dialectOf(interpreter("#!" + line)); got != want {
+		if got := shellOf(interpreter("#!" + line)).dialect(); got != want {
 			t.Errorf("%s is given %v", line, got)
 		}
+	}
+}
+
+func TestAProfileThatRestrictsItsShellEndsNoScript(t *testing.T) {
+	r := newRig(t, "#!/bin/bash -le\necho ran")
+	r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+	r.write(".profile", "set -r")
+	if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("tutti-1001.out") != "ran\n" {
+		t.Errorf("it said %q", r.file("tutti-1001.out"))
+	}
+}
+
+func TestALoginBashHasSlurmsCommandsBeforeItReadsBashEnvOrIsRestricted(t *testing.T) {
+	for line, want := range map[string]string{"-l": "/links/plain:/bin $HOME/hook /links/plain:/bin\n", "-lr": "none /links/plain:/bin\n"} {
+		t.Run(line, func(t *testing.T) {
+			r := newRig(t, "#!/bin/bash "+line+"\necho ${SEEN-} ${BASH_ENV-none} $PATH")
+			r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work}
+			if line == "-l" {
+				r.order.Task.Script.Env = append(r.order.Task.Script.Env, "BASH_ENV=$HOME/hook")
+			}
+			r.write(".profile", "PATH=/bin")
+			r.write("hook", "SEEN=$PATH")
+			if r.run(wire.Outcome_OUTCOME_COMPLETED); r.file("tutti-1001.out") != want {
+				t.Errorf("it said %q", r.file("tutti-1001.out"))
+			}
+		})
 	}
 }
