@@ -68,3 +68,25 @@ func awaitLayout() error {
 	_, err := (&step.Job{}).Join()
 	return err
 }
+
+func TestALostRecordIsRemovedThoughItsWatchdogStillWritesThere(t *testing.T) {
+	for range 20 {
+		f, writing, done := folder(filepath.Join(t.TempDir(), "7")), make(chan struct{}), make(chan struct{})
+		if err := os.Mkdir(string(f), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			defer close(done)
+			close(writing)
+			for range 1000 {
+				_ = f.write(reportFile, &wire.ShareState{}, false)
+			}
+		}()
+		<-writing
+		s := &Scripts{}
+		if err := s.adopt(f); err != nil {
+			t.Error(err)
+		}
+		<-done
+	}
+}

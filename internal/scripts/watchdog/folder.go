@@ -59,6 +59,16 @@ func (f folder) create(spec *rows.WatchdogSpec) error {
 	return syncPath(filepath.Dir(string(f)))
 }
 
+// remove outlasts a watchdog that is still writing there.
+func (f folder) remove() error {
+	const tries = 10_000
+	err := os.RemoveAll(string(f))
+	for i := 1; i < tries && errors.Is(err, unix.ENOTEMPTY); i++ {
+		err = os.RemoveAll(string(f))
+	}
+	return err
+}
+
 func (f folder) spec() (*rows.WatchdogSpec, error) {
 	spec := &rows.WatchdogSpec{}
 	switch err := f.read(specFile, spec); {

@@ -131,7 +131,7 @@ func (s *Scripts) adopt(f folder) error {
 	spec, err := f.spec()
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
 		// It was being made or removed, or is as good as lost. A watchdog that finds it gone stops its script.
-		return os.RemoveAll(string(f))
+		return f.remove()
 	}
 	if err != nil {
 		return err
