@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strconv"
@@ -17,6 +18,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/slurmlocal"
 	"tutti/internal/lab/trace"
 	"tutti/internal/server/slurmcli"
 )
@@ -167,16 +169,46 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 }
 
 func TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace(t *testing.T) {
-	s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")
-	s.slurm(ash, "scontrol", "create", "PartitionName=urgent", "Nodes=ALL", "PriorityTier=10")
-	s.slurm(ash, "scontrol", "update", "PartitionName=batch", "GraceTime=20")
-	id := s.submit(s.workflow(onSecondNode+"; true", "true")).Id
-	nodes := strings.TrimSpace(s.slurm(ash, "squeue", "--noheader", "--jobs="+s.read("job"), "--format=%N"))
-	s.slurm(ash, "scontrol", "create", "reservation", "ReservationName=urgent", "Users=root", "Nodes="+nodes, "StartTime=now", "Duration=2", "Flags=OVERLAP,IGNORE_JOBS")
-	s.slurm(ash, "sbatch", "--partition=urgent", "--reservation=urgent", "--nodes=2", "--time=1", "--output=/dev/null", "--wrap=true")
-	if job := s.await(id, "its end or its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 || job.Ended != 0 }); job.Attempt < 2 {
-		t.Errorf("it ran once: %v", job)
+	for name, test := range map[string]struct {
+		script string
+		again  bool
+		known  string
+	}{
+		"its step is killed":     {onSecondNode + "; true", true, ""},
+		"and the script goes on": {onSecondNode + "; sleep 8", true, "a preempted piece that goes on"},
+		"it finishes in its own": {"echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 1; done; sleep 8", false, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")
+			s.slurm(ash, "scontrol", "create", "PartitionName=urgent", "Nodes=ALL", "PriorityTier=10")
+			s.slurm(ash, "scontrol", "update", "PartitionName=batch", "GraceTime=120")
+			id := s.submit(s.workflow(test.script, "true")).Id
+			nodes := strings.TrimSpace(s.slurm(ash, "squeue", "--noheader", "--jobs="+s.read("job"), "--format=%N"))
+			s.slurm(ash, "scontrol", "create", "reservation", "ReservationName=urgent", "Users=root", "Nodes="+nodes, "StartTime=now", "Duration=5", "Flags=OVERLAP,IGNORE_JOBS")
+			s.slurm(ash, "sbatch", "--partition=urgent", "--reservation=urgent", "--nodes=2", "--time=1", "--output=/dev/null", "--wrap=true")
+			job := s.await(id, "its end or its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 || job.Ended != 0 })
+			var wrong error
+			if job.Attempt > 1 != test.again || !test.again && job.Summary.State != tuttiv1.State_STATE_COMPLETED {
+				wrong = fmt.Errorf("it is %v after %d attempts", job.Summary.State, job.Attempt)
+			}
+			if test.known != "" {
+				knownbug.Expect(t, test.known, wrong)
+			}
+			check(t, wrong)
+		})
 	}
+}
+
+func TestBridgeAsksAgainWhetherANodeWasGivenBack(t *testing.T) {
+	s := newBridgedSite(t, true)
+	id := s.submit(s.workflow(counted+"scontrol update JobId=$SLURM_JOB_ID NumNodes=1; echo yes > shrunk; until [ -e enough ]; do sleep 0.1; done", counted)).Id
+	s.read("shrunk")
+	s.signal(slurmlocal.Controller, syscall.SIGSTOP)
+	time.Sleep(7 * time.Second)
+	s.signal(slurmlocal.Controller, syscall.SIGCONT)
+	s.touch("enough")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
 }
 
 func TestBridgeKnownASignalForTheBatchScriptIsSwallowed(t *testing.T) {

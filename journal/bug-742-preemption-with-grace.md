@@ -8,4 +8,4 @@
 
 **Test.** `TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace`.
 
-**Cost.** A script that ignores the signal and finishes within the grace runs again. Its exit cannot be told from that of one whose tasks were killed.
+**What is left.** Taking every such end for a loss [ran finished work again](bug-881-finished-within-the-grace-runs-again.md). So a script that loses its tasks, goes on for 5 s and exits with 0 is `completed`, as Slurm records it. That case of the test is expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** Slurm kills the guard on a node that leaves the job. The pilot's roll was the job's first list of nodes, so it took that for a node that had died.
 
-**Fix.** Before a silent or signalled guard counts as a loss, the pilot asks Slurm for the job's nodes, once. One that a running job no longer has is struck off the roll, and leases do without it.
+**Fix.** Before a silent or signalled guard counts as a loss, the pilot asks Slurm for the job's nodes, [until it answers](bug-883-shrunk-piece-and-a-stalled-controller.md). One that a running job no longer has is struck off the roll, and leases do without it.
 
 **Test.** `TestBridgeRunsOnceWhateverAScriptDoesToItsJob`, "giving a node back".
 

@@ -8,4 +8,4 @@
 
 **Test.** `TestPieceThatAsksForMoreMemoryThanAJobMayHaveIsRefused`.
 
-**What is left.** Under `MaxMemPerCPU`, Slurm takes one figure for all of a job's nodes. By the code, a piece on unlike nodes may get less than it asked for on some. That was not run.
+Unlike nodes needed [another fix](bug-884-memory-on-unlike-nodes.md).

@@ -9,6 +9,6 @@
 **Fix.** A record that does not parse, or lacks fields that every record has, is removed. The rule for a lost disk then applies: the watchdog stops the script and
 writes the record again, and the agent offers no node until then. A record of a newer format is still refused, and so is one that the system fails to read.
 
-**Cost.** If the watchdog is gone too, so is the script's outcome, and the job counts as having lost its node. Records have no checksum, so damage that leaves a well-formed one is not noticed.
+**Cost.** If the watchdog is gone too, the agent [must not start](bug-894-damaged-record-and-a-dead-watchdog.md). Records have no checksum, so damage that leaves a well-formed one is not noticed.
 
 **Test.** `TestADamagedRecordCountsAsLost`. `TestARecordOfANewerFormatIsKept` guards the refusal.

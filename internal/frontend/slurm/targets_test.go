@@ -192,10 +192,11 @@ func TestScancelInAJobCancelsThatJobLast(t *testing.T) {
 			for n := range uint64(300) {
 				jobs = append(jobs, runningOn(10001+1000*n, "basalt"))
 			}
-			r, last := newRig(t, jobs...), uint64(0)
+			// A slow call may be sent again, and arrive late.
+			r, seen, last := newRig(t, jobs...), map[uint64]bool{}, uint64(0)
 			r.intercept(func(request proto.Message) proto.Message {
-				if cancel, ok := request.(*tuttiv1.CancelRequest); ok {
-					last = cancel.Id
+				if cancel, ok := request.(*tuttiv1.CancelRequest); ok && !seen[cancel.Id] {
+					seen[cancel.Id], last = true, cancel.Id
 				} else if _, holds := request.(*tuttiv1.UpdateRequest); holds {
 					return &tuttiv1.UpdateResponse{}
 				}

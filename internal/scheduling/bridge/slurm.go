@@ -79,7 +79,7 @@ type Node struct {
 	// Down and Drained nodes take no job, for Reason.
 	Down, Drained bool
 	Reason        string
-	// Unheard marks a Down node that Slurm has not given up. Every idle one is, just after the controller starts.
+	// Unheard marks a Down node that Slurm has yet to ask. Every idle one is, just after the controller starts.
 	Unheard bool
 }
 

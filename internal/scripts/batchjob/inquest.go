@@ -20,9 +20,10 @@ type inquest struct {
 	loss string
 	// asking is set while Slurm is being asked about the job.
 	asking bool
-	// counting is set while it is asked for the job's nodes, and counted is when that last began.
-	counting bool
-	counted  core.Time
+	// counting is set while it is asked for the job's nodes, and recounting if that is for want of an
+	// answer. Counted is when the last such question began.
+	counting, recounting, answered bool
+	counted                        core.Time
 	// looked is when the nodes were last looked at, and awake since when that has been done without a gap.
 	looked, awake core.Time
 }
@@ -38,7 +39,9 @@ func (s *guardedScripts) openInquest() {
 	s.asking = true
 	s.askSlurm(func(job standing) {
 		s.asking = false
-		if job.ended {
+		// A script that completes well after the notice has made use of its grace.
+		struck := s.state.Outcome != wire.Outcome_OUTCOME_COMPLETED || s.stopped < s.guards.toldAt.Add(core.KillGrace)
+		if job.ended || job.preempted && struck {
 			s.loss = cmp.Or(s.loss, "Slurm ended its job")
 		}
 	})
@@ -107,5 +110,5 @@ func (s *guardedScripts) inDoubt(state *wire.ShareState) bool {
 		return false
 	}
 	silent, _ := s.silentNode()
-	return s.asking || s.counting || silent != "" && !s.guards.lost
+	return s.asking || s.counting && !s.recounting || silent != "" && !s.guards.lost
 }

@@ -13,8 +13,8 @@ import (
 
 // A standing is what Slurm says of the pilot's own job. It is zero if the controller does not answer.
 type standing struct {
-	// ended is set if Slurm has ended the job while its script is still there, or has preempted it with some grace.
-	ended bool
+	// ended is set if Slurm has ended the job while its script is still there, and preempted if it has given notice of that.
+	ended, preempted bool
 	// nodes is set if it runs on.
 	nodes []string
 }
@@ -35,21 +35,23 @@ func (s *guardedScripts) askSlurm(take func(standing)) {
 func readStanding(line string) standing {
 	switch fields := strings.Split(strings.TrimSpace(line), "|"); {
 	case len(fields) < 3:
-	case slices.Contains(endedStates, fields[0]) || strings.ContainsAny(fields[1], "0123456789"):
+	case slices.Contains(endedStates, fields[0]):
 		return standing{ended: true}
 	case fields[0] == "RUNNING":
-		return standing{nodes: jobenv.NodeNames(fields[2])}
+		return standing{preempted: strings.ContainsAny(fields[1], "0123456789"), nodes: jobenv.NodeNames(fields[2])}
 	}
 	return standing{}
 }
 
-// countedSince reports whether Slurm has been asked for the job's nodes since some time, and asks if
-// not. An owner may give nodes back, and Slurm then ends their guards.
+// countedSince reports whether Slurm has been asked for the job's nodes since some time, and asks until
+// it has answered. An owner may give nodes back, and Slurm then ends their guards.
 func (s *guardedScripts) countedSince(since core.Time) bool {
-	if began := watchdog.Now(); s.counted < since && !s.counting {
-		s.counting = true
+	began := watchdog.Now()
+	again := !s.answered && began > s.counted.Add(2*sweepTime)
+	if (s.counted < since || again) && !s.counting {
+		s.counting, s.recounting = true, s.counted >= since
 		s.askSlurm(func(job standing) {
-			s.counting, s.counted = false, began
+			s.counting, s.counted, s.answered = false, began, job.ended || job.nodes != nil
 			if slices.Contains(job.nodes, ownNode()) {
 				s.guards.dismiss(s.roll.keep(job.nodes))
 			}

@@ -129,11 +129,13 @@ func (s *Scripts) guards(f folder) bool {
 
 func (s *Scripts) adopt(f folder) error {
 	spec, err := f.spec()
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errDamaged) {
+	switch damaged := errors.Is(err, errDamaged); {
+	case errors.Is(err, fs.ErrNotExist), damaged && anyWatchdog(func(other folder) bool { return other == f }):
 		// It was being made or removed, or is as good as lost. A watchdog that finds it gone stops its script.
 		return f.remove()
-	}
-	if err != nil {
+	case damaged:
+		return fmt.Errorf("%w, and its watchdog is gone: see that nothing of its job runs here, and then remove %s", err, f)
+	case err != nil:
 		return err
 	}
 	w := s.newHandle(f, spec)

@@ -223,6 +223,16 @@ func TestADamagedRecordCountsAsLost(t *testing.T) {
 	}
 }
 
+func TestADamagedRecordWithNoWatchdogKeepsTheAgentFromStarting(t *testing.T) {
+	f := folder(filepath.Join(t.TempDir(), "7"))
+	if err := errors.Join(os.Mkdir(string(f), 0o700), os.WriteFile(f.path(specFile), []byte("\xff\xff"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if _, refusal := Open(filepath.Dir(string(f)), nil); !errors.Is(refusal, errDamaged) {
+		t.Errorf("nothing can find the script's processes, and Open returned %v", refusal)
+	}
+}
+
 func TestARecordOfANewerFormatIsKept(t *testing.T) {
 	f := folder(filepath.Join(t.TempDir(), "7"))
 	if err := f.create(&rows.WatchdogSpec{Version: formatVersion + 1}); err != nil {

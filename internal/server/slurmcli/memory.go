@@ -2,6 +2,7 @@ package slurmcli
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -46,17 +47,23 @@ func (c *config) memoryOption(s *bridge.Scan, names []string) string {
 		largest = max(largest, s.Classes[node.Class].Memory/mebibyte+c.overheads[node.Name].mebibytes)
 	}
 	m, most, capped := c.memory, c.memory, false
+	// allowed is what every node may give under a cap for each CPU, and fewest the CPUs of the narrowest.
+	allowed, fewest := largest, int64(math.MaxInt32)
 	for _, node := range s.Nodes {
 		if _, named := slices.BinarySearch(names, node.Name); names != nil && !named {
 			continue
 		}
 		has, cpus := s.Classes[node.Class].Memory/mebibyte, int64(max(1, s.Classes[node.Class].CPUs))
 		most = memoryCap{perCPU: min(most.perCPU, has/cpus), perNode: min(most.perNode, has)}
+		allowed, fewest = min(allowed, has, m.perCPU*cpus), min(fewest, cpus)
 		capped = capped || m.perCPU*cpus+m.perNode < largest
 	}
 	switch {
 	case m == memoryCap{} || !capped:
 		return "--mem=0"
+	case m.perCPU != 0 && allowed/fewest > most.perCPU:
+		// The figure that suits the widest node would starve the narrowest.
+		return fmt.Sprint("--mem=", allowed)
 	case m.perCPU != 0:
 		return fmt.Sprint("--mem-per-cpu=", most.perCPU)
 	}

@@ -34,7 +34,7 @@ func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead) m
 		case strings.HasPrefix(state, "drain"), strings.HasPrefix(state, "fail"):
 			node.Drained, node.Reason = true, r["Reason"]
 		case strings.Contains(r["StateLong"], "*"), !slices.Contains(usableStates, state):
-			node.Down, node.Unheard = true, state == "unknown" || slices.Contains(usableStates, state)
+			node.Down, node.Unheard = true, state == "unknown" && !strings.Contains(r["StateLong"], "*")
 		}
 		places[node.Name], s.Nodes = int32(len(s.Nodes)), append(s.Nodes, node)
 	}

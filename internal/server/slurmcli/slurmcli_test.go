@@ -139,8 +139,8 @@ n3: 32 CPUs, 1G memory; down false, drained "bad | disk"
 	}
 }
 
-func TestANodeThatSlurmHasNotGivenUpIsOnlyUnheard(t *testing.T) {
-	for state, unheard := range map[string]bool{"unknown": true, "unknown*": true, "idle*": true, "down*": false, "down": false} {
+func TestOnlyANodeThatSlurmHasYetToAskIsUnheard(t *testing.T) {
+	for state, unheard := range map[string]bool{"unknown": true, "unknown*": false, "idle*": false, "allocated*": false, "down*": false, "down": false} {
 		s, err := canned(t, "n1¦"+state+"¦32¦1024¦0¦(null)¦(null)¦none¦n1¦", "", "").Scan(nil)
 		if err != nil || !s.Nodes[0].Down || s.Nodes[0].Unheard != unheard {
 			t.Errorf("%s gives %+v: %v", state, s, err)
@@ -214,6 +214,16 @@ func TestAJobAsksForAllTheMemoryThatItMayHave(t *testing.T) {
 		if got := read.memoryOption(s, slices.Collect(strings.FieldsSeq(test.names))); got != test.want {
 			t.Errorf("%+v gives %s", test, got)
 		}
+	}
+}
+
+func TestEachOfAJobsUnlikeNodesGivesItTheMemoryThatAllMay(t *testing.T) {
+	s := &bridge.Scan{
+		Classes: []site.Class{{CPUs: 2, Memory: 8000 << 20}, {CPUs: 8, Memory: 4000 << 20}},
+		Nodes:   []bridge.Node{{Name: "deep"}, {Name: "wide", Class: 1}},
+	}
+	if got := parse(&Client{}, "MaxMemPerCPU = 2000", usualPartition).memoryOption(s, []string{"deep", "wide"}); got != "--mem=4000" {
+		t.Errorf("it asks for %s", got)
 	}
 }
 
