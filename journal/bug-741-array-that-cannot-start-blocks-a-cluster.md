@@ -8,4 +8,4 @@
 
 **Test.** `TestArrayThatCannotStartKeepsNoIdleNode`.
 
-**What is left.** An array that stands behind 64 other jobs with no plan gets no guess at all, and claims its nodes from now.
+**What is left.** An array that stands behind 64 other jobs with no plan gets no guess at all, and claims its nodes from now. `TestKnownAnArrayDeepInTheQueueKeepsNodesThatItCannotUse` is expected to fail.

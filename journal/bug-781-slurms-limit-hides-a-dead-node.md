@@ -13,4 +13,4 @@ an ending back for a silent node, or cannot leave its receipt. A script that had
 
 **Tests.** `TestSlurmsLimitIsNoVerdictOnceThePiecesOwnHasPassed`, and the seeds 7000547, 7001057 and 7002376 in `TestSeedsWithSlurmThatOnceFailed`. An older test had left a job's end at its limit when Slurm ended it. It now dates the end, as Slurm does, and asserts what it did before.
 
-**What is left.** A verdict that the reaper copied to a receipt has no date. So if a second node dies and the bridge is then down until Slurm has forgotten the job, the workflow still ends as `timeout`.
+A tester, which is a model, then showed on real Slurm that it works for a first and a second node, and [where it does not](bug-885-timeout-on-a-receipt.md).

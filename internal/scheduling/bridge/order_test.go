@@ -113,3 +113,21 @@ func TestArrayThatCannotStartKeepsNoIdleNode(t *testing.T) {
 		})
 	}
 }
+
+func TestKnownAnArrayDeepInTheQueueKeepsNodesThatItCannotUse(t *testing.T) {
+	var jobs []Job
+	for id := range uint64(2*maxGuesses + 1) {
+		jobs = append(jobs, pending(id+1, 4, 3600, 0))
+		jobs[id].Start = at(7200)
+	}
+	array := &jobs[len(jobs)-1]
+	array.Count, array.Start = 100, 0
+	r := newRig(t, jobs...)
+	r.slurm.state.Reservations = []Reservation{{From: at(1800), Until: at(7200), Nodes: []int32{0, 1, 2, 3}}}
+	r.until(30)
+	var wrong error
+	if q := r.quote(partOf(1000, 2)); !q.Turn {
+		wrong = fmt.Errorf("on idle nodes it waits: %s", q.Reason)
+	}
+	knownbug.Expect(t, "an array that is deep in Slurm's queue", wrong)
+}

@@ -48,8 +48,14 @@ func (p *piece) ranOn() bool {
 // overstayed reports whether Slurm's limit ended the piece's job only after the piece's own had
 // passed. That did nothing to the script: its pilot was dead, or waited for a silent node or for Slurm.
 func (p *piece) overstayed() bool {
-	j := p.job()
-	return j != nil && j.Verdict == wire.Outcome_OUTCOME_TIMEOUT && j.End > p.hold.start().Add(core.StartDeadline+p.hold.limit())
+	own := p.hold.start().Add(p.hold.limit())
+	if p.slurmsVerdict().GetOutcome() != wire.Outcome_OUTCOME_TIMEOUT {
+		return false
+	} else if j := p.job(); j != nil {
+		return j.End > own.Add(core.StartDeadline)
+	}
+	// A receipt does not date Slurm's verdict, but shows a script that ran to its own limit.
+	return core.Time(p.row.Ending.GetStopped()) >= own
 }
 
 // slurmsVerdict returns how Slurm itself ended the piece's job, or nil. The receipt has that
