@@ -178,11 +178,14 @@ func (w *watchdog) enforce() core.Time {
 		w.freezeIfDue()
 	}
 	cutoff, outcome := agent.Cutoff(w.order, started, w.state, w.fence.Fence)
-	if Now() >= cutoff {
-		w.stop(outcome, max(cutoff, w.fence.thawed), "")
-		return cutoff
+	if Now() < cutoff {
+		return min(cutoff, w.keepFrozen())
 	}
-	return min(cutoff, w.keepFrozen())
+	// It looks again, since it may have been held up between the first look and the clock.
+	if !w.hasExited() {
+		w.stop(outcome, max(cutoff, w.fence.thawed), "")
+	}
+	return cutoff
 }
 
 // hasExited reports whether the script has come to an end by itself, of which word is still on its way.
