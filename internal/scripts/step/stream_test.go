@@ -113,7 +113,7 @@ func TestAnOlderKernelTriesAgainSoonAfterACut(t *testing.T) {
 			for i := range heals {
 				heals[len(heals)-1-i]()
 			}
-			_ = to.SetReadDeadline(time.Now().Add(6 * time.Second))
+			_ = to.SetReadDeadline(time.Now().Add(2 * time.Second))
 			if _, err := io.ReadFull(to, make([]byte, 1)); err != nil {
 				t.Fatal(err)
 			}

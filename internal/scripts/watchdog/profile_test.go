@@ -58,13 +58,17 @@ func TestOtherLoginShellsKeepSlurmsCommands(t *testing.T) {
 			if err != nil {
 				t.Skip(err)
 			}
-			r := newRig(t, "#!/usr/bin/env -S "+shell+" "+options+"\nprintenv PATH >said\n")
+			if strings.Contains(options, " ") || name == "zsh" {
+				shell = "/usr/bin/env -S " + shell
+			}
+			r := newRig(t, "#!"+shell+" "+options+"\nprintenv PATH >said\n")
 			r.scripts.Links, r.order.Task.Script.Env = "/o'hare!s", []string{"HOME=" + r.work, "XDG_CONFIG_HOME=" + r.work}
 			if err := os.Mkdir(r.work+"/fish", 0o755); err != nil {
 				t.Fatal(err)
 			}
 			r.write(".profile", "PATH=/usr/bin:/bin")
 			r.write(".zshenv", "PATH=/usr/bin:/bin")
+			r.write(".zprofile", "PATH=/usr/bin:/bin")
 			r.write("fish/config.fish", "set -gx PATH /usr/bin /bin")
 			if r.run(wire.Outcome_OUTCOME_COMPLETED); !strings.HasPrefix(r.file("said"), "/o'hare!s/plain:") {
 				t.Errorf("its path is %q: %s", r.file("said"), r.file("tutti-1001.out"))
