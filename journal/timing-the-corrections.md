@@ -2,7 +2,7 @@
 
 The fixes of the `bug-` entries were made with no thought for speed. This checks that the main job has not collapsed. Each entry has its own cost, where it has one.
 
-**Agreeing on T.** `SEED=1201 DURATION=10s benchmarks/harrowgate agree-far sustained-far`, on a virtual machine with 32 AMD EPYC cores. Old and new ran in turn, three times each, in two sets. Times are p99 in ms.
+**Agreeing on T.** `SEED=1201 DURATION=10s benchmarks/harrowgate agree-far sustained-far`, on a virtual machine with 32 AMD EPYC cores. Old and new ran in turn, three times each, in three sets. Times are p99 in ms.
 
 | set | version | `agree-far` | `sustained-far` | core-seconds that the host withheld |
 | --- | --- | --- | --- | --- |
@@ -10,8 +10,13 @@ The fixes of the `bug-` entries were made with no thought for speed. This checks
 | | f567515 | 13.3, 13.0, 13.2 | 27.5, 24.0, 22.3 | under 1 |
 | second | 31ba74a | 29.0, 20.6, 17.1 | 72.1, 95.3, 29.3 | 275, 151, 13 |
 | | b652074 | 32.9, 16.5, 14.4 | 47.4, 35.1, 31.7 | 139, 55, 11 |
+| third | 31ba74a | 15.5, 14.1, 14.5 | 27.3, 25.5, 22.8 | 25, 2, 0 |
+| | 88d4650 | 16.7, 19.7, 17.1 | 37.1, 40.3, 39.0 | 2, 1, 1 |
 
 On the quiet host the fixes cost about 3 ms at 400 workflows a second, and 1% of CPU. The second set's host was busy, and grew quieter as it went, so it shows only that nothing has collapsed.
+
+The third set has the fixes up to 894, and counts the workflows that were promised at once. The cost has grown to 3 ms at 60 workflows a second, and 14 ms at 400. We did not find which fix did that.
+In its `agree-far`, the median time from an end to the next start went from 123, 46 and 56 ms to 169, 466 and 125. [Lower jobs now wait for a promised workflow to claim freed nodes](bug-712-hold-misses-freed-room.md), which may be why.
 
 **Waits and utilisation.** One simulated day of Harrowgate, seed 1101, beside the same trace uncoupled. It is one run each.
 
@@ -24,3 +29,5 @@ On the quiet host the fixes cost about 3 ms at 400 workflows a second, and 1% of
 The same day was played just before and after the fixes to [drains](bug-275-draining-busy-nodes-idles-a-cluster.md), [moves](bug-276-promise-stays-behind-a-lower-hold.md) and
 [ranges](bug-277-range-displaces-a-hold.md). The workflows' wait ratio went from 0.95 to 0.90, the ensembles' from 1.24 to 0.98, and new ordinary jobs' from 0.91 to 0.92.
 Small changes have moved these figures as far before, so this shows only that no harm was done.
+
+The fixes to order from 706 to 867 took the workflows' wait ratio from 0.90 to 0.95 on that seed, and from 0.91 to 0.89 on seed 1102. On 1101 the ensembles' went from 0.98 to 1.15. Each is one run.
