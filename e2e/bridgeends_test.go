@@ -174,9 +174,9 @@ func TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace(t *testing.T) {
 		again  bool
 		known  string
 	}{
-		"its step is killed":     {onSecondNode + "; true", true, ""},
-		"and the script goes on": {onSecondNode + "; sleep 8", true, "a preempted piece that goes on"},
-		"it finishes in its own": {"echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 1; done; sleep 8", false, ""},
+		"its step is killed":     {onSecondNode, true, ""},
+		"and the script goes on": {onSecondNode + "; true", true, "a preempted piece that goes on"},
+		"it finishes in its own": {"echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 0.2; done", false, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")

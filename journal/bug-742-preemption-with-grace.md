@@ -4,8 +4,8 @@
 
 **Cause.** For the `GraceTime` Slurm signals the steps and leaves the job running. The pilot asked only for the job's state, and so took the signal for one that the owner had sent.
 
-**Fix.** It asks for `PreemptTime` too. A script that ends once that is set was ended by the site, and its workflow runs again.
+**Fix.** It asks for `PreemptTime` too. A script that fails once that is set was ended by the site, and its workflow runs again.
 
 **Test.** `TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace`.
 
-**What is left.** Taking every such end for a loss [ran finished work again](bug-881-finished-within-the-grace-runs-again.md). So a script that loses its tasks, goes on for 5 s and exits with 0 is `completed`, as Slurm records it. That case of the test is expected to fail.
+**What is left.** Taking every such end for a loss [ran finished work again](bug-881-finished-within-the-grace-runs-again.md). So a script that loses its tasks and still exits with 0 is `completed`, as Slurm records it. That case of the test is expected to fail.

@@ -4,7 +4,7 @@
 
 **Cause.** Any end after the notice counted as the site's doing. We had written that down as a cost, though it broke the promise that completed work does not run again.
 
-**Fix.** After the notice, a failure counts as a loss, and an exit with 0 only within 5 s of the signal.
+**Fix.** After the notice, a failure counts as a loss, and an exit with 0 stands. We first counted one within 5 s of the signal too, which [was the same mistake](bug-914-completed-just-after-a-notice.md).
 
 **Turned down.** A guard could say whether its node had tasks, but they die of the signal that wakes it, so the answer is a race.
 

@@ -4,6 +4,6 @@
 
 **Cause.** Slurm takes one figure for each CPU of a job, and the one that fits a wide node with little memory starves a narrow one.
 
-**Fix.** Such a job asks for memory by the node: the least that any of its nodes may give, which is no less than the piece asked for.
+**Fix.** [If the piece needs it](bug-910-wide-node-gets-little-memory.md), such a job asks for memory by the node: the least that any of its nodes may give, which is no less than the piece asked for.
 
 **Test.** `TestEachOfAJobsUnlikeNodesGivesItTheMemoryThatAllMay`.

@@ -168,6 +168,8 @@ type Submission struct {
 	Comment    string
 	Size, GPUs int32
 	Limit      time.Duration
+	// Memory is the bytes that the piece has asked for on each node.
+	Memory int64
 	// A pilot has a ticket, a reservation's label and a host list. A job without them
 	// never starts, and is only there to show its priority.
 	Ticket      *wire.PilotTicket

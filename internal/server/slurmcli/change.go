@@ -67,7 +67,7 @@ func (c *Client) Submit(s bridge.Submission) error {
 	} else if err != nil {
 		return err
 	}
-	memory, err := c.memoryFor(s.Names)
+	memory, err := c.memoryFor(s.Names, s.Memory)
 	if err != nil {
 		return err
 	}
@@ -102,7 +102,7 @@ func (c *Client) Submit(s bridge.Submission) error {
 }
 
 // memoryFor returns the option that gives a job all the memory that it may have on the nodes of a host list.
-func (c *Client) memoryFor(list string) (string, error) {
+func (c *Client) memoryFor(list string, asked int64) (string, error) {
 	config, err := c.readConfig()
 	if err != nil {
 		return "", err
@@ -110,7 +110,7 @@ func (c *Client) memoryFor(list string) (string, error) {
 	names, _ := hostlist.Expand(list) // The bridge wrote it, or it is empty.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return config.memoryOption(cmp.Or(c.last, &bridge.Scan{}), slices.Sorted(slices.Values(names))), nil
+	return config.memoryOption(cmp.Or(c.last, &bridge.Scan{}), slices.Sorted(slices.Values(names)), asked), nil
 }
 
 // slurmList rewrites a host list for versions of Slurm that read no text after a range, as in n[1-2]-ib.

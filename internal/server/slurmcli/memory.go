@@ -41,7 +41,7 @@ func readOverheads(output string) map[string]overhead {
 // memoryOption returns sbatch's option for the most memory that a job may have on some of a scan's
 // nodes, or on any if none is named. Slurm never starts one that asks for more. It checks --mem=0
 // as the whole memory of a node of its own choosing, which need not be one of the job's.
-func (c *config) memoryOption(s *bridge.Scan, names []string) string {
+func (c *config) memoryOption(s *bridge.Scan, names []string, asked int64) string {
 	var largest int64
 	for _, node := range s.Nodes {
 		largest = max(largest, s.Classes[node.Class].Memory/mebibyte+c.overheads[node.Name].mebibytes)
@@ -61,8 +61,8 @@ func (c *config) memoryOption(s *bridge.Scan, names []string) string {
 	switch {
 	case m == memoryCap{} || !capped:
 		return "--mem=0"
-	case m.perCPU != 0 && allowed/fewest > most.perCPU:
-		// The figure that suits the widest node would starve the narrowest.
+	case m.perCPU != 0 && most.perCPU*fewest*mebibyte < asked:
+		// The figure that suits the widest node would give the narrowest less than the piece has asked for.
 		return fmt.Sprint("--mem=", allowed)
 	case m.perCPU != 0:
 		return fmt.Sprint("--mem-per-cpu=", most.perCPU)

@@ -211,7 +211,7 @@ func TestAJobAsksForAllTheMemoryThatItMayHave(t *testing.T) {
 		{"MaxMemPerNode = 9000", " MaxMemPerNode=UNLIMITED", "big small", "--mem=8000"},
 	} {
 		read := parse(&Client{}, test.setting, strings.TrimSpace(usualPartition)+test.partition)
-		if got := read.memoryOption(s, slices.Collect(strings.FieldsSeq(test.names))); got != test.want {
+		if got := read.memoryOption(s, slices.Collect(strings.FieldsSeq(test.names)), 0); got != test.want {
 			t.Errorf("%+v gives %s", test, got)
 		}
 	}
@@ -222,8 +222,10 @@ func TestEachOfAJobsUnlikeNodesGivesItTheMemoryThatAllMay(t *testing.T) {
 		Classes: []site.Class{{CPUs: 2, Memory: 8000 << 20}, {CPUs: 8, Memory: 4000 << 20}},
 		Nodes:   []bridge.Node{{Name: "deep"}, {Name: "wide", Class: 1}},
 	}
-	if got := parse(&Client{}, "MaxMemPerCPU = 2000", usualPartition).memoryOption(s, []string{"deep", "wide"}); got != "--mem=4000" {
-		t.Errorf("it asks for %s", got)
+	for asked, want := range map[int64]string{3 << 30: "--mem=4000", 1000 << 20: "--mem-per-cpu=500", 0: "--mem-per-cpu=500"} {
+		if got := parse(&Client{}, "MaxMemPerCPU = 2000", usualPartition).memoryOption(s, []string{"deep", "wide"}, asked); got != want {
+			t.Errorf("for %d bytes it asks for %s", asked, got)
+		}
 	}
 }
 
@@ -241,7 +243,7 @@ NodeName=n3 CPUEfctv=3 CPUTot=4 RealMemory=6144 CoreSpecCount=1 CPUSpecList=3`)
 	}
 	for n, want := range []string{"4 CPUs, 6G memory --mem=6000", "4 CPUs, 5G memory --mem=5120", "3 CPUs, 6G memory --mem=6000"} {
 		node := s.Nodes[n]
-		if got := fmt.Sprintf("%v %s", s.Classes[node.Class], c.config.memoryOption(s, []string{node.Name})); got != want {
+		if got := fmt.Sprintf("%v %s", s.Classes[node.Class], c.config.memoryOption(s, []string{node.Name}, 0)); got != want {
 			t.Errorf("%s has %s, want %s", node.Name, got, want)
 		}
 	}
