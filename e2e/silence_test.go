@@ -235,17 +235,16 @@ func TestFenceKeepsTwoAttemptsApart(t *testing.T) {
 			}
 			second := s.ticksOf(2)[0]
 			s.within("the second attempt", struck, second, 15*time.Minute)
-			if how == trace.Isolate {
-				time.Sleep(5 * time.Second) // It must stay frozen for as long as nothing wakes it.
-			}
 			waking := time.Now()
-			m.pids.signal(s, syscall.SIGCONT)
+			if how == trace.Pause {
+				m.pids.signal(s, syscall.SIGCONT)
+			}
 			awake := time.Now()
 			time.Sleep(5 * time.Second)
 			check(t, undo())
 			s.deathOf(m.pids)
 			for _, tick := range s.ticksOf(1) {
-				if tick.After(second) && (tick.Before(waking) || tick.After(awake.Add(time.Second))) {
+				if tick.After(second) && (how != trace.Pause || tick.Before(waking) || tick.After(awake.Add(time.Second))) {
 					t.Errorf("the first attempt ran %v after the second had started; it woke after %v to %v", tick.Sub(second), waking.Sub(second), awake.Sub(second))
 				}
 			}
