@@ -2,15 +2,21 @@ package client_test
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/apitest"
 )
 
@@ -47,4 +53,31 @@ func TestAnInterruptedCancelLeavesNoArrayHeldInSilence(t *testing.T) {
 		c.Close()
 		interrupt()
 	}
+}
+
+// The calls for earlier jobs take longer to arrive.
+func TestKnownAReleaseOfManyJobsSwapsNeighbours(t *testing.T) {
+	var ids, arrived []uint64
+	var jobs []*tuttiv1.Summary
+	for id := uint64(1001); len(ids) < 12; id += 1000 {
+		ids, jobs = append(ids, id), append(jobs, &tuttiv1.Summary{Id: id, State: tuttiv1.State_STATE_PENDING})
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		release := func(_ context.Context, id uint64) (uint64, error) {
+			time.Sleep(time.Millisecond - time.Duration(id))
+			mu.Lock()
+			defer mu.Unlock()
+			arrived = append(arrived, id)
+			return id, nil
+		}
+		if _, err := client.ChangeInOrder(t.Context(), 0, release, new(client.Client).ReleaseOrder(t.Context(), 0, ids, jobs)); err != nil {
+			t.Fatal(err)
+		}
+	})
+	var wrong error
+	if !slices.Equal(arrived, ids) {
+		wrong = fmt.Errorf("they were released as %v", arrived)
+	}
+	knownbug.Expect(t, "a release of several jobs", wrong)
 }

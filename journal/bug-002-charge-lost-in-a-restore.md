@@ -13,7 +13,7 @@ released. It keeps a running one's if the copies are [of one moment](bug-012-ids
 
 **What cannot be kept.** An exit code, or a correction by a silent agent, that came after the backup is not in it. The check's own record was lost, so we
 ran `lone` 922 again, and the same rule failed once. That job had a node that was cut off from before its cancel until 2 s after the backup, and whose agent then added 0.007 node-seconds.
-The rule compares the restored job with its last state, and not with its state at the backup. It is unchanged.
+The rule compares the restored job with its last state, and not with its state at the backup. It is unchanged. A backup promises only what came before it, so this is not a known issue.
 
 **Test.** `TestWhatWasRunningOrStoppingAtABackupIsChargedUpToIt`.
 

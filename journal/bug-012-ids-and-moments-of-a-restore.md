@@ -10,7 +10,7 @@
 
 **Fix.** The number is also kept in `authority.pem`, without which there is no restore in place. And the restore reads the highest number in every old disk that it can find, log included, without changing them.
 
-**What is left cannot be fixed.** With only a backup, an old copy of the authority and a clock that is behind, nothing tells a site that went on to give out ids from one that stopped at the backup.
+**What is left cannot be fixed.** With only a backup, an old copy of the authority and a clock that is behind, nothing tells a site that went on to give out ids from one that stopped at the backup. `TestKnownARestoreByASlowClockReusesIDs` is expected to fail.
 
 **Test.** `TestARestorePassesTheIDsOnTheOldDisks`.
 
@@ -29,7 +29,7 @@ exist. Otherwise it starts again with twice as long.
 | Hold messages until the command releases them | A command that dies would need a timeout all the same |
 | Begin the silence when the rows are read | Our first plan. Rows reach the disk after their messages have left, so it must begin with the question |
 
-**Left.** Sessions bear 0.8 s. If a site cannot answer within that, we take the backup as it is rather than have none.
+**Left.** Sessions bear 0.8 s. If a site cannot answer within that, we take the backup as it is rather than have none. `TestKnownTheCopiesOfASlowSiteAreOfDifferentMoments` is expected to fail. It shows that such copies are accepted, and restores none.
 
 **Test.** `TestNoCopyInABackupHasNewsThatIsLaterThanAnother`.
 

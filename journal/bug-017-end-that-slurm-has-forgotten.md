@@ -12,7 +12,7 @@ A service manager ends the reaper with the controller. So once the bridge is awa
 reaper at that job's end. That costs one more reaper for each piece that runs through an outage of over 20 s.
 
 What is left needs the bridge away for `MinJobAge`, and the reaper lost before it has set those, 20 s after the bridge went. Nothing that
-is still running has then seen the verdict, unless the site keeps accounts.
+is still running has then seen the verdict, unless the site keeps accounts. `TestKnownAScancelThatNoReaperSawIsALostNode` is expected to fail.
 
 **Nobody may know how a piece ended,** if its receipt is refused or cancelled too. That stays. Every record of the end is then gone, so the true answer is "unknown". The
 workflow is held and says that it may have completed, and only its owner's release runs it again.

@@ -18,4 +18,4 @@
 **The second half.** A workflow that came during an absence was promised the late start, and kept nothing for the early one. Its quote now also gives the start that the absent nodes would allow,
 and the commit passes that to all its clusters. Each keeps room from then at the part's rank, until the nodes are gone, and T moves as usual if they return.
 `TestAWorkflowThatIsPromisedDuringAnAbsenceKeepsTheEarlierStart` shows it. It costs three optional fields, and those nodes may idle for 12 minutes, as they do for a waiting workflow.
-That time does not follow jobs that end early, so a lower job that ends before it may still start. A fixed start cannot move, and keeps nothing.
+That time does not follow jobs that end early, so a lower job that ends before it may still start. A fixed start cannot move, and keeps nothing. `TestKnownAWorkflowThatIsPromisedDuringAnAbsenceMissesAnEarlyEnd` is expected to fail.

@@ -11,3 +11,4 @@
 **Cost.** A listing first, and a round trip for each batch, as for [`scancel`](bug-078-scancel-starts-dependents.md).
 
 **What is left.** Past the first 8 jobs, neighbours share a batch and may swap. Owners are compared by usage over share, without the levels of their accounts.
+`TestKnownAReleaseOfManyJobsSwapsNeighbours` and `TestKnownAReleaseOfSeveralJobsIgnoresAccounts` are expected to fail.

@@ -11,4 +11,4 @@
 **Cost.** A named job on a silent scheduler may wait for any of the others, so it now delays them by the whole timeout, not by 3 s. With `--timeout 0` that is until it answers.
 
 **What is left.** If that scheduler never answers, the others' jobs are changed all the same, and a named job of its own that waited for one may start when it returns. The command has then failed, and named that job.
-Changing nothing would let one cluster's outage stop every cancellation that names it.
+Changing nothing would let one cluster's outage stop every cancellation that names it. The failure is a true answer, so this is not a known issue.

@@ -10,4 +10,4 @@
 
 **Cost.** One more listing, with estimates, for such a set.
 
-**What is left.** A job that fits two classes of node may be planned on the second before the job that keeps it off the first.
+**What is left.** A job that fits two classes of node may be planned on the second before the job that keeps it off the first. `TestKnownAHoldOfSeveralJobsStartsOneThatFitsTwoKindsOfNode` is expected to fail.

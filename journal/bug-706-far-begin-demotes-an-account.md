@@ -12,4 +12,4 @@
 
 **Cost.** None that we measured.
 
-**What stays.** A job that waits for nodes still counts against its account, however long it waits. Without that, an account with many users would start all their jobs before another account's first.
+**What stays.** A job that waits for nodes still counts against its account, however long it waits. Without that, an account with many users would start all their jobs before another account's first. That is so even once its nodes are gone: `TestKnownAJobThatCannotStartCountsAgainstItsAccount` is expected to fail.

@@ -15,3 +15,4 @@ move back by that. They come out late if at all, which is safe for a fence. Usag
 **Cost.** An optional field, and one look at every job after such a jump.
 
 **What stays.** Jobs that finished meanwhile keep the wrong times in the history, and their owners' earlier usage has decayed by the wrong clock. The parent re-dates nothing.
+`TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes`, `TestKnownAJobThatEndsUnderAFastClockWipesItsOwnersUsage` and `TestKnownAWorkflowFromAFastParentIsDatedAfterLaterOnes` are expected to fail.

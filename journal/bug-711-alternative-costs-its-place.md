@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What stays.** It is still one node-second to the accounts above, as a booking or a far begin time is. That matters only between accounts whose usage is level to the second.
+**What stays.** It is still one node-second to the accounts above, as a booking or a far begin time is. That matters only between accounts whose usage is level to the second. `TestKnownAFarBeginTimeBreaksATieBetweenAccounts` is expected to fail.

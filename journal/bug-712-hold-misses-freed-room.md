@@ -12,4 +12,4 @@
 
 **Cost.** Lower jobs may wait that second. To bound that, a cluster does this once in 5 s on average, in bursts of up to twelve.
 
-**What stays.** If the other cluster's nodes come free over a second later, or those bursts are used up, it is a case of [the stale joint start](bug-034-stale-joint-start.md).
+**What stays.** If the other cluster's nodes come free over a second later, or those bursts are used up, it is a case of [the stale joint start](bug-034-stale-joint-start.md). That has its test. We could not show the bursts running out: in the simulator the workflow still got its room after 24 cancels of other workflows in 36 s.

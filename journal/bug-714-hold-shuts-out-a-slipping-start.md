@@ -13,4 +13,4 @@ lost its place in the same way. The last release does the same.
 
 **Cost.** Such a T is up to 4 s later.
 
-**What stays.** A start that slips by more, as behind a silent machine, still gives way to a promise.
+**What stays.** A start that slips by more, as behind a silent machine, still gives way to a promise. `TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow` is expected to fail.

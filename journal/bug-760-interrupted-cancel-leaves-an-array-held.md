@@ -10,4 +10,4 @@
 
 **Test.** `TestAnInterruptedCancelLeavesNoArrayHeldInSilence`.
 
-**What is left.** SIGKILL between the two calls still leaves the hold, and so does an interrupt while the scheduler is away. The same command, repeated, cancels it.
+**What is left.** SIGKILL between the two calls still leaves the hold, and so does an interrupt while the scheduler is away. The same command, repeated, cancels it. That breaks no promise, since the command has not reported success, so it is not a known issue.

@@ -8,4 +8,4 @@
 
 **Test.** `TestANoteThatAnotherHostTookForLeftGoesWithItsAnswer`.
 
-**What is left.** Where locks do not reach between hosts, the second command takes the note itself, and warns that it is a repeat. To it, a command that has been stuck for 10 s looks like a dead one.
+**What is left.** Where locks do not reach between hosts, the second command takes the note itself, and warns that it is a repeat. To it, a command that has been stuck for 10 s looks like a dead one. `TestKnownACommandThatIsStuckOnAnotherHostSharesItsKey` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Test.** `TestReceiptsTimeoutIsNoVerdictIfTheScriptRanToItsOwnLimit`.
 
-**What is left.** By the code, a script that failed early for its dead node, in the same outage, still ends as `timeout`. That was not run.
+**What is left.** By the code, a script that failed early for its dead node, in the same outage, still ends as `timeout`. `TestKnownAnEarlyFailureForADeadNodeIsATimeoutOnAReceipt` shows it with a made-up receipt, and is expected to fail. It was not run on real Slurm.

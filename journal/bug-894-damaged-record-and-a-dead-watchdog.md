@@ -8,4 +8,4 @@
 
 **Test.** `TestADamagedRecordWithNoWatchdogKeepsTheAgentFromStarting`.
 
-**What is left.** If the record is lost altogether and the watchdog is killed too, the node is shared, as in the last release. Nothing then shows that a script was there.
+**What is left.** If the record is lost altogether and the watchdog is killed too, the node is shared, as in the last release. Nothing then shows that a script was there. `TestKnownAScriptOutlivesTheLossOfBothItsRecordAndItsWatchdog` is expected to fail.

@@ -35,3 +35,21 @@ func TestASiteThatBootsWithEveryWallClockWrongKeepsTheTrueT(t *testing.T) {
 	}
 	knownbug.Expect(t, "wrong wall clocks after a power cut", wrong)
 }
+
+// The parent is back first, with clocks that are a day fast, and the clusters then put it right.
+func TestKnownAWorkflowFromAFastParentIsDatedAfterLaterOnes(t *testing.T) {
+	s := replicated(t)
+	s.send(5, fault(sim.PowerCut, parent, trace.AllReplicas, 5))
+	for _, group := range groups[1:] {
+		s.send(5, fault(sim.PowerCut, group, trace.WholeCluster, 60))
+	}
+	skew := fault(trace.Skew, parent, trace.AllReplicas, hour)
+	skew.By = day
+	s.send(6, skew)
+	s.send(50, job("earlier", "ann", hour, on("a", 8), on("b", 8)))
+	s.RunUntil(150)
+	s.send(150, job("later", "ann", hour, on("a", 8), on("b", 8)))
+	s.RunUntil(160)
+	earlier, later := s.get("earlier").Summary.Submitted, s.get("later").Summary.Submitted
+	knownbug.Expect(t, "a scheduler that boots with fast clocks", errorIf(earlier > later, "it is dated %.0f s after a later one", earlier-later))
+}

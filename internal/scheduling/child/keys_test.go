@@ -1,6 +1,7 @@
 package child
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
@@ -148,4 +150,16 @@ func TestABatchKeepsItsOrderWhileADependencyIsLookedFor(t *testing.T) {
 			last = result.id
 		}
 	}
+}
+
+func TestKnownAKeyOfFormat3IgnoresTheBeginTime(t *testing.T) {
+	r, later := newRig(t), keyedSpec()
+	first := r.sendSpec(keyedSpec())
+	r.host.Put(core.TextKey('K', "ann", "k"), &rows.UsedKey{Digest: 0x6b29617c0b29befd, Job: first.id})
+	later.Begin = zero.Seconds() + 7200
+	var wrong error
+	if r.sendSpec(later).err == nil {
+		wrong = errors.New("a job with another begin time was taken for the first")
+	}
+	knownbug.Expect(t, "a key from before an upgrade", wrong)
 }

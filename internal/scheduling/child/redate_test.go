@@ -1,18 +1,24 @@
 package child
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 )
 
 const yearFast = 365 * 24 * time.Hour
 
 // withFastClock has the cluster boot with a clock that is a year fast, and put right after it has done some work.
 func withFastClock(t *testing.T, meanwhile func(*rig)) *rig {
-	r := newRig(t)
+	return newRig(t).bootFast(meanwhile)
+}
+
+func (r *rig) bootFast(meanwhile func(*rig)) *rig {
 	r.host.Time = r.host.Time.Add(yearFast)
 	r.lead(r.site)
 	meanwhile(r)
@@ -68,4 +74,30 @@ func TestARunFromAFastClockIsFencedByTheTrueOne(t *testing.T) {
 	if fence := core.Time(r.jobs.get(id).row.Fence).Sub(zero); fence < 12*time.Minute || fence > 15*time.Minute {
 		t.Errorf("it may run again after %v", fence)
 	}
+}
+
+func TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes(t *testing.T) {
+	var id uint64
+	r := withFastClock(t, func(r *rig) { id = r.submit(spec("ann", 16, 1, 1)) })
+	var wrong error
+	if ahead := core.TimeOf(call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary.Ended).Sub(r.host.Time); ahead > 0 {
+		wrong = fmt.Errorf("its end is %v from now", ahead)
+	}
+	knownbug.Expect(t, "a scheduler that boots with fast clocks", wrong)
+}
+
+func TestKnownAJobThatEndsUnderAFastClockWipesItsOwnersUsage(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("ann", 16, 100, 100))
+	r.submit(spec("bob", 16, 10, 10))
+	r.until(120)
+	r.bootFast(func(r *rig) { r.submit(spec("ann", 16, 1, 1)) })
+	r.submit(spec("zed", 16, 5, 5))
+	bobs, anns := r.submit(spec("bob", 16, 60, 60)), r.submit(spec("ann", 16, 60, 60))
+	r.until(140)
+	var wrong error
+	if r.jobs.get(bobs).queued() && !r.jobs.get(anns).queued() {
+		wrong = errors.New("the later job went first, whose owner has used ten times as much")
+	}
+	knownbug.Expect(t, "a scheduler that boots with fast clocks", wrong)
 }

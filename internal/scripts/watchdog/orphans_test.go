@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"errors"
+	"os"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -66,4 +67,23 @@ func TestADaemonThatHasJustShedEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) 
 		wrong = errors.New("it is still there")
 	}
 	knownbug.Expect(t, "a process that sheds every mark outlives a killed watchdog", wrong)
+}
+
+func TestKnownAScriptOutlivesTheLossOfBothItsRecordAndItsWatchdog(t *testing.T) {
+	r := newRig(t, "sleep 600 & echo $! >pids; wait")
+	r.scripts.Start(r.order)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	child, watchdog := r.pids(1)[0], r.watchdogPid()
+	r.scripts.Close()
+	r.send(syscall.SIGKILL, watchdog)
+	r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
+	if err := os.RemoveAll(r.dir); err != nil {
+		t.Fatal(err)
+	}
+	var wrong error
+	if r.open(); alive(child) && len(r.scripts.News()) == 0 {
+		wrong = errors.New("a new agent knows of no script, and its child is still there")
+		r.send(syscall.SIGKILL, child)
+	}
+	knownbug.Expect(t, "a script whose record is lost", wrong)
 }

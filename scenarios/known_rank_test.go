@@ -1,0 +1,72 @@
+package scenarios
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/trace"
+)
+
+func TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("first", "zed", 20, on("a", 4)))
+	s.send(1, job("next", "ann", 200, on("a", 4)))
+	s.send(2, job("w", "bob", 10*hour, on("a", 4), on("b", 4)))
+	s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
+	s.At(19, func() { s.silence(trace.Isolate, "a1", 25) })
+	s.wantAt(300, "w", running)
+	knownbug.Expect(t, "a start that slips", errorIf(s.get("next").Summary.State == pending, "it waits ten hours for a later workflow"))
+}
+
+func TestKnownAWorkflowThatIsPromisedDuringAnAbsenceMissesAnEarlyEnd(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("a", "ann", 2*hour, on("a", 4)))
+	s.send(0, job("b", "ann", 3*day, on("b", 2)))
+	s.send(1, draining("b4"))
+	s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
+	s.send(3, job("low", "cy", hour, on("a", 4)))
+	s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
+	s.send(20, &trace.Line{Cancel: "a"})
+	s.send(30, &trace.Line{Upkeep: trace.Upkeep{Resume: "b4"}})
+	s.RunUntil(60)
+	knownbug.Expect(t, "a workflow that is promised while nodes are away", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
+}
+
+// Physics has used less than Bob, and one of its users has a job for which too few nodes are left.
+func TestKnownAJobThatCannotStartCountsAgainstItsAccount(t *testing.T) {
+	s := physicsStage(t)
+	for i, user := range []string{"ann", "dee", "bob"} {
+		s.send(float64(2*i), job("used-"+user, user, float64(1+i*i), on("a", 1)))
+	}
+	s.send(12, draining("a2"))
+	s.send(15, job("wide", "ann", 10*hour, on("a", 2)))
+	s.send(hour, job("blocker", "zed", 10, on("a", 1)))
+	s.send(hour+1, job("dee", "dee", 20, on("a", 1)))
+	s.send(hour+2, job("bob", "bob", 20, on("a", 1)))
+	s.wantAt(hour+15, "wide", pending)
+	knownbug.Expect(t, "a job that cannot start", errorIf(s.get("bob").Summary.State == running, "the later job of the account that has used more went first"))
+}
+
+func TestKnownAFarBeginTimeBreaksATieBetweenAccounts(t *testing.T) {
+	s := physicsStage(t)
+	s.send(0, job("blocker", "zed", 10, on("a", 2)))
+	s.send(1, from(30*day, job("far", "ann", hour, on("a", 1))))
+	s.send(2, job("dee", "dee", 20, on("a", 2)))
+	s.send(3, job("bob", "bob", 20, on("a", 2)))
+	s.RunUntil(15)
+	knownbug.Expect(t, "a job that cannot start", errorIf(s.get("bob").Summary.State == running, "neither account has used anything, and the later job went first"))
+}
+
+// Each node has an agent of its own, so the first job's nodes come free one at a time.
+func TestKnownANarrowJobTakesTheFirstNodesOfAnEarlyEndFromAPromisedWorkflow(t *testing.T) {
+	s := machines(t)
+	first := job("first", "ann", 20, on("a", 4))
+	first.Limit = 2 * hour
+	s.send(0, first)
+	s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
+	s.send(3, job("low", "cy", hour, on("a", 2)))
+	s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
+	s.RunUntil(40)
+	knownbug.Expect(t, "an early end on several machines", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
+}
