@@ -28,4 +28,4 @@ and `TestALaterGroupsIDIsNotTheWholeJobs`.
 
 **Cost.** `scancel -M` with an id takes a listing first. A later group's id is no longer a number.
 
-**What is left.** A filter is applied to a listing, so a job that starts between the listing and its cancellation is ended by `-t PENDING`.
+**What is left.** A filter is applied to a listing, so a job that starts between the listing and its cancellation is ended by `-t PENDING`. `TestKnownScancelOfPendingJobsEndsOneThatHasJustStarted` is expected to fail.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 	"tutti/internal/lab/apitest"
 	"tutti/internal/scheduling/jobspec"
@@ -216,4 +217,22 @@ func TestASwitchThatPicksJobsTakesNoValue(t *testing.T) {
 	r := newRig(t, queued(1001, "basalt:1", 0))
 	r.fails("scancel --me=false", 1, "no value")
 	r.fails("sacct --allusers=false", 1, "no value")
+}
+
+func TestKnownScancelOfPendingJobsEndsOneThatHasJustStarted(t *testing.T) {
+	r := newRig(t, queued(1001, "basalt:1", 0))
+	r.refuse = func(call apitest.Call) error {
+		if _, cancels := call.Request.(*tuttiv1.CancelRequest); cancels {
+			r.jobs[0] = runningOn(1001, "basalt")
+		}
+		return nil
+	}
+	r.prints("scancel --me -t PENDING")
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var wrong error
+	if len(r.cancelled) > 0 {
+		wrong = fmt.Errorf("it cancelled %v, which had started since the listing", r.cancelled)
+	}
+	knownbug.Expect(t, "scancel -t PENDING", wrong)
 }
