@@ -307,7 +307,7 @@ func TestABookingThatLostItsHoldGetsNodesThatAnotherCanSpare(t *testing.T) {
 	for _, id := range []string{"any", "gpu", "high", "low"} {
 		s.wantAt(710, id, running)
 	}
-	s.finish(720)
+	s.finish(11*hour).wantUndisturbed("any", "gpu")
 }
 
 func TestABookingIsAcceptedBehindALongQueue(t *testing.T) {

@@ -101,3 +101,17 @@ func TestKnownAJobThatEndsUnderAFastClockWipesItsOwnersUsage(t *testing.T) {
 	}
 	knownbug.Expect(t, "a scheduler that boots with fast clocks", wrong)
 }
+
+func TestKnownARunFromAFastClockComesToRankBeforeAnOlderJob(t *testing.T) {
+	var older, newer uint64
+	r := withFastClock(t, func(r *rig) {
+		r.submit(spec("zed", 8, 3600, 3600))
+		older, newer = r.submit(spec("ann", 16, 60, 60)), r.submit(spec("ann", 8, 600, 600))
+	})
+	r.until(19)
+	var wrong error
+	if a, b := r.jobs.get(older).Submitted, r.jobs.get(newer).Submitted; b < a {
+		wrong = fmt.Errorf("the newer job now counts as %v older", a.Sub(b))
+	}
+	knownbug.Expect(t, "after a fast clock is put right", wrong)
+}
