@@ -6,7 +6,7 @@
 
 **Cause.** The earlier start was worked out once, and never withdrawn.
 
-**Fix.** A cluster that finds no room within a horizon of that start, even with its absent nodes, tells the parent, which ends it on all of them.
+**Fix.** A cluster that finds no room within a horizon of that start, nor [before the absence runs out](bug-901-short-higher-job-ends-a-hope.md), even with its absent nodes, tells the parent, which ends it on all of them.
 
 **Test.** `TestAPromisedWorkflowKeepsNothingForAStartThatItCanNoLongerHave`.
 

@@ -319,3 +319,28 @@ func TestABookingIsAcceptedBehindALongQueue(t *testing.T) {
 	s.wantAt(10, "free", tuttiv1.State_STATE_PROMISED)
 	s.wantRefused(booking("taken", "bea", 30*hour, 600, on("a", 8)), connect.CodeFailedPrecondition, "too few nodes")
 }
+
+// The booking may have any 5 of the 6 nodes, and must leave the one that the higher job has reserved.
+func TestABookingBehindALongQueueLeavesAHigherJobItsKindOfNode(t *testing.T) {
+	t.Parallel()
+	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 60\n[[cluster]]\nname = 'a'\n"
+	for _, kind := range []string{"'a[1-4]'\nfeatures = ['bulk']", "'a5'\nfeatures = ['fast']", "'a6'\ngpus = 1"} {
+		text += "[[cluster.nodes]]\ncpus = 1\nmemory = '1G'\nnames = " + kind + "\n"
+	}
+	config, err := site.Parse("stage.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{})
+	s.send(0, ranked(9, from(30*day, job("high", "yan", hour, trace.Piece{Cluster: "a", Nodes: 1, Features: []string{"fast"}}))))
+	queue := ranked(2, job("queue", "nick", 60, on("a", 1)))
+	queue.Tasks = 15_000
+	s.send(1, queue)
+	s.RunUntil(9)
+	before := s.get("high").Summary.Start
+	s.send(10, booking("any", "bea", 30*day, 10*hour, on("a", 5)))
+	s.wantAt(25, "any", tuttiv1.State_STATE_PROMISED)
+	if after := s.get("high").Summary.Start; before == 0 || after != before {
+		t.Errorf("the higher job's start went from %.0f to %.0f", before, after)
+	}
+}

@@ -70,3 +70,7 @@ func TestKnownANarrowJobTakesTheFirstNodesOfAnEarlyEndFromAPromisedWorkflow(t *t
 	s.RunUntil(40)
 	knownbug.Expect(t, "an early end on several machines", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
 }
+
+func TestKnownALongHigherJobEndsAWorkflowsClaimToAnEarlierStart(t *testing.T) {
+	knownbug.Expect(t, "a higher job that outlasts an absence", errorIf(afterAHigherJob(t, hour) != running, "it waits two days for the lower job"))
+}

@@ -263,3 +263,25 @@ func TestAPromisedWorkflowKeepsNothingForAStartThatItCanNoLongerHave(t *testing.
 	s.wantAt(12, "low", running)
 	s.finish(20)
 }
+
+// afterAHigherJob returns the state of a workflow that was promised during a drain, once that has ended.
+// Meanwhile a higher job with a limit has run for 3 s, and a lower one of two days has waited for the same nodes.
+func afterAHigherJob(t *testing.T, limit float64) tuttiv1.State {
+	s := machines(t)
+	s.send(0, job("b", "zed", 3*day, on("b", 2)))
+	s.send(1, draining("b4"))
+	s.send(2, ranked(5, job("w", "ann", hour, on("a", 4), on("b", 2))))
+	s.send(3, job("low", "bob", 2*day, on("a", 1)))
+	s.send(10, ranked(9, job("high", "yan", limit, on("a", 1))))
+	s.wantAt(12, "high", running)
+	s.send(13, &trace.Line{Cancel: "high"})
+	s.send(30, &trace.Line{Upkeep: trace.Upkeep{Resume: "b4"}})
+	s.RunUntil(60)
+	return s.get("w").Summary.State
+}
+
+func TestAPromisedWorkflowKeepsItsEarlierStartBehindAShortHigherJob(t *testing.T) {
+	if state := afterAHigherJob(t, 600); state != running {
+		t.Errorf("it is %v, and the lower job has its nodes", state)
+	}
+}

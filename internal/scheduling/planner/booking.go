@@ -58,6 +58,16 @@ func (p *Planner) quoteBookingLater(pt *part) {
 	q, session, now := &wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job}, p.parts.session, int64(p.env.Now())
 	p.become(pt, deferred)
 	snapshot, at := p.Snapshot(now), int64(NoRoom)
+	// Like any quoted view, this is the plan at the part's rank without what yields to it.
+	var view *plan.Timeline
+	from := max(now, pt.NotBefore)
+	lower := spansOf(below(p.obstaclesFor(pt.clout()), pt.clout(), from, from+pt.Length))
+	snapshot.onWaiter = func(w waiter) Span {
+		if w.part == pt {
+			view = snapshot.line.Clone()
+		}
+		return snapshot.reserveFrom(w)
+	}
 	p.env.Background(func() {
 		for e, slot := range snapshot.Plan(math.MaxInt) {
 			if e == &pt.Entry {
@@ -72,7 +82,9 @@ func (p *Planner) quoteBookingLater(pt *part) {
 		if at >= 0 {
 			q.Estimate = pt.StartFor(at, now)
 		}
-		if at == max(now, pt.NotBefore) {
+		if at == from && view != nil {
+			swap(view, lower, nil)
+			pt.view = view
 			p.parts.quotes++
 			q.Turn, q.Serial, q.KeptUntil = true, p.parts.quotes, at+int64(core.ArmAhead)
 			q.From, q.Room = []int64{q.Estimate, q.Estimate + 1}, []int32{pt.Nodes, 0}

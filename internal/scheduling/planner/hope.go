@@ -75,9 +75,11 @@ func (p *pass) keepHope(pt *part, claimed []Span) {
 	}
 }
 
-// mayStartSoonAfter reports whether a part has room within a horizon of a time, with its own spans and the absent nodes.
+// mayStartSoonAfter reports whether a part has room within a horizon of a time, or else for a move before its hope
+// runs out, with its own spans and the absent nodes.
 func (p *pass) mayStartSoonAfter(pt *part, first int64, own []Span) (fits bool) {
-	last := first + int64(p.planner.policy.Horizon)
+	horizon := int64(p.planner.policy.Horizon)
+	last := max(first+horizon, min(pt.hold.Row.Hope.Until, pt.hold.spans[0].From-horizon))
 	swap(&p.line.Timeline, own, nil)
 	defer swap(&p.line.Timeline, nil, own)
 	_, fits = p.line.Earliest(pt.Needs, first, last, pt.Length)

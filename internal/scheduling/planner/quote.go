@@ -178,7 +178,7 @@ func (p *pass) sendQuote(pt *part, q *wire.Quote) {
 func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.sendQuote(pt, p.roomFor(pt, at, last))
 	p.planner.become(pt, pinned)
-	pt.firm, p.stale = pt.ask.Firm, true
+	pt.firm, pt.view, p.stale = pt.ask.Firm, nil, true
 	if len(pt.family.lots) > 1 || p.lifted != nil {
 		pt.view = &plan.Timeline{}
 		p.atWorst(pt.family, func() { pt.view.CopyFrom(&p.line.Timeline) })

@@ -1,0 +1,16 @@
+# A short higher job ended a workflow's claim to an earlier start
+
+**Found by** a tester, which is a model, on real processes, in reading [a fix](bug-862-hope-outlives-its-start.md). The last release keeps no such room at all.
+
+**How it showed.** A workflow was promised during a drain, and kept room for an earlier start. A higher job with a limit of 10 minutes ran for 3 s. A lower job then took the room, and the workflow waited two days.
+
+**Cause.** The claim ended for good if there was no room within a horizon of the earlier start.
+
+**Fix.** It also stands while there is room for a move before the absence runs out.
+
+**Test.** `TestAPromisedWorkflowKeepsItsEarlierStartBehindAShortHigherJob`.
+
+**Cost.** The workflow's other clusters may keep idle nodes meanwhile, for at most the absence's 12 minutes.
+
+**What stays.** A higher job whose limit outlasts the absence still ends the claim, even if it then ends early. To keep it for any later room would bring 862 back.
+`TestKnownALongHigherJobEndsAWorkflowsClaimToAnEarlierStart` is expected to fail.
