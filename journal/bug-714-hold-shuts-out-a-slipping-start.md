@@ -7,10 +7,9 @@ lost its place in the same way. The last release does the same.
 
 **Cause.** A hold was promised the very instant at which the higher entry's reserved start would end, and a hold yields to no slip.
 
-**Fix.** A quote's openings begin 4 s after the end of any reserved start, if they last that long. That is the margin by which a job may start late before a window.
+**Open.** We began a quote's openings 4 s after the end of any reserved start, and undid that. The slack was in quotes but not in the plan, so it
+[cost a workflow its gap](bug-900-slack-costs-a-gap.md) and [shut other jobs out](bug-903-slacks-add-up.md). Nor did it help a start that slips by more, as behind a silent machine.
 
-**Test.** `TestAHoldLeavesAHigherJobsStartRoomToSlip`.
+**Left to try.** Reserve joint starts with their slack, and let the parent drop it where it would cost a gap.
 
-**Cost.** Such a T is up to 4 s later.
-
-**What stays.** A start that slips by more, as behind a silent machine, still gives way to a promise. `TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow` is expected to fail.
+**Tests.** `TestKnownAHoldShutsOutAHigherJobWhoseStartSlips` and `TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow` are expected to fail.

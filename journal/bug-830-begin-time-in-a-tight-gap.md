@@ -6,7 +6,7 @@
 
 **Cause.** Past the front of the queue, no pass looked at it until its nodes were due to be armed. By the time of the quote it no longer fitted, by under a millisecond.
 
-**Fix.** A part is looked at from 10 s before that. A hold now also [leaves it 4 s](bug-714-hold-shuts-out-a-slipping-start.md) where it can.
+**Fix.** A part is looked at from 10 s before that.
 
 **Test.** `TestAWorkflowIsPromisedBeforeItsBeginTimeBehindTheFront`.
 

@@ -387,3 +387,37 @@ func TestAWorkflowIsPromisedBeforeItsBeginTimeBehindTheFront(t *testing.T) {
 	s.send(900, ranked(9, job("wide", "zed", hour, on("a", 4))))
 	s.wantAt(1995, "w", tuttiv1.State_STATE_PROMISED)
 }
+
+// On a the workflow follows a higher job's reserved start. On b it then has a gap with 2 s to spare.
+func TestAWorkflowBehindAReservedStartTakesATightGapOnAnotherCluster(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("a", "zed", 30, on("a", 4)))
+	s.send(0, job("b", "zed", 3752, on("b", 2)))
+	s.send(1, ranked(9, job("next", "yan", 100, on("a", 4))))
+	s.send(1, ranked(9, job("wide", "yan", 60, on("b", 4))))
+	s.send(2, ranked(5, job("w", "ann", hour, on("a", 4), on("b", 2))))
+	s.send(5, job("low", "bob", 3000, on("b", 2)))
+	s.wantAt(10, "low", pending)
+	s.wantAt(150, "w", running)
+}
+
+// Two workflows in a's line wait for their turns on b, and are promised only after a lower one has been.
+func TestWorkflowsThatArePromisedLateKeepTheirPlacesInALine(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("a", "zed", 1000, on("a", 4)))
+	s.send(0, job("b", "zed", 400, on("b", 4)))
+	s.send(1, ranked(9, job("block", "zed", 400, on("b", 4))))
+	for i, id := range []string{"j1", "w1", "j2", "w2", "last"} {
+		pieces := []trace.Piece{on("a", 4), on("b", 1)}
+		s.send(float64(2+i), job(id, id, 20, pieces[:1+i%2]...))
+	}
+	s.send(10, job("low", "bob", 10*hour, on("a", 4), on("c", 1)))
+	s.wantAt(15, "low", tuttiv1.State_STATE_PROMISED)
+	s.wantAt(15, "w1", waiting)
+	before := s.get("last").Summary.Start
+	s.send(20, &trace.Line{Cancel: "block"})
+	s.wantAt(40, "w2", tuttiv1.State_STATE_PROMISED)
+	if after := s.get("last").Summary.Start; after > before+1 {
+		t.Errorf("the last job's start is %.0f s later", after-before)
+	}
+}

@@ -28,8 +28,6 @@ type stay struct {
 type diary struct {
 	size  int32
 	stays []stay
-	// reserved has those of the stays that are only reserved starts, and so may slip.
-	reserved []stay
 }
 
 // staysOf returns what a job takes if it starts at a time. A workflow is armed 2 s before, and may start 5 s late.
@@ -70,23 +68,6 @@ func (d *diary) earliest(spec *tuttiv1.JobSpec, now float64) float64 {
 	}
 	slices.Sort(starts)
 	return starts[slices.IndexFunc(starts, func(at float64) bool { return d.fits(spec, at) })]
-}
-
-// withSlack returns the bounds of a promise for a workflow that could start at a time. It must leave 4 s behind a
-// reserved start whose nodes it takes, if it then fits, and may behind any other on its clusters.
-func (d *diary) withSlack(spec *tuttiv1.JobSpec, start, now float64) (least, most float64) {
-	const slack = 4
-	slipped, most := diary{size: d.size, stays: slices.Clone(d.stays)}, start
-	for _, s := range d.reserved {
-		there := slices.ContainsFunc(spec.Pieces, func(p *tuttiv1.Piece) bool { return p.Cluster == s.cluster })
-		if there && s.until <= start-2+0.2 && start > max(now, spec.Begin) {
-			most, slipped.stays = max(most, s.until+slack+2), append(slipped.stays, stay{s.cluster, s.nodes, s.until, s.until + slack})
-		}
-	}
-	if !slipped.fits(spec, start) && d.fits(spec, most) {
-		return most, most
-	}
-	return start, most
 }
 
 // A ranking follows jobs that all have different priorities, so that nothing else decides their order.
@@ -146,16 +127,13 @@ func (r *ranking) check(after string) (lost int) {
 			r.t.Fatalf("after %s, %s: it could start in %.0f s, and is shown in %.0f s\n%v\nbehind %v", after, what, start-now, s.Start-now, job, d.stays)
 		}
 		displaced := was != nil && was.Summary.State == tuttiv1.State_STATE_PROMISED && displacements(job) > displacements(was)
-		least, most := d.withSlack(job.Spec, start, now)
 		switch {
 		case displaced && lean.fits(was.Spec, was.Summary.Start) && s.Start > was.Summary.Start+1:
 			fail("a promise was taken away for nothing")
 		case s.State == tuttiv1.State_STATE_PROMISED && !d.fits(job.Spec, s.Start):
 			fail("a hold delays a higher priority")
-		case s.State == tuttiv1.State_STATE_PROMISED && was == nil && s.Start > most+1:
+		case s.State == tuttiv1.State_STATE_PROMISED && was == nil && s.Start > start+1:
 			fail("a new workflow was promised a start behind a lower priority")
-		case s.State == tuttiv1.State_STATE_PROMISED && was == nil && s.Start < least-1:
-			fail("a new workflow leaves a higher start no room to slip")
 		case s.State == tuttiv1.State_STATE_PROMISED && r.rested && !job.Spec.FixedStart && s.Start-start > (s.Start-now)/10+6:
 			fail("a promise has not moved")
 		case s.State == tuttiv1.State_STATE_PROMISED:
@@ -165,9 +143,6 @@ func (r *ranking) check(after string) (lost int) {
 		}
 		if displaced {
 			lost++
-		}
-		if s.State != tuttiv1.State_STATE_PROMISED {
-			d.reserved = append(d.reserved, staysOf(job.Spec, start)...)
 		}
 		enter(job, start)
 	}

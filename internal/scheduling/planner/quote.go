@@ -151,10 +151,7 @@ func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 	}
 	p.atWorst(pt.family, func() {
 		extras := pt.extras()
-		room := p.withSlack(pt, p.line.RoomFor(pt.Needs, Total(extras), at, last, pt.Length))
-		if room[0].Room > 0 {
-			q.Estimate = pt.StartFor(room[0].From, p.now)
-		}
+		room := p.line.RoomFor(pt.Needs, Total(extras), at, last, pt.Length)
 		for _, step := range room {
 			q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
 		}
