@@ -78,6 +78,9 @@ func runCommand() *cobra.Command {
 		if !ok {
 			return fmt.Errorf("there is no plan %q", *name)
 		}
+		if usual := slowPlans[*name]; usual != 0 && !command.Flags().Changed("for") {
+			config.For = usual
+		}
 		if err := complete(config); err != nil {
 			return err
 		}
@@ -93,9 +96,21 @@ func runCommand() *cobra.Command {
 			return err
 		}
 		err = play(command.Context(), config, site, plan)
-		return errors.Join(err, site.Stop(), judgeRun(config.Out, shown))
+		return errors.Join(err, site.Stop(), judgeRun(config.Out, shown), requireFaults(*name, config.Out))
 	}
 	return command
+}
+
+// slowPlans has the length of each plan that would make no fault in the usual one.
+var slowPlans = map[string]time.Duration{"machines": 10 * time.Minute, "both": 10 * time.Minute, "mixed": 10 * time.Minute, "outage": 760 * time.Second}
+
+// requireFaults keeps a run that broke nothing from passing for one that withstood its plan.
+func requireFaults(plan, run string) error {
+	made, err := record.Lines[record.Fault](filepath.Join(run, record.FaultsFile))
+	if plan != "none" && len(made) == 0 {
+		return errors.Join(err, fmt.Errorf("the plan %s made no fault: give it a longer --for", plan))
+	}
+	return nil
 }
 
 // play runs the users in a process of their own, so that their work does not delay the site's relays. Then it restores a backup,
