@@ -2,12 +2,14 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/server/launch"
 )
 
@@ -176,4 +178,24 @@ func TestARestartCarriesNoDrainOfAMoveThatIsOver(t *testing.T) {
 	if nodes := sh.run(0, "nodes"); strings.Contains(nodes, "drained") {
 		t.Errorf("after the restart:\n%s", nodes)
 	}
+}
+
+func TestADrainFollowsANodeThatBothClustersListMeanwhile(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.run(0, "drain", "ash4", "--reason", "bad disk")
+	sh.run(0, "grow", "--site", writeFile(t, "back.toml", smallSite))
+	for _, name := range []string{"ash-replica-1", "ash-replica-2", "ash-replica-3"} {
+		s.terminate(name)
+	}
+	sh.run(0, "up")
+	t.Run("before the restart", func(t *testing.T) {
+		var wrong error
+		if nodes := sh.run(0, "nodes", "-M", "ash"); !strings.Contains(nodes, "bad disk") {
+			wrong = errors.New("its new cluster has it with no drain")
+		}
+		knownbug.Expect(t, "a node that grow puts back", wrong)
+	})
+	sh.run(0, "restart")
+	sh.shows(sh.run(0, "nodes"), `ash +drained .* bad disk.* ash4`)
 }

@@ -113,6 +113,9 @@ func precedeBashEnv(s shell, file, commands string, env []string) ([]string, err
 	if s.name != "bash" || !s.isLogin() || s.has("i", "-i") || s.has("p", "--posix") || users == "" && !s.isRestricted() {
 		return env, nil
 	}
+	if users != "" && s.has("e", "errexit") && !s.isRestricted() {
+		return env, nil // Under -e the "!" would also keep the file's own "set -e" from working.
+	}
 	if users != "" {
 		then = "BASH_ENV=" + bourne.quote(users) + `; if eval "[ -r \"$BASH_ENV\" ]"; then eval "! . \"$BASH_ENV\"; :"; fi`
 	}

@@ -185,6 +185,17 @@ func TestAProfileEndsAJobOnlyWhereBashWould(t *testing.T) {
 	}
 }
 
+func TestSetEInBashEnvEndsALoginBash(t *testing.T) {
+	for _, line := range []string{"/bin/bash -l", "/bin/bash -le", "/usr/bin/env -S bash -l -o errexit"} {
+		t.Run(line, func(t *testing.T) {
+			r := newRig(t, "#!"+line+"\ntrue")
+			r.scripts.Links, r.order.Task.Script.Env = "/links", []string{"HOME=" + r.work, "BASH_ENV=$HOME/hook"}
+			r.write("hook", "set -e; cd /no/such/folder; true")
+			r.run(wire.Outcome_OUTCOME_FAILED)
+		})
+	}
+}
+
 // This is what /bin/sh is on many systems.
 func TestBashUnderAnotherNameDoesNotSourceItsScript(t *testing.T) {
 	r := newRig(t, "")

@@ -162,11 +162,16 @@ func (s *Site) drainAhead(ctx context.Context, caller admin.Caller) error {
 			continue
 		}
 		// Where the move is over, by hand or in an earlier try, the new cluster's word on the drain stands.
-		due := s.notYetListed(ctx, caller, regained)
+		due, nodes := s.notYetListed(ctx, caller, regained), askBriefly(ctx, caller, old)
+		for name := range namesIn(nodes, anySet) {
+			if agent, left := regained[name]; left {
+				due[name] = agent // It is not over while the old cluster has the node too.
+			}
+		}
 		if err := checkLeaving(ctx, caller, old, due, mayGetBusy); err != nil {
 			return err
 		}
-		if err := stillTaken(old, regained, askBriefly(ctx, caller, old), mayGetBusy); err != nil {
+		if err := stillTaken(old, regained, nodes, mayGetBusy); err != nil {
 			return err
 		}
 		if len(due) == 0 {
