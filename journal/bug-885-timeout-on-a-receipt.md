@@ -8,4 +8,4 @@
 
 **Test.** `TestReceiptsTimeoutIsNoVerdictIfTheScriptRanToItsOwnLimit`.
 
-**What is left.** By the code, a script that failed early for its dead node, in the same outage, still ends as `timeout`. `TestKnownAnEarlyFailureForADeadNodeIsATimeoutOnAReceipt` shows it with a made-up receipt, and is expected to fail. It was not run on real Slurm.
+**What is left.** By the code, a script that failed early for its dead node, in the same outage, still ends as `timeout`. `TestKnownAnEarlyFailureForADeadNodeIsATimeoutOnAReceipt` shows it with a made-up receipt, and is expected to fail. A tester, which is a model, has since shown it on real Slurm (913).
