@@ -109,11 +109,20 @@ func (c *Client) get(ctx context.Context, request *tuttiv1.GetRequest) (*tuttiv1
 
 // Cancel ends a job. Cancelling a finished job changes nothing.
 func (c *Client) Cancel(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-	s, err := c.forJob(ctx, id)
+	return c.cancel(ctx, &tuttiv1.CancelRequest{Id: id})
+}
+
+// CancelQueued is Cancel, but is refused if the job's start is under way or past. It takes no array.
+func (c *Client) CancelQueued(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+	return c.cancel(ctx, &tuttiv1.CancelRequest{Id: id, OnlyQueued: true})
+}
+
+func (c *Client) cancel(ctx context.Context, request *tuttiv1.CancelRequest) (*tuttiv1.Summary, error) {
+	s, err := c.forJob(ctx, request.Id)
 	if err != nil {
 		return nil, err
 	}
-	response, err := call(ctx, s, writes, api.Cancel, &tuttiv1.CancelRequest{Id: id})
+	response, err := call(ctx, s, writes, api.Cancel, request)
 	return response.GetJob(), err
 }
 

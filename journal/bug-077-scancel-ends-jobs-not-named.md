@@ -28,4 +28,7 @@ and `TestALaterGroupsIDIsNotTheWholeJobs`.
 
 **Cost.** `scancel -M` with an id takes a listing first. A later group's id is no longer a number.
 
-**What is left.** A filter is applied to a listing, so a job that starts between the listing and its cancellation is ended by `-t PENDING`. `TestKnownScancelOfPendingJobsEndsOneThatHasJustStarted` is expected to fail.
+**A race came later.** A filter is applied to a listing, so `-t PENDING` ended a job that started between the listing and its cancellation. A stalled scheduler makes that gap seconds long.
+Such a cancellation now carries `only_queued`, and the scheduler refuses it for a job that has been sent out, or whose joint start is due. `scancel` warns, and goes on.
+Our first rule refused from the go on. That would have left a workflow that every listing still showed as pending. `TestScancelOfPendingJobsLeavesOneThatHasJustStarted` and
+`TestCancelQueuedEndsOnlyWhatHasNotStarted` show it. It costs a field in the request, which a scheduler of the last release ignores.

@@ -2789,8 +2789,11 @@ func (x *Paths) GetFile() string {
 }
 
 type CancelRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// OnlyQueued has the call refused, as failed_precondition, if the job's start is under way or past.
+	// The id must not be an array's.
+	OnlyQueued    bool `protobuf:"varint,2,opt,name=only_queued,json=onlyQueued,proto3" json:"only_queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2830,6 +2833,13 @@ func (x *CancelRequest) GetId() uint64 {
 		return x.Id
 	}
 	return 0
+}
+
+func (x *CancelRequest) GetOnlyQueued() bool {
+	if x != nil {
+		return x.OnlyQueued
+	}
+	return false
 }
 
 type CancelResponse struct {
@@ -4534,9 +4544,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x14\n" +
 	"\x05input\x18\x06 \x01(\tR\x05input\x12\x1a\n" +
 	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x12\n" +
-	"\x04file\x18\x18 \x01(\tR\x04file\"\x1f\n" +
+	"\x04file\x18\x18 \x01(\tR\x04file\"@\n" +
 	"\rCancelRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"5\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\vonly_queued\x18\x02 \x01(\bR\n" +
+	"onlyQueued\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xc1\x01\n" +
 	"\rUpdateRequest\x12\x0e\n" +

@@ -57,15 +57,22 @@ func (c *command) scancel(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	orderOf := c.CancelOrder
+	orderOf, cancel := c.CancelOrder, c.Cancel
 	if signal != nil {
 		orderOf = c.HoldOrder
+	}
+	queuedOnly := len(s.states) > 0 && !slices.Contains(s.states, running)
+	if queuedOnly {
+		cancel = c.CancelQueued // A job may have started since it was listed.
 	}
 	return apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
 		var err error
 		doing := "Terminating"
 		if signal == nil {
-			_, err = c.Cancel(ctx, id)
+			if _, err = cancel(ctx, id); queuedOnly && refusedAs(err, connect.CodeFailedPrecondition) {
+				c.say("warning", err.Error())
+				return nil
+			}
 		} else {
 			doing = fmt.Sprintf("Signal %d to", signal.Number)
 			_, err = c.Signal(ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal})

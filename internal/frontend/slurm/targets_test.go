@@ -5,12 +5,13 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 	"tutti/internal/lab/apitest"
 	"tutti/internal/scheduling/jobspec"
@@ -219,20 +220,20 @@ func TestASwitchThatPicksJobsTakesNoValue(t *testing.T) {
 	r.fails("sacct --allusers=false", 1, "no value")
 }
 
-func TestKnownScancelOfPendingJobsEndsOneThatHasJustStarted(t *testing.T) {
-	r := newRig(t, queued(1001, "basalt:1", 0))
-	r.refuse = func(call apitest.Call) error {
-		if _, cancels := call.Request.(*tuttiv1.CancelRequest); cancels {
-			r.jobs[0] = runningOn(1001, "basalt")
+func TestScancelOfPendingJobsLeavesOneThatHasJustStarted(t *testing.T) {
+	for command, want := range map[string]string{"scancel --me -t PENDING": "[2001]", "scancel --me": "[1001 2001]"} {
+		r := newRig(t, queued(1001, "basalt:1", 0), queued(2001, "basalt:1", 0))
+		r.refuse = func(call apitest.Call) error {
+			if request, cancels := call.Request.(*tuttiv1.CancelRequest); cancels && request.OnlyQueued && request.Id == 1001 {
+				return connect.NewError(connect.CodeFailedPrecondition, "job 1001 has left the queue")
+			}
+			return nil
 		}
-		return nil
+		_, warned, code := r.run(command)
+		r.mu.Lock()
+		if slices.Sort(r.cancelled); code != 0 || fmt.Sprint(r.cancelled) != want || strings.Contains(warned, "1001") != (len(r.cancelled) == 1) {
+			t.Errorf("%s cancelled %v, said %q, and exited with %d", command, r.cancelled, warned, code)
+		}
+		r.mu.Unlock()
 	}
-	r.prints("scancel --me -t PENDING")
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	var wrong error
-	if len(r.cancelled) > 0 {
-		wrong = fmt.Errorf("it cancelled %v, which had started since the listing", r.cancelled)
-	}
-	knownbug.Expect(t, "scancel -t PENDING", wrong)
 }

@@ -10,7 +10,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -149,7 +148,7 @@ func (c *Child) serveCancel(call *core.Call, id uint64) error {
 	if row == nil {
 		return c.lobby.Cancel(call, id)
 	}
-	if err := jobspec.MayCancel(row.Spec.User, call.User, call.Admin); err != nil {
+	if err := c.lobby.MayCancel(call, row.Spec.User); err != nil {
 		return err
 	}
 	if j := c.jobs.get(id); j != nil {

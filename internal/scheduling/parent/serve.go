@@ -9,7 +9,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // Serve takes a client's request.
@@ -112,7 +111,7 @@ func (p *Parent) cancel(call *core.Call, id uint64) error {
 	if job == nil {
 		return p.lobby.Cancel(call, id)
 	}
-	if err := jobspec.MayCancel(job.Summary.User, call.User, call.Admin); err != nil {
+	if err := p.lobby.MayCancel(call, job.Summary.User); err != nil {
 		return err
 	}
 	if w := p.live[id]; w != nil {
