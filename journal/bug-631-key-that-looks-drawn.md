@@ -4,6 +4,7 @@
 
 **Cause.** A key that a command drew has no signposts, so its repeat must hear from every cluster. Such a key is known only by its length and alphabet.
 
-**No fix was tried.** A prefix would tell new ones apart, though not those that the last release drew. The fix that caused it stays, since a second job is worse than a refusal.
+**It has no fix that is safe.** The last release draws 26 letters of base32, and each such string can come out. So one string can be a user's first try, which should make a job, or the repeat of an old command's lost try
+to the silent cluster, which must not. The client and the schedulers that answer see the same in both cases. A prefix on new keys would only choose the second job. That is worse than an answer of unknown, which a repeat settles, so the fix that caused this stays.
 
 **Test.** `TestAUsersKeyInBase32IsNotTakenForADrawnOne`, which is expected to fail.

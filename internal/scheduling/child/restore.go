@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // CounterKey names the row that numbers a cluster's jobs.
@@ -64,6 +65,16 @@ func WorkflowOf(key core.Key, value []byte) (job uint64, err error) {
 		return 0, err
 	}
 	return job, err
+}
+
+// WaitsOf reads a row of a backup.
+func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
+	if key.Table() != tableJobs {
+		return lobby.WaitsOf(key, value)
+	}
+	row := &rows.ChildJob{}
+	err := proto.Unmarshal(value, row)
+	return lobby.Waits{Job: row.Id, Asked: row.Spec.GetAfter(), Unfinished: !jobspec.Finished(row.State), Unmet: row.Ticket.GetAfter()}, err
 }
 
 // Checkpoint implements core.Checkpointer.

@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // CounterKey names the row that numbers workflows.
@@ -58,4 +59,19 @@ func Underway(key core.Key, value []byte) (job uint64, over bool, err error) {
 		}
 	}
 	return 0, false, err
+}
+
+// WaitsOf reads a row of a backup.
+func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
+	switch key.Table() {
+	case submissionTable:
+		row := &rows.ParentSubmission{}
+		err := proto.Unmarshal(value, row)
+		return lobby.Waits{Job: row.Job, Asked: row.Spec.GetAfter()}, err
+	case progressTable:
+		row := &rows.ParentProgress{}
+		err := proto.Unmarshal(value, row)
+		return lobby.Waits{Job: row.Job, Unfinished: true, Unmet: row.Ticket.GetAfter()}, err
+	}
+	return lobby.WaitsOf(key, value)
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -38,6 +39,8 @@ const (
 	// silence is how long a replica may send nothing, before another is tried.
 	silence  = 5 * time.Second
 	retryGap = 100 * time.Millisecond
+	// mostTries bounds how often a slow site is copied.
+	mostTries = 10
 )
 
 // A manifest is all of a backup but the rows.
@@ -76,7 +79,7 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 		defer c.file.Close()
 		os.Remove(c.file.Name())
 	}
-	if m.AtOnce, err = fetchAll(ctx, caller, s, copies); err != nil {
+	if m.AtOnce, err = agreeing(s, copies, func() (bool, error) { return fetchAll(ctx, caller, s, copies) }); err != nil {
 		return 0, err
 	}
 	for _, c := range copies {
@@ -84,6 +87,26 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 	}
 	m.Revocations = caller.Revoked.Encode()
 	return count, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
+}
+
+// agreeing calls fetch until the copies are of one moment, or no job in them is early for want of that.
+func agreeing(s *site.Site, copies []copied, fetch func() (atOnce bool, _ error)) (atOnce bool, err error) {
+	var before map[early]bool
+	for range mostTries {
+		if atOnce, err = fetch(); err != nil || atOnce && copies[core.ParentGroup].format >= hushedFormat {
+			return atOnce, err
+		}
+		found, err := earlyJobs(s, copies)
+		// One that is early twice is so on the site itself, as after the loss of a group's disks.
+		fresh := maps.Clone(found)
+		maps.DeleteFunc(fresh, func(e early, _ bool) bool { return before[e] })
+		if err != nil || len(fresh) == 0 {
+			return atOnce, err
+		}
+		before = found
+	}
+	return false, fmt.Errorf("in %d tries, a job always ended between one scheduler's copy and another's, which has a job that waited for it: "+
+		"try again when the schedulers answer sooner", mostTries)
 }
 
 // fetchAll copies the schedulers side by side, and reports whether that was at one moment.
@@ -107,6 +130,8 @@ type copied struct {
 	// leader is the place of the replica to try first.
 	leader int
 }
+
+func (c *copied) reader() io.Reader { return io.NewSectionReader(c.file, 0, 1<<62) }
 
 var errGrown = errors.New("the site has grown beyond this folder's site.toml and roster.toml")
 
@@ -180,7 +205,7 @@ func pack(w io.Writer, m manifest, copies []copied) error {
 	}
 	for group := 0; group < len(copies) && err == nil; group++ {
 		if member, err = archive.Create(rowsName(group)); err == nil {
-			_, err = io.Copy(member, io.NewSectionReader(copies[group].file, 0, 1<<62))
+			_, err = io.Copy(member, copies[group].reader())
 		}
 	}
 	return errors.Join(err, archive.Close())
