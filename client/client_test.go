@@ -374,7 +374,7 @@ func TestBatchKeepsOrderAndRetriesOnlyWhatIsOpen(t *testing.T) {
 			case n == 7:
 				result.Code, result.Error = "invalid_argument", "bad"
 			case n >= 1990 && n < 2000 && !putOff[n]:
-				putOff[n], result.Code = true, []string{"unavailable", "resource_exhausted"}[n%2]
+				putOff[n], result.Code = true, "unavailable"
 			default:
 				taken[call.Group], result.Job = append(taken[call.Group], n), &tuttiv1.Summary{Name: spec.Name}
 			}
@@ -410,5 +410,20 @@ func TestAFullQuotaInABatchIsFinalUnlessAnEarlierTryIsInDoubt(t *testing.T) {
 		if err := c.SubmitBatch(ctx, []*tuttiv1.JobSpec{on("basalt")})[0].Err; !errors.Is(err, want) || ctx.Err() != nil {
 			t.Errorf("got %v, want %v", err, want)
 		}
+	}
+}
+
+func TestFullDisksRefuseABatchAsTheyDoOneJob(t *testing.T) {
+	var tries atomic.Int32
+	ctx, c := start(t, func(call apitest.Call) (proto.Message, error) {
+		if _, batch := call.Request.(*tuttiv1.SubmitBatchRequest); !batch {
+			return follow(call, 1)
+		} else if tries.Add(1) > 3 {
+			return nil, connect.NewError(connect.CodeInvalidArgument, "the client keeps trying")
+		}
+		return &tuttiv1.SubmitBatchResponse{Results: []*tuttiv1.SubmitBatchResponse_Result{{Code: "resource_exhausted", Error: "the disk is nearly full"}}}, nil
+	})
+	if err := c.SubmitBatch(ctx, []*tuttiv1.JobSpec{on("basalt")})[0].Err; !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "disk") {
+		t.Errorf("got %v", err)
 	}
 }

@@ -65,7 +65,7 @@ func judge(err error, info *connect.CallInfo) verdict {
 		v.harmless = info.ResponseHeader().Get(endpoint.UnseenHeader) != ""
 	case connect.CodeResourceExhausted:
 		v.harmless = true
-		if after := info.ResponseHeader().Get(endpoint.RetryHeader); after != "" || inBatch {
+		if after := info.ResponseHeader().Get(endpoint.RetryHeader); after != "" {
 			seconds, _ := strconv.Atoi(after)
 			v.pause = max(time.Duration(seconds)*time.Second, 100*time.Millisecond)
 		}
