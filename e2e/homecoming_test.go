@@ -9,11 +9,14 @@ import (
 // growByHand applies a site file to ash and birch as on separate machines.
 func growByHand(sh *shell, s *site, text string) {
 	sh.run(0, "grow", "--site", writeFile(s.T, "next.toml", text))
-	for _, cluster := range []string{"ash", "birch"} {
-		for n := 1; n <= 3; n++ {
-			s.terminate(fmt.Sprint(cluster, "-replica-", n))
-			machine{site: s, dir: string(s.Folder), args: []string{"replica", cluster, fmt.Sprint(n)}}.start()
-		}
+	restartByHand(s, "ash")
+	restartByHand(s, "birch")
+}
+
+func restartByHand(s *site, cluster string) {
+	for n := 1; n <= 3; n++ {
+		s.terminate(fmt.Sprint(cluster, "-replica-", n))
+		machine{site: s, dir: string(s.Folder), args: []string{"replica", cluster, fmt.Sprint(n)}}.start()
 	}
 }
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -155,8 +156,8 @@ func TestADrainFollowsANodeThatGrowPutsBack(t *testing.T) {
 }
 
 func TestGrowTrustsNoDrainThatEndsByItself(t *testing.T) {
-	sh, _ := newOperatedSite(t, smallSite)
-	sh.run(0, "drain", "ash4", "--reason", "it cannot launch jobs: its disk is full")
+	sh, s := newOperatedSite(t, smallSite)
+	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash4", Reason: "it cannot launch jobs: its disk is full", Carried: true}))
 	sh.shows(sh.run(1, "grow", "--site", writeFile(t, "moved.toml", movedSite)), "ash4 cannot move")
 }
 
@@ -189,13 +190,46 @@ func TestADrainFollowsANodeThatBothClustersListMeanwhile(t *testing.T) {
 		s.terminate(name)
 	}
 	sh.run(0, "up")
-	t.Run("before the restart", func(t *testing.T) {
+	sh.shows(sh.run(0, "nodes", "-M", "ash"), "bad disk")
+	sh.run(0, "restart")
+	sh.shows(sh.run(0, "nodes"), `ash +drained .* bad disk.* ash4`)
+}
+
+// Both clusters list the node once its new one has the file, and until its old one has.
+func TestADrainReachesEveryClusterThatListsANode(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.run(0, "drain", "ash4")
+	sh.run(0, "grow", "--site", writeFile(t, "back.toml", smallSite))
+	restartByHand(s, "ash")
+	sh.shows(sh.run(0, "drain", "ash4"), `(?s)on ash.*on birch`)
+	sh.shows(sh.run(1, "resume", "ash4"), "both ash and birch")
+}
+
+func TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.run(0, "drain", "ash4", "--reason", "bad disk")
+	sh.run(0, "grow", "--site", writeFile(t, "back.toml", smallSite))
+	restartByHand(s, "ash")
+	t.Run("before it is carried", func(t *testing.T) {
 		var wrong error
 		if nodes := sh.run(0, "nodes", "-M", "ash"); !strings.Contains(nodes, "bad disk") {
 			wrong = errors.New("its new cluster has it with no drain")
 		}
 		knownbug.Expect(t, "a node that grow puts back", wrong)
 	})
-	sh.run(0, "restart")
+	for n := 1; n <= 3; n++ {
+		s.terminate(fmt.Sprint("birch-replica-", n))
+	}
+	sh.shows(sh.run(1, "restart"), "birch does not answer")
+	sh.run(0, "up")
 	sh.shows(sh.run(0, "nodes"), `ash +drained .* bad disk.* ash4`)
+}
+
+func TestAnAdminsDrainIsNotTakenForOneThatEndsByItself(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	sh.run(0, "drain", "ash4", "--reason", "it cannot launch jobs: no /home")
+	sh.shows(sh.run(0, "nodes"), `drained by \S+: it cannot launch jobs: no /home`)
+	sh.run(0, "grow", "--site", writeFile(t, "moved.toml", movedSite))
 }

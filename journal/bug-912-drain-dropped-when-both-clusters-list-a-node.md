@@ -8,4 +8,4 @@
 
 **Test.** `TestADrainFollowsANodeThatBothClustersListMeanwhile`.
 
-**What is left.** Between that `up` and the `restart`, the new cluster has the node with no drain, as in the last release. That part of the test is expected to fail.
+**What is left.** `up` [now carries the drain too](bug-1081-restart-drops-a-drain.md). Until one of the two has, the new cluster has the node with no drain, as in the last release. That is a moment if `up` starts its replicas. Part of `TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped` shows it, and is expected to fail.

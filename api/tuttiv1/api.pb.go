@@ -3527,7 +3527,10 @@ type DrainRequest struct {
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	// Dead also vouches that the nodes' machines run nothing, so that their jobs are
 	// requeued at once. It is refused for a node whose agent is in touch.
-	Dead          bool `protobuf:"varint,5,opt,name=dead,proto3" json:"dead,omitempty"`
+	Dead bool `protobuf:"varint,5,opt,name=dead,proto3" json:"dead,omitempty"`
+	// Carried marks a drain that follows moved nodes. If a scheduler made it because they
+	// cannot launch jobs, it still ends once they can.
+	Carried       bool `protobuf:"varint,6,opt,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3593,6 +3596,13 @@ func (x *DrainRequest) GetKey() string {
 func (x *DrainRequest) GetDead() bool {
 	if x != nil {
 		return x.Dead
+	}
+	return false
+}
+
+func (x *DrainRequest) GetCarried() bool {
+	if x != nil {
+		return x.Carried
 	}
 	return false
 }
@@ -4600,13 +4610,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\adrained\x18\x06 \x01(\bR\adrained\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x16\n" +
 	"\x06window\x18\b \x01(\tR\x06window\x12\x18\n" +
-	"\aunknown\x18\t \x01(\bR\aunknown\"z\n" +
+	"\aunknown\x18\t \x01(\bR\aunknown\"\x94\x01\n" +
 	"\fDrainRequest\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\bR\x06resume\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x12\n" +
-	"\x04dead\x18\x05 \x01(\bR\x04dead\"\x0f\n" +
+	"\x04dead\x18\x05 \x01(\bR\x04dead\x12\x18\n" +
+	"\acarried\x18\x06 \x01(\bR\acarried\"\x0f\n" +
 	"\rDrainResponse\"t\n" +
 	"\x06Window\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

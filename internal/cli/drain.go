@@ -54,6 +54,9 @@ func newResumeCommand() *cobra.Command {
 func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string) *cobra.Command {
 	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) error {
 		lists, err := v.locate(ctx, args, request.Dead)
+		if err == nil && request.Resume {
+			err = checkApart(lists)
+		}
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -31,16 +32,19 @@ func namesOfNodes(nodes *tuttiv1.NodesResponse) (all []string) {
 	return all
 }
 
-// A nodeSearch finds the clusters of some nodes.
+// stragglers is how long a search that has found every node waits for the other clusters. It outlasts a change of leader.
+const stragglers = 2 * time.Second
+
+// A nodeSearch finds the clusters of some nodes. A node that is moving may be in two.
 type nodeSearch struct {
-	missing   map[string]bool
-	clusterOf map[string]string
+	missing    map[string]bool
+	clustersOf map[string][]string
 }
 
 func (s nodeSearch) lookIn(cluster string, names []string) {
 	for _, name := range names {
-		if s.missing[name] {
-			s.clusterOf[name] = cluster
+		if s.missing[name] || s.clustersOf[name] != nil {
+			s.clustersOf[name] = append(s.clustersOf[name], cluster)
 			delete(s.missing, name)
 		}
 	}
@@ -59,19 +63,19 @@ func (s nodeSearch) lookAmongRemoved(clusters map[string]*tuttiv1.NodesResponse)
 	for _, list := range []func(answer) string{answer.GetRemovedBusy, drained, answer.GetRemovedUnheard, answer.GetRemoved} {
 		for _, cluster := range slices.Sorted(maps.Keys(clusters)) {
 			names, _ := hostlist.Expand(list(clusters[cluster])) // the scheduler wrote it
-			s.lookIn(cluster, names)
+			s.lookIn(cluster, slices.DeleteFunc(names, func(name string) bool { return !s.missing[name] }))
 		}
 	}
 }
 
-// lists keeps the order in which the nodes were named, and has each once.
+// lists keeps the order in which the nodes were named, and has each once for a cluster.
 func (s nodeSearch) lists(names []string) (lists []nodeList) {
 	byCluster := map[string][]string{}
 	for _, name := range names {
-		if cluster, ok := s.clusterOf[name]; ok {
+		for _, cluster := range s.clustersOf[name] {
 			byCluster[cluster] = append(byCluster[cluster], name)
-			delete(s.clusterOf, name)
 		}
+		delete(s.clustersOf, name)
 	}
 	for _, cluster := range slices.Sorted(maps.Keys(byCluster)) {
 		lists = append(lists, nodeList{cluster, hostlist.Compress(byCluster[cluster])})
@@ -79,14 +83,14 @@ func (s nodeSearch) lists(names []string) (lists []nodeList) {
 	return lists
 }
 
-// locate splits host lists by cluster. It waits only for the clusters that it needs. If removedToo
+// locate splits host lists by cluster. It waits only briefly for the clusters that it does not need. If removedToo
 // is set, it looks last among the nodes that have left the site file.
 func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) ([]nodeList, error) {
 	names, err := hostlist.Expand(strings.Join(lists, ","))
 	if len(names) == 0 {
 		return nil, badInput(cmp.Or(err, errors.New("give a host list, such as basalt[0001-0004]")))
 	}
-	search, removed := nodeSearch{map[string]bool{}, map[string]string{}}, map[string]*tuttiv1.NodesResponse{}
+	search, removed := nodeSearch{map[string]bool{}, map[string][]string{}}, map[string]*tuttiv1.NodesResponse{}
 	for _, name := range names {
 		search.missing[name] = true
 	}
@@ -101,7 +105,7 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 		removed[cluster] = nodes
 		search.lookIn(cluster, all)
 		if len(search.missing) == 0 {
-			enough()
+			time.AfterFunc(stragglers, enough)
 		}
 		return all, err
 	})
@@ -114,4 +118,19 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 	}
 	name := slices.Min(slices.Collect(maps.Keys(search.missing)))
 	return nil, cmp.Or(err, badInput(fmt.Errorf("there is no node %q%s", name, suggest.Hint(name, known))))
+}
+
+// checkApart refuses lists that have a node in two clusters.
+func checkApart(lists []nodeList) error {
+	clusterOf := map[string]string{}
+	for _, list := range lists {
+		names, _ := hostlist.Expand(list.Nodes) // locate wrote it
+		for _, name := range names {
+			if other, ok := clusterOf[name]; ok {
+				return fmt.Errorf("%s is in both %s and %s, whose jobs would share it: finish its move first, by restarting the replicas", name, other, list.Cluster)
+			}
+			clusterOf[name] = list.Cluster
+		}
+	}
+	return nil
 }

@@ -128,7 +128,12 @@ func (c *Child) drain(request *tuttiv1.DrainRequest, by string) error {
 	case request.Resume:
 		c.fleet.Drain(nodes, "")
 	default:
-		c.fleet.Drain(nodes, cmp.Or(request.Reason, reason))
+		if fleet.IsUnfit(request.Reason) && !request.Carried {
+			reason += ": " + request.Reason // Those words alone would end it.
+		} else {
+			reason = cmp.Or(request.Reason, reason)
+		}
+		c.fleet.Drain(nodes, reason)
 		c.countCapacity()
 		c.book.rebook(nil, "the nodes that it needed were drained")
 	}

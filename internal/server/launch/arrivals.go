@@ -108,8 +108,14 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 	if s.options.Restart != nil {
 		maps.Copy(awaited, regained)
 	} else {
-		// Only a restart finishes those moves.
-		maps.DeleteFunc(moved, func(name string, _ core.Addr) bool { return regained[name] != core.Addr{} })
+		// Only a restart finishes those moves. But a replica that has been started has the file, so the drain cannot wait.
+		for name, agent := range regained {
+			if s.startsAReplica(old.Group) || s.startsAReplica(agent.Group) {
+				unheard[name] = agent
+			} else {
+				delete(moved, name)
+			}
+		}
 	}
 	nodes, err := s.awaitIdle(ctx, old, awaited)
 	if err != nil {
@@ -163,9 +169,10 @@ func (s *Site) drainAhead(ctx context.Context, caller admin.Caller) error {
 		}
 		// Where the move is over, by hand or in an earlier try, the new cluster's word on the drain stands.
 		due, nodes := s.notYetListed(ctx, caller, regained), askBriefly(ctx, caller, old)
-		for name := range namesIn(nodes, anySet) {
-			if agent, left := regained[name]; left {
-				due[name] = agent // It is not over while the old cluster has the node too.
+		listed := namesIn(nodes, anySet)
+		for name, agent := range regained {
+			if nodes == nil || listed[name] {
+				due[name] = agent // It is not over while the old cluster may have the node too.
 			}
 		}
 		if err := checkLeaving(ctx, caller, old, due, mayGetBusy); err != nil {
@@ -229,7 +236,7 @@ func (s *Site) carryDrains(ctx context.Context, old *site.Cluster, nodes *tuttiv
 	}
 	for drain, names := range carried {
 		list := hostlist.Compress(names)
-		if err := s.drain(ctx, drain.group, &tuttiv1.DrainRequest{Nodes: list, Reason: drain.reason}); err != nil {
+		if err := s.drain(ctx, drain.group, &tuttiv1.DrainRequest{Nodes: list, Reason: drain.reason, Carried: true}); err != nil {
 			return fmt.Errorf("%s could not be drained in its new cluster: %w", list, err)
 		}
 		s.Drained = append(s.Drained, fmt.Sprintf("%s is drained in %s: %s", list, s.Config.GroupName(drain.group), drain.reason))

@@ -63,6 +63,10 @@ func (s *Site) runsAReplica(group int) bool {
 	return slices.ContainsFunc(s.wantedIn(group), func(a core.Addr) bool { return a.Replica != 0 && s.processes[a] == nil })
 }
 
+func (s *Site) startsAReplica(group int) bool {
+	return slices.ContainsFunc(folder.Replicas(s.Config, group), func(a core.Addr) bool { return s.processes[a] != nil })
+}
+
 // askBriefly returns a cluster's nodes, or nil if it has no leader in the time that an election takes.
 func askBriefly(ctx context.Context, caller admin.Caller, cluster *site.Cluster) *tuttiv1.NodesResponse {
 	ctx, cancel := context.WithTimeout(ctx, 2*session.Timeout)
