@@ -68,3 +68,6 @@ const (
 	BookingPriority = 1
 	KeptPriority    = 1<<31 - 1
 )
+
+// Ranked returns the priority by which an admin's is planned. None is KeptPriority.
+func Ranked(priority int32) int32 { return min(priority, KeptPriority-1) }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // pageJobs is how many consecutive jobs share a page of the index.
@@ -16,12 +17,14 @@ type jobIndex struct {
 	pages  map[uint64]*page
 	byUser map[string]*[]*job
 	count  int
+	// lingering has, by user, the jobs that have finished but still have nodes or a fence.
+	lingering map[string]map[uint64]bool
 }
 
 type page [pageJobs]*job
 
 func newJobIndex() jobIndex {
-	return jobIndex{pages: map[uint64]*page{}, byUser: map[string]*[]*job{}}
+	return jobIndex{pages: map[uint64]*page{}, byUser: map[string]*[]*job{}, lingering: map[string]map[uint64]bool{}}
 }
 
 func pageOf(id uint64) (number, offset uint64) {
@@ -73,7 +76,21 @@ func (x *jobIndex) add(j *job) {
 	}
 	p[offset], j.index, *own = j, len(*own), append(*own, j)
 	x.count++
+	x.note(j)
 }
+
+// note follows a change of a job's state.
+func (x *jobIndex) note(j *job) {
+	if user := j.spec.User; jobspec.Finished(j.row.State) {
+		if x.lingering[user] == nil {
+			x.lingering[user] = map[uint64]bool{}
+		}
+		x.lingering[user][j.ID] = true
+	}
+}
+
+// unfinished counts a user's jobs that have not finished.
+func (x *jobIndex) unfinished(user string) int { return len(x.of(user)) - len(x.lingering[user]) }
 
 func (x *jobIndex) remove(j *job) {
 	number, offset := pageOf(j.ID)
@@ -85,7 +102,9 @@ func (x *jobIndex) remove(j *job) {
 	jobs, last := *own, len(*own)-1
 	jobs[j.index], jobs[last].index = jobs[last], j.index
 	jobs[last], *own = nil, jobs[:last]
+	delete(x.lingering[j.spec.User], j.ID)
 	if last == 0 {
+		delete(x.lingering, j.spec.User)
 		delete(x.byUser, j.spec.User)
 	}
 	x.count--

@@ -41,7 +41,7 @@ func (j *job) limit() time.Duration { return core.DurationOf(j.spec.Limit) }
 func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	spec := row.Spec
 	j := &job{row: row, spec: spec}
-	j.ID, j.Priority, j.Submitted = row.Id, spec.Priority, core.Time(row.Submitted)
+	j.ID, j.Priority, j.Submitted = row.Id, core.Ranked(spec.Priority), core.Time(row.Submitted)
 	j.Describe(cluster, spec.Pieces, max(core.TimeOf(spec.Begin), core.Time(row.Fence)), j.limit(), j.limit()+core.KillGrace)
 	return j
 }
@@ -81,6 +81,7 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 
 func (c *Child) saveJob(j *job) {
 	c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
+	c.jobs.note(j)
 	c.lobby.Changed(j.row.Ticket)
 }
 

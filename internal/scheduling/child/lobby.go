@@ -43,13 +43,13 @@ func (c host) Live(id uint64) (lobby.Job, bool) {
 func (j *job) forLobby() lobby.Job {
 	row := j.row
 	return lobby.Job{
-		User: j.spec.User, Priority: j.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
+		User: j.spec.User, Priority: j.spec.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
 		Placed: row.Until != 0, Fenced: row.Fence != 0, Limit: j.spec.Limit,
 		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
 	}
 }
 
-func (c host) Unfinished(user string) int { return len(c.jobs.of(user)) }
+func (c host) Unfinished(user string) int { return c.jobs.unfinished(user) }
 
 func (c host) Archived(id uint64) *tuttiv1.Summary {
 	if row := c.findJob(id); row != nil {
@@ -65,7 +65,7 @@ func (c host) SetTicket(id uint64, ticket *rows.Ticket) {
 func (c host) SetPriority(id uint64, priority int32) {
 	c.change(c.jobs.get(id), func(j *job) {
 		j.spec = proto.CloneOf(j.spec)
-		j.row.Spec, j.spec.Priority, j.Priority = j.spec, priority, priority
+		j.row.Spec, j.spec.Priority, j.Priority = j.spec, priority, core.Ranked(priority)
 	})
 }
 

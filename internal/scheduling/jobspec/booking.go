@@ -38,8 +38,9 @@ func checkBooking(s *site.Site, spec *tuttiv1.JobSpec) error {
 	return nil
 }
 
-// MayBook refuses a checked booking unless its account, which has so many node-hours booked, may add it.
+// MayBook refuses a checked booking unless its account, which has so many node-seconds booked, may add it.
 func MayBook(s *site.Site, spec *tuttiv1.JobSpec, booked float64, now core.Time) error {
+	const hour = 3600
 	account, leadTime := s.Account(spec.Account), core.TimeOf(spec.Begin).Sub(now)
 	switch {
 	case account == nil:
@@ -50,20 +51,20 @@ func MayBook(s *site.Site, spec *tuttiv1.JobSpec, booked float64, now core.Time)
 		return connect.NewError(connect.CodeInvalidArgument, "a booking's begin time must be ahead, and this one has passed")
 	case leadTime > maxBookingDays*24*time.Hour:
 		return connect.Errorf(connect.CodeInvalidArgument, "a booking's begin time must be in the next %d days", maxBookingDays)
-	case booked+NodeHours(spec) > float64(account.BookingNodeHours):
+	case booked+NodeSeconds(spec) > float64(account.BookingNodeHours)*hour:
 		return connect.Errorf(connect.CodeFailedPrecondition,
 			"the account %q has %.6g node-hours booked, and %.6g more would pass its allowance of %d (booking_node_hours); nothing was submitted",
-			account.Name, booked, NodeHours(spec), account.BookingNodeHours)
+			account.Name, booked/hour, NodeSeconds(spec)/hour, account.BookingNodeHours)
 	}
 	return nil
 }
 
-// NodeHours returns what a job without a choice uses if it runs to its limits.
-func NodeHours(spec *tuttiv1.JobSpec) (hours float64) {
+// NodeSeconds returns what a job without a choice uses if it runs to its limits. Unlike hours, these add up exactly.
+func NodeSeconds(spec *tuttiv1.JobSpec) (seconds float64) {
 	for _, piece := range spec.Pieces {
-		hours += float64(piece.Nodes) * LimitOf(spec, piece) / time.Hour.Seconds()
+		seconds += float64(piece.Nodes) * LimitOf(spec, piece)
 	}
-	return hours
+	return seconds
 }
 
 // AsBooked returns a copy of a booking with all that booking implies, and any other spec itself.

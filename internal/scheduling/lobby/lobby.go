@@ -86,8 +86,9 @@ type Job struct {
 	Deaf bool
 	// Backlogged is set if some of its nodes are out of touch, and could miss a signal for one more.
 	Backlogged bool
-	// Placed is set while it has nodes or a decided start, for the length of its Limit.
-	Placed         bool
+	// Placed is set while it has nodes or a decided start, for the length of its limit.
+	Placed bool
+	// Limit is that of every piece and alternative, or 0 if they may differ.
 	Limit          float64
 	Started, Ended core.Time
 	ExitCode       int32

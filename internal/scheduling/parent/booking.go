@@ -37,7 +37,7 @@ func (w *workflow) applying() bool { return w.spec.Book && !w.accepted() }
 func (p *Parent) mayBook(spec *tuttiv1.JobSpec) error {
 	var booked float64
 	for _, w := range p.bookings[spec.Account] {
-		booked += jobspec.NodeHours(w.spec)
+		booked += jobspec.NodeSeconds(w.spec)
 	}
 	if err := jobspec.MayBook(p.site, spec, booked, p.env.Now()); err != nil {
 		return err
