@@ -20,8 +20,12 @@ import (
 func bookingStage(t *testing.T, options sim.Options) *stage { return bookingStageOf(t, 8, options) }
 
 func bookingStageOf(t *testing.T, nodes int, options sim.Options) *stage {
+	return bookingStageWith(t, nodes, "10s", options)
+}
+
+func bookingStageWith(t *testing.T, nodes int, horizon string, options sim.Options) *stage {
 	t.Parallel()
-	text := "name = 'stage'\n[policy]\nhorizon = '10s'\n" +
+	text := "name = 'stage'\n[policy]\nhorizon = '" + horizon + "'\n" +
 		"[[account]]\nname = 'beam'\nusers = ['bea', 'bo']\nbooking_node_hours = 40\n[[account]]\nname = 'plain'\nusers = ['nick']\n"
 	for _, name := range groups[1:] {
 		text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 2\n[[cluster.nodes]]\nnames = '%[1]s[1-%[2]d]'\n"+
@@ -342,5 +346,24 @@ func TestABookingBehindALongQueueLeavesAHigherJobItsKindOfNode(t *testing.T) {
 	s.wantAt(25, "any", tuttiv1.State_STATE_PROMISED)
 	if after := s.get("high").Summary.Start; before == 0 || after != before {
 		t.Errorf("the higher job's start went from %.0f to %.0f", before, after)
+	}
+}
+
+func TestABookingThatFailsAsItRunsTakesNoPromisedNodes(t *testing.T) {
+	s := bookingStageWith(t, 8, "1h", sim.Options{Full: true})
+	failing := booking("failing", "bea", 100, 2, on("a", 8), on("b", 8))
+	failing.Limit, failing.Exit = 100, 3
+	s.send(0, failing)
+	next := job("next", "wendy", 100, on("a", 8), on("c", 8))
+	next.Begin, next.FixedStart = new(101.0), true
+	s.send(1, next)
+	s.wantAt(50, "next", tuttiv1.State_STATE_PROMISED)
+	// The parent's verdict waits for this machine.
+	s.At(101.5, func() { s.silence(trace.Isolate, "b4", 4) })
+	s.wantAt(120, "failing", tuttiv1.State_STATE_FAILED)
+	for _, event := range s.get("next").History {
+		if strings.HasPrefix(event.Text, "gave up") {
+			t.Errorf("it %s", event.Text)
+		}
 	}
 }

@@ -97,3 +97,14 @@ func TestKnownAFailedPieceIdlesItsNodesWhileAPartnerIsSilent(t *testing.T) {
 	start := s.shownStart("low", running)
 	knownbug.Expect(t, "a failed piece keeps its nodes idle", errorIf(start > 45, "the lower job started at %.0f, on nodes that were free at 40", start))
 }
+
+func TestAFailedWorkflowThatCannotBeRequeuedKeepsNoNodes(t *testing.T) {
+	s := machines(t)
+	w := ranked(10, job("w", "ann", 40, on("a", 4), on("b", 4)))
+	w.Exit, w.NoRequeue = 1, true
+	s.send(0, w)
+	s.send(10, job("low", "bob", hour, on("a", 1)))
+	s.At(30, func() { s.silence(trace.Isolate, "b4", 30) })
+	s.wantAt(45, "low", running)
+	s.wantAt(70, "w", tuttiv1.State_STATE_FAILED)
+}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
@@ -53,10 +54,22 @@ func (h *hold) mayRetry(outcome wire.Outcome) bool {
 	return jobspec.MayRetry(outcome, len(h.Row.Tasks) > 0 && h.Row.Tasks[0].Script.GetHetjob())
 }
 
+// isLast reports whether no attempt can follow, whatever the parent's verdict.
+func (h *hold) isLast(now core.Time) bool {
+	part := h.Row.Part
+	for i, run := range h.runs {
+		scripted := i < len(h.Row.Tasks) && jobspec.RunsScript(h.Row.Tasks[i])
+		if part.NoRequeue && (run.Status.GetOutcome() == wire.Outcome_OUTCOME_FAILED || scripted && jobspec.Began(run.Status)) {
+			return true
+		}
+	}
+	return part.Booked && now >= core.Time(part.Begin)
+}
+
 // settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.
 // A timeout settles nothing, since a machine that is yet to be heard may turn it into a loss.
 func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
-	if !h.placeSettled && h.mayRetry(outcome) {
+	if !h.placeSettled && h.mayRetry(outcome) && !h.isLast(b.env.Now()) {
 		b.planner.Requeue(&h.Hold)
 		b.link.Requeued()
 	}
