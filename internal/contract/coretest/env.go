@@ -32,6 +32,8 @@ type Env struct {
 	HeardAt map[core.Peer]core.Time
 	// Guessed is what Guessing returns.
 	Guessed bool
+	// Steady is what SteadySince returns.
+	Steady core.Time
 	// DiskStalled puts off the calls that WhenSaved owes.
 	DiskStalled bool
 	// HandOvers counts the calls of HandOver.
@@ -191,7 +193,7 @@ func (e *Env) InStep(group int) bool { return !e.OutOfStep[group] }
 func (e *Env) Guessing() bool { return e.Guessed }
 
 // SteadySince implements core.SchedulerEnv.
-func (e *Env) SteadySince() core.Time { return 0 }
+func (e *Env) SteadySince() core.Time { return e.Steady }
 
 // LastHeard implements core.SchedulerEnv.
 func (e *Env) LastHeard(peer core.Peer) core.Time { return e.HeardAt[peer] }

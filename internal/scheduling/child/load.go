@@ -126,7 +126,7 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 
 // Start implements core.Scheduler.
 func (c *Child) Start() {
-	now := c.env.Now()
+	now, setback := c.env.Now(), c.fleet.Setback()
 	c.fleet.Start()
 	c.estimator.patienceEnds = now.Add(settlePatience)
 	savedLots := c.state.Lots
@@ -141,7 +141,7 @@ func (c *Child) Start() {
 			c.occupancy.saveUsage(member)
 		}
 	}
-	c.redateJobs(now)
+	c.redateJobs(setback)
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
 		if j := c.loaded.launched[id]; j.row.Fence != 0 {
 			c.occupancy.jobs++

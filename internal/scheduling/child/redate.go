@@ -1,19 +1,37 @@
 package child
 
 import (
+	"cmp"
+	"slices"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/fleet"
 )
 
 // Site time may have been put back since the last leader, so that some of what it saved lies in the future.
 
-// redateJobs makes those that were submitted meanwhile the latest so far. Their ids keep them in order.
-func (c *Child) redateJobs(now core.Time) {
-	if c.loaded.lastSubmitted <= now.Add(fleet.LeastJump) || c.env.Guessing() {
+// redateJobs moves submissions back with the clock. None ends up after its job's start or a later submission,
+// and ids keep in order those that come out equal.
+func (c *Child) redateJobs(setback fleet.Setback) {
+	if setback.Back == 0 && c.loaded.lastSubmitted <= c.env.Now().Add(fleet.LeastJump) || c.env.Guessing() {
 		return
 	}
+	var jobs []*job
 	for _, page := range c.jobs.pageNumbers() {
-		c.jobs.eachOn(page, func(j *job) { c.redateSubmission(j, now) })
+		c.jobs.eachOn(page, func(j *job) { jobs = append(jobs, j) })
+	}
+	slices.SortFunc(jobs, func(a, b *job) int { return cmp.Or(cmp.Compare(b.Submitted, a.Submitted), cmp.Compare(b.ID, a.ID)) })
+	latest := core.Never
+	for _, j := range jobs {
+		latest = min(latest, setback.Date(j.Submitted))
+		if j.row.Until != 0 && j.row.Fence == 0 {
+			latest = min(latest, c.fleet.Run(j.runID()).Start())
+		}
+		c.redateSubmission(j, latest)
+		c.redateHistory(j, setback)
+		if array := j.row.Ticket.GetArray(); array != 0 {
+			c.lobby.Redate(array, latest)
+		}
 	}
 }
 
@@ -29,11 +47,21 @@ func (c *Child) redateSubmission(j *job, latest core.Time) {
 	c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
 }
 
+func (c *Child) redateHistory(j *job, setback fleet.Setback) {
+	for _, event := range j.row.History {
+		for _, seconds := range []*float64{&event.At, &event.Ended} {
+			if was := core.TimeOf(*seconds); setback.Date(was) != was {
+				*seconds = setback.Date(was).Seconds()
+				c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
+			}
+		}
+	}
+}
+
 // redateLaunch follows the fleet, which has done the same for the job's run.
 func (c *Child) redateLaunch(j *job, run *fleet.Run) {
 	if until := int64(run.Start()) + j.Length; until < j.row.Until-int64(fleet.LeastJump) {
 		j.row.Until, j.row.Run.Started = until, min(j.row.Run.Started, int64(run.Start()))
-		c.redateSubmission(j, run.Start())
 		c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
 	}
 }

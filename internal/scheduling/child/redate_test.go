@@ -15,20 +15,30 @@ const yearFast = 365 * 24 * time.Hour
 
 // withFastClock has the cluster boot with a clock that is a year fast, and put right after it has done some work.
 func withFastClock(t *testing.T, meanwhile func(*rig)) *rig {
-	return newRig(t).bootFast(meanwhile)
+	return newRig(t).bootAhead(yearFast, meanwhile)
 }
 
-func (r *rig) bootFast(meanwhile func(*rig)) *rig {
-	r.host.Time = r.host.Time.Add(yearFast)
+func (r *rig) bootAhead(fast time.Duration, meanwhile func(*rig)) *rig {
+	r.step(fast)
 	r.lead(r.site)
 	meanwhile(r)
-	for range 10 {
+	r.pass(10 * time.Second)
+	r.step(-fast)
+	r.lead(r.site)
+	return r
+}
+
+func (r *rig) step(by time.Duration) {
+	r.host.Time = r.host.Time.Add(by)
+	r.host.Steady = r.host.Time
+}
+
+// pass lets time go by on clocks that may be wrong.
+func (r *rig) pass(d time.Duration) {
+	for range d / time.Second {
 		r.host.Time, r.agentHost.Time = r.host.Time.Add(time.Second), r.agentHost.Time.Add(time.Second)
 		r.settle()
 	}
-	r.host.Time = r.host.Time.Add(-yearFast)
-	r.lead(r.site)
-	return r
 }
 
 func TestUsageAndOrderOutliveAFastClock(t *testing.T) {
@@ -91,7 +101,7 @@ func TestKnownAJobThatEndsUnderAFastClockWipesItsOwnersUsage(t *testing.T) {
 	r.submit(spec("ann", 16, 100, 100))
 	r.submit(spec("bob", 16, 10, 10))
 	r.until(120)
-	r.bootFast(func(r *rig) { r.submit(spec("ann", 16, 1, 1)) })
+	r.bootAhead(yearFast, func(r *rig) { r.submit(spec("ann", 16, 1, 1)) })
 	r.submit(spec("zed", 16, 5, 5))
 	bobs, anns := r.submit(spec("bob", 16, 60, 60)), r.submit(spec("ann", 16, 60, 60))
 	r.until(140)
@@ -102,16 +112,42 @@ func TestKnownAJobThatEndsUnderAFastClockWipesItsOwnersUsage(t *testing.T) {
 	knownbug.Expect(t, "a scheduler that boots with fast clocks", wrong)
 }
 
-func TestKnownARunFromAFastClockComesToRankBeforeAnOlderJob(t *testing.T) {
-	var older, newer uint64
-	r := withFastClock(t, func(r *rig) {
-		r.submit(spec("zed", 8, 3600, 3600))
-		older, newer = r.submit(spec("ann", 16, 60, 60)), r.submit(spec("ann", 8, 600, 600))
-	})
-	r.until(19)
-	var wrong error
-	if a, b := r.jobs.get(older).Submitted, r.jobs.get(newer).Submitted; b < a {
-		wrong = fmt.Errorf("the newer job now counts as %v older", a.Sub(b))
+func TestPuttingAClockRightKeepsTheOrderOfSubmission(t *testing.T) {
+	// With the smaller errors, some of the wrong times have passed by the correction.
+	for _, fast := range []time.Duration{6 * time.Second, 9 * time.Second, yearFast} {
+		var ids []uint64
+		r := newRig(t).bootAhead(fast, func(r *rig) {
+			for _, nodes := range []int32{8, 16, 4, 16, 4} {
+				ids = append(ids, r.submit(spec("ann", nodes, 600, float64(3600-100*len(ids)))))
+				r.pass(time.Second)
+			}
+		})
+		var last float64
+		for _, id := range append(ids, r.submit(spec("ann", 16, 60, 60))) {
+			got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary
+			if got.Submitted < last || got.Submitted > r.host.Time.Seconds() || got.State == tuttiv1.State_STATE_RUNNING && got.Submitted > got.Start {
+				t.Errorf("with a clock %v fast, the job after one of %.0f is %v", fast, last, got)
+			}
+			last = got.Submitted
+		}
 	}
-	knownbug.Expect(t, "after a fast clock is put right", wrong)
+}
+
+func TestAJobThatIsLostUnderAFastClockIsFencedAndRecordedByTheTrueOne(t *testing.T) {
+	r := newRig(t)
+	r.step(yearFast)
+	r.lead(r.site)
+	id := r.submit(spec("ann", 8, 3600, 3600))
+	r.Disconnected(agentPeer)
+	r.pass(200 * time.Second)
+	r.step(-yearFast)
+	r.leadAlone(r.site)
+	r.pass(time.Second)
+	if fence := core.Time(r.jobs.get(id).row.Fence).Sub(zero); fence < 12*time.Minute || fence > 18*time.Minute {
+		t.Errorf("it may run again after %v", fence)
+	}
+	history := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.History
+	if len(history) != 3 || history[0].At > history[1].At || history[2].At > r.host.Time.Seconds() {
+		t.Errorf("its history is %v", history)
+	}
 }

@@ -15,25 +15,45 @@ import (
 // LeastJump is more than the clocks of a group's leaders differ by without a jump.
 const LeastJump = time.Second
 
+// A Setback is what a new leader knows of such a jump.
+type Setback struct {
+	// Back is zero if there is no record of one. It concerns the times from steady on.
+	Back        time.Duration
+	steady, now core.Time
+}
+
+// Date returns what a saved time is by the present clock, at the latest.
+func (s Setback) Date(t core.Time) core.Time {
+	if t >= s.steady {
+		t = t.Add(-s.Back)
+	}
+	return min(t, s.now)
+}
+
+// Move applies Date to times in a row.
+func (s Setback) Move(times ...*int64) {
+	for _, t := range times {
+		*t = int64(s.Date(core.Time(*t)))
+	}
+}
+
+// Setback must be called before Start, which brings the record up to date.
+func (f *Fleet) Setback() Setback {
+	now, record := f.env.Now(), f.hearing.row
+	s := Setback{Back: core.Time(record.Watched).Sub(now), steady: cmp.Or(core.Time(record.Steady), now), now: now}
+	if s.Back < LeastJump {
+		s.Back = 0
+	}
+	return s
+}
+
 // redate moves the saved times of ordinary jobs' runs back with the clock. No workflow starts by a clock that is out of step.
 func (f *Fleet) redate() {
 	if f.env.Guessing() {
 		return // It may be this clock that is wrong.
 	}
-	now, record := int64(f.env.Now()), f.hearing.row
-	back := record.Watched - now
-	if back < int64(LeastJump) {
-		back = 0
-	}
-	steady := cmp.Or(record.Steady, now)
-	move := func(times ...*int64) {
-		for _, t := range times {
-			if *t >= steady {
-				*t -= back
-			}
-			*t = min(*t, now)
-		}
-	}
+	setback, record := f.Setback(), f.hearing.row
+	now, back, move := int64(setback.now), setback.Back, setback.Move
 	for _, r := range f.loaded {
 		if !r.leased() && (back > 0 || r.row.Start > now+int64(LeastJump)) {
 			f.redateRun(r, move)
