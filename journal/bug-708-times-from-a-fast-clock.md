@@ -14,5 +14,8 @@ move back by that. They come out late if at all, which is safe for a fence. Usag
 
 **Cost.** An optional field, and one look at every job after such a jump.
 
-**What stays.** Jobs that finished meanwhile keep the wrong times in the history, and their owners' earlier usage has decayed by the wrong clock. The parent re-dates nothing.
-`TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes`, `TestKnownAJobThatEndsUnderAFastClockWipesItsOwnersUsage` and `TestKnownAWorkflowFromAFastParentIsDatedAfterLaterOnes` are expected to fail.
+**Two more of the kind.** A job that ended meanwhile saved its owner's usage as decayed by the wrong clock, which wiped it. While the clock is a guess, the row now also keeps what it was before, and a leader that finds the row in
+the future decays that part by the true time (`TestAJobThatEndsUnderAFastClockLeavesItsOwnersEarlierUsage`). And the parent re-dated nothing, so its workflows ranked after all that came later. It now dates the waiting ones
+at the correction (`TestAWorkflowFromAFastParentKeepsItsPlace`). That costs another optional field.
+
+**What stays.** Jobs that finished meanwhile keep the wrong times in the history. `TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes` is expected to fail.

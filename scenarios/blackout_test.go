@@ -37,7 +37,7 @@ func TestASiteThatBootsWithEveryWallClockWrongKeepsTheTrueT(t *testing.T) {
 }
 
 // The parent is back first, with clocks that are a day fast, and the clusters then put it right.
-func TestKnownAWorkflowFromAFastParentIsDatedAfterLaterOnes(t *testing.T) {
+func TestAWorkflowFromAFastParentKeepsItsPlace(t *testing.T) {
 	s := replicated(t)
 	s.send(5, fault(sim.PowerCut, parent, trace.AllReplicas, 5))
 	for _, group := range groups[1:] {
@@ -51,5 +51,7 @@ func TestKnownAWorkflowFromAFastParentIsDatedAfterLaterOnes(t *testing.T) {
 	s.send(150, job("later", "ann", hour, on("a", 8), on("b", 8)))
 	s.RunUntil(160)
 	earlier, later := s.get("earlier").Summary.Submitted, s.get("later").Summary.Submitted
-	knownbug.Expect(t, "a scheduler that boots with fast clocks", errorIf(earlier > later, "it is dated %.0f s after a later one", earlier-later))
+	if earlier > later {
+		t.Errorf("it is dated %.0f s after a later one", earlier-later)
+	}
 }

@@ -736,11 +736,13 @@ func (x *ChildPart) GetSlipsUntil() int64 {
 
 // ChildUsage is one user's past usage under one account.
 type ChildUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	NodeSeconds   float64                `protobuf:"fixed64,3,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
-	At            int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Account     string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	User        string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	NodeSeconds float64                `protobuf:"fixed64,3,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	At          int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
+	// Sure is set while the clock is a guess, and is the row as it was before that. Node_seconds includes it.
+	Sure          *ChildUsage `protobuf:"bytes,5,opt,name=sure,proto3" json:"sure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *ChildUsage) GetAt() int64 {
 		return x.At
 	}
 	return 0
+}
+
+func (x *ChildUsage) GetSure() *ChildUsage {
+	if x != nil {
+		return x.Sure
+	}
+	return nil
 }
 
 // ChildHold is one attempt of a workflow on this cluster.
@@ -1162,13 +1171,14 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +
 	"\vslips_until\x18\x03 \x01(\x03R\n" +
-	"slipsUntil\"m\n" +
+	"slipsUntil\"\x99\x01\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
-	"\x02at\x18\x04 \x01(\x03R\x02at\"\xab\x06\n" +
+	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
+	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\"\xab\x06\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1248,18 +1258,19 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	16, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	3,  // 10: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
 	17, // 11: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	17, // 12: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	18, // 13: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	11, // 14: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	11, // 15: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 16: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	11, // 17: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	19, // 18: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	8,  // 12: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
+	17, // 13: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	18, // 14: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	11, // 15: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	11, // 16: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 17: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	11, // 18: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	19, // 19: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

@@ -134,12 +134,9 @@ func (c *Child) Start() {
 		c.adopt(c.calendarOf(c.loaded.windows))
 	}
 	c.planner.Tree.Decay(now)
+	c.occupancy.sure = map[*planner.Member]*rows.ChildUsage{}
 	for _, row := range c.loaded.usage {
-		member := c.planner.Tree.Member(row.Account, row.User)
-		c.planner.Tree.Restore(member, row.NodeSeconds, min(now, core.Time(row.At)))
-		if core.Time(row.At) > now.Add(fleet.LeastJump) {
-			c.occupancy.saveUsage(member)
-		}
+		c.restoreUsage(row, now)
 	}
 	c.redateJobs(setback)
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {

@@ -28,6 +28,8 @@ type occupancy struct {
 	busy []int32
 	// endSum adds up, over busy nodes, the second at which each comes free.
 	endSum int64
+	// sure has the usage that was saved before the clock became a guess, if it is one.
+	sure map[*planner.Member]*rows.ChildUsage
 }
 
 // An occupant is a run, as the plan and fair-share count it.
@@ -193,6 +195,9 @@ func (y *occupancy) spans() (spans []planner.Span) {
 
 func (y *occupancy) saveUsage(member *planner.Member) {
 	past, at := y.planner.Tree.Past(member)
-	y.env.Put(core.TextKey(tableUsage, member.Account, member.User),
-		&rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at)})
+	row := &rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at)}
+	if y.env.Guessing() {
+		row.Sure = cmp.Or(y.sure[member], &rows.ChildUsage{})
+	}
+	y.env.Put(core.TextKey(tableUsage, member.Account, member.User), row)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/fleet"
 )
 
@@ -29,9 +30,7 @@ func (c *Child) redateJobs(setback fleet.Setback) {
 		}
 		c.redateSubmission(j, latest)
 		c.redateHistory(j, setback)
-		if array := j.row.Ticket.GetArray(); array != 0 {
-			c.lobby.Redate(array, latest)
-		}
+		c.lobby.Redate(j.row.Ticket.GetArray(), latest)
 	}
 }
 
@@ -56,6 +55,23 @@ func (c *Child) redateHistory(j *job, setback fleet.Setback) {
 			}
 		}
 	}
+}
+
+// restoreUsage dates now what was used under a fast clock. What came before decays only by the time that has really passed.
+func (c *Child) restoreUsage(row *rows.ChildUsage, now core.Time) {
+	tree, at := c.planner.Tree, core.Time(row.At)
+	member := tree.Member(row.Account, row.User)
+	if c.env.Guessing() {
+		c.occupancy.sure[member] = cmp.Or(row.Sure, row)
+	}
+	if at <= now.Add(fleet.LeastJump) {
+		tree.Restore(member, row.NodeSeconds, min(now, at))
+		return
+	}
+	sure, sureAt := row.Sure.GetNodeSeconds(), core.Time(row.Sure.GetAt())
+	tree.Restore(member, sure, min(now, sureAt))
+	tree.Restore(member, max(0, row.NodeSeconds-sure*tree.Factor(sureAt, at)), now)
+	c.occupancy.saveUsage(member)
 }
 
 // redateLaunch follows the fleet, which has done the same for the job's run.

@@ -1,8 +1,8 @@
 package child
 
 import (
-	"errors"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -28,9 +28,10 @@ func (r *rig) bootAhead(fast time.Duration, meanwhile func(*rig)) *rig {
 	return r
 }
 
+// step has the clock jump forward to a guess, or back to the agreed time.
 func (r *rig) step(by time.Duration) {
 	r.host.Time = r.host.Time.Add(by)
-	r.host.Steady = r.host.Time
+	r.host.Steady, r.host.Guessed = r.host.Time, by > 0
 }
 
 // pass lets time go by on clocks that may be wrong.
@@ -96,20 +97,27 @@ func TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes(t *testing.T) {
 	knownbug.Expect(t, "a scheduler that boots with fast clocks", wrong)
 }
 
-func TestKnownAJobThatEndsUnderAFastClockWipesItsOwnersUsage(t *testing.T) {
+func TestAJobThatEndsUnderAFastClockLeavesItsOwnersEarlierUsage(t *testing.T) {
 	r := newRig(t)
 	r.submit(spec("ann", 16, 100, 100))
 	r.submit(spec("bob", 16, 10, 10))
 	r.until(120)
-	r.bootAhead(yearFast, func(r *rig) { r.submit(spec("ann", 16, 1, 1)) })
+	r.bootAhead(yearFast, func(r *rig) {
+		r.submit(spec("ann", 16, 1, 1))
+		r.submit(spec("ann", 16, 1, 1))
+	})
+	r.lead(r.site)
+	for _, s := range call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "ann"}).Standings {
+		if s.User == "ann" && math.Abs(s.Usage-16*102) > 2 {
+			t.Errorf("ann has used %g node-seconds", s.Usage)
+		}
+	}
 	r.submit(spec("zed", 16, 5, 5))
 	bobs, anns := r.submit(spec("bob", 16, 60, 60)), r.submit(spec("ann", 16, 60, 60))
 	r.until(140)
-	var wrong error
-	if r.jobs.get(bobs).queued() && !r.jobs.get(anns).queued() {
-		wrong = errors.New("the later job went first, whose owner has used ten times as much")
+	if r.jobs.get(bobs).queued() || !r.jobs.get(anns).queued() {
+		t.Error("the later job went first, whose owner has used ten times as much")
 	}
-	knownbug.Expect(t, "a scheduler that boots with fast clocks", wrong)
 }
 
 func TestPuttingAClockRightKeepsTheOrderOfSubmission(t *testing.T) {
@@ -118,7 +126,7 @@ func TestPuttingAClockRightKeepsTheOrderOfSubmission(t *testing.T) {
 		var ids []uint64
 		r := newRig(t).bootAhead(fast, func(r *rig) {
 			for _, nodes := range []int32{8, 16, 4, 16, 4} {
-				ids = append(ids, r.submit(spec("ann", nodes, 600, float64(3600-100*len(ids)))))
+				ids = append(ids, r.submit(spec("ann", nodes, float64(3600-100*len(ids)), 600)))
 				r.pass(time.Second)
 			}
 		})

@@ -115,7 +115,7 @@ func (t *Tree[T]) Decay(now core.Time) {
 	if now.Sub(t.decayedAt) < t.DecayStep() {
 		return
 	}
-	factor := t.factor(t.decayedAt, now)
+	factor := t.Factor(t.decayedAt, now)
 	for _, node := range t.nodes {
 		node.past *= factor
 	}
@@ -123,7 +123,8 @@ func (t *Tree[T]) Decay(now core.Time) {
 	t.decayedAt = now
 }
 
-func (t *Tree[T]) factor(from, to core.Time) float64 {
+// Factor returns the part of some usage that is left at a later time.
+func (t *Tree[T]) Factor(from, to core.Time) float64 {
 	return math.Exp2(-float64(to.Sub(from)) / float64(t.halfLife))
 }
 
@@ -132,7 +133,7 @@ func (t *Tree[T]) Past(member *Node[T]) (float64, core.Time) { return member.pas
 
 // Restore gives a new member the usage that Past returned. Call Decay first.
 func (t *Tree[T]) Restore(member *Node[T], past float64, at core.Time) {
-	member.Spend(past * t.factor(at, t.decayedAt))
+	member.Spend(past * t.Factor(at, t.decayedAt))
 }
 
 // AddRunning counts a running job's whole cost against a member. A negative cost

@@ -53,7 +53,8 @@ func (l *Lobby) save(a *array) {
 	l.env.Put(core.NumberKey(arrayTable, a.row.Id), a.row)
 }
 
-// Redate is called with a task's submit time, when that has been put back with the clock. Tasks that are still to be made take it.
+// Redate is called with a job's array, if any, and its submit time, when that has been put back with the clock.
+// Tasks that are still to be made take it.
 func (l *Lobby) Redate(array uint64, submitted core.Time) {
 	if a := l.arrays[array]; a != nil && a.row.Submitted > int64(submitted) {
 		a.row.Submitted = int64(submitted)

@@ -53,6 +53,8 @@ type Parent struct {
 	// combinations adds up those of each owner's, if they have alternatives.
 	combinations map[string]int
 	counts       map[tuttiv1.State]int32
+	// lastSubmitted is the latest of any workflow that has been loaded.
+	lastSubmitted core.Time
 	// bookings has the unfinished ones by account.
 	bookings map[string][]*workflow
 	// dying has the finished workflows that may still be running somewhere.
@@ -157,6 +159,7 @@ func (p *Parent) loadSubmission(value []byte) error {
 			return fmt.Errorf("workflow %d needs cluster %q, which is not in the site file", submission.Job, piece.Cluster)
 		}
 	}
+	p.lastSubmitted = max(p.lastSubmitted, core.Time(submission.Submitted))
 	p.admit(submission)
 	return nil
 }
@@ -184,6 +187,7 @@ func (p *Parent) loadProgress(value []byte) error {
 // Start begins a term, with every link closed.
 func (p *Parent) Start() {
 	p.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
+	p.redate()
 	for _, l := range p.links {
 		l.closedAt = p.env.Now()
 		p.expect(l)
