@@ -23,8 +23,8 @@ type clerk struct {
 	back core.Time
 	rest time.Duration
 	// pulsed is when the holds were last kept alive, and pulseFailure what came of that.
-	pulsed       core.Time
-	pulseFailure error
+	pulsed, pulsedUntil core.Time
+	pulseFailure        error
 	// failingSince is when the first of the latest failed scans began, or zero.
 	failingSince core.Time
 	// paused has when each errand that was run lately may be run again.

@@ -36,7 +36,7 @@ func (c *clerk) errands() []errand {
 	}
 
 	var all []errand
-	if j := c.view.jobs[pulseKey]; wanted[pulseKey] && (j == nil || j.State == Over || c.env.Now() >= c.pulsed.Add(pulsePeriod)) {
+	if j := c.view.jobs[pulseKey]; wanted[pulseKey] && (j == nil || j.State == Over || c.pulseDue()) {
 		all = append(all, c.pulse())
 	}
 	// What is unwanted may be in the way of what is wanted.
@@ -45,15 +45,30 @@ func (c *clerk) errands() []errand {
 	return all[:min(len(all), maxErrands)]
 }
 
+// pulseEnd returns until when holds are to outlast the bridge. One that has lost the parent will give them
+// all up when their lease ends, and its own death must not put that off.
+func (c *clerk) pulseEnd() core.Time {
+	end := c.env.Now().Add(pulseLife)
+	if lease := c.link.LeaseEnd(); lease > c.env.Now() {
+		return min(end, lease)
+	}
+	return end
+}
+
+// pulseDue is true at once when the lease no longer cuts the pulse short.
+func (c *clerk) pulseDue() bool {
+	return c.env.Now() >= c.pulsed.Add(pulsePeriod) || c.pulseEnd() >= c.pulsedUntil.Add(pulsePeriod)
+}
+
 func (c *clerk) pulse() errand {
-	now := c.env.Now()
+	now, end := c.env.Now(), c.pulseEnd()
 	return errand{
 		name: Pulse, pause: busyPeriod,
-		do: func(s Slurm) error { return s.KeepAlive(now.Add(pulseLife)) },
+		do: func(s Slurm) error { return s.KeepAlive(end) },
 		done: func(err error) {
 			c.pulseFailure = err
 			if err == nil {
-				c.pulsed = now
+				c.pulsed, c.pulsedUntil = now, end
 			}
 		},
 	}

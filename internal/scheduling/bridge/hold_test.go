@@ -163,6 +163,21 @@ func TestHoldOutlivesItsLinkOnlyByTheLease(t *testing.T) {
 	r.wantDone("unreserve 1000-1-1")
 }
 
+func TestThePulseOfABridgeThatIsCutOffEndsWithTheLease(t *testing.T) {
+	r := newRig(t, running(1, 600, 0, 1, 2, 3))
+	r.commit(partOf(1000, 2), 675)
+	r.Disconnected(parent)
+	for _, now := range []float64{12, 24.7} {
+		if r.until(now); r.slurm.aliveUntil != at(25) {
+			t.Errorf("after %g s the reaper would wait until %v", now, r.slurm.aliveUntil.Sub(zero))
+		}
+	}
+	r.Connected(parent)
+	if r.until(24.7); r.slurm.aliveUntil != at(24.7).Add(pulseLife) {
+		t.Errorf("with the parent back, the reaper would wait until %v", r.slurm.aliveUntil.Sub(zero))
+	}
+}
+
 func TestFailureOfAPulseIsForgottenOnceNoneIsNeeded(t *testing.T) {
 	r := newRig(t)
 	r.slurm.pulseRefusal = errors.New("job 7 is no longer the bridge's")

@@ -11,7 +11,7 @@ import (
 
 // Connected implements core.StateMachine.
 func (b *Bridge) Connected(core.Peer) {
-	b.traits, b.state.LinkLost = nil, 0
+	b.traits, b.state.LinkLost, b.changed = nil, 0, true
 	b.saveState()
 	b.link.Connected()
 	b.sendTraits()

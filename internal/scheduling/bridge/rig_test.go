@@ -27,6 +27,8 @@ type stillSlurm struct {
 	state Scan
 	// refusal is what Reserve returns, and pulseRefusal what KeepAlive does.
 	refusal, pulseRefusal error
+	// aliveUntil is the time in the pulse.
+	aliveUntil core.Time
 	// away has it answer no scan, and lingers has a job that it cancels stay on its nodes.
 	away, lingers bool
 	// did lists the changes that it was asked for, but for the pulse and probes.
@@ -95,10 +97,11 @@ func (s *stillSlurm) Prolong(j *Job, end core.Time) error {
 	return nil
 }
 
-func (s *stillSlurm) KeepAlive(core.Time) error {
+func (s *stillSlurm) KeepAlive(until core.Time) error {
 	if s.pulseRefusal != nil {
 		return s.pulseRefusal
 	}
+	s.aliveUntil = until
 	if !slices.ContainsFunc(s.state.Jobs, func(j Job) bool { return j.Label == Pulse && j.State != Over }) {
 		return s.Submit(Submission{Label: Pulse})
 	}

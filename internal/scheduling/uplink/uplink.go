@@ -54,6 +54,14 @@ func (l *Link) Lost(since core.Time) {
 	l.timers.Set(&l.lease, end, func() { l.expire(end) })
 }
 
+// LeaseEnd returns when that lease runs out, or zero during a session.
+func (l *Link) LeaseEnd() core.Time {
+	if l.Up() {
+		return 0
+	}
+	return l.lostAt.Add(core.LinkLease)
+}
+
 // Requeued is called when the cluster has queued a part by itself. If the lease has run out already, that begins another.
 func (l *Link) Requeued() {
 	if !l.Up() && !l.lease.Pending() {
