@@ -1477,7 +1477,7 @@ type Quote struct {
 	// a start in [from[i], from[i+1]) leaves room[i] nodes for this part. The last
 	// step never ends. Room is zero where the part does not fit, or where the
 	// child has not planned. It may understate the spare nodes. Both are empty
-	// unless the turn has come.
+	// unless the turn has come. Room is huge if no other hold could take the part's nodes.
 	From []int64 `protobuf:"varint,6,rep,packed,name=from,proto3" json:"from,omitempty"`
 	Room []int32 `protobuf:"varint,7,rep,packed,name=room,proto3" json:"room,omitempty"`
 	// The nodes that are kept free cover any start up to kept_until. Quotes with

@@ -3,6 +3,7 @@ package bridge
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -35,6 +36,10 @@ func (o outlook) openings() (edges []int64) {
 	return edges
 }
 
+// ownRoom is the room of a part whose pilots have their nodes. The parent takes the holds that a quote
+// did not know of out of its room, and none of those can be on these nodes.
+const ownRoom = math.MaxInt32 / 2
+
 func (l *line) look(spec *wire.Part) outlook {
 	h := l.book.standing[spec.Job]
 	if h == nil {
@@ -46,7 +51,7 @@ func (l *line) look(spec *wire.Part) outlook {
 	case h.row.Phase == launched:
 		// The pilots wait at their gates, so the start may be any time.
 		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin)))
-		stay.steps[0].from = stay.start
+		stay.steps[0] = step{stay.start, ownRoom}
 	default:
 		if o := l.lookAtRank(spec); o.turn {
 			return o
