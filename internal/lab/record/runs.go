@@ -31,6 +31,11 @@ type share struct {
 
 func (s *share) isFrozen() bool { return len(s.frozen) > 0 && s.frozen[len(s.frozen)-1].Until == nil }
 
+// killedBefore reports whether s was killed before another share failed, which therefore does not explain it.
+func (s *share) killedBefore(other *share) bool {
+	return s.outcome == KilledAlone && other.outcome == Failed && s.end < other.end
+}
+
 // outcomes lists each word before those that it explains: when one agent loses a
 // node, the others are told to kill their shares.
 var outcomes = []string{NodeFailure, Failed, KilledAlone, Timeout, Cancelled, Completed, Running}
@@ -147,8 +152,8 @@ func (f *finisher) runs(shares []*share, holds []Hold) (lines []Run) {
 	return lines
 }
 
-// together reports whether s can join a line without hiding a gap between
-// shares, or stretching any of them over another use of its nodes.
+// together reports whether s can join a line without hiding a gap between shares
+// or a kill that came first, or stretching any of them over another use of its nodes.
 func (f *finisher) together(group []*share, s *share) bool {
 	first := group[0]
 	if s.frozen != nil || first.frozen != nil {
@@ -158,7 +163,7 @@ func (f *finisher) together(group []*share, s *share) bool {
 		return false
 	}
 	return !slices.ContainsFunc(group, func(other *share) bool {
-		return f.seconds(other.end) > s.freeUntil || f.seconds(s.end) > other.freeUntil
+		return f.seconds(other.end) > s.freeUntil || f.seconds(s.end) > other.freeUntil || s.killedBefore(other) || other.killedBefore(s)
 	})
 }
 
