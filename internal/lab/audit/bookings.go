@@ -15,10 +15,21 @@ func (j *job) keepsBooking(by float64) bool {
 }
 
 // granted reports whether a booking's owner was told that it stands, or a start was agreed for it
-// with no outage to keep the parent from hearing that its clusters were bound.
+// with no outage or drain to keep the parent from hearing that its clusters were bound.
 func (h *history) granted(j *job) bool {
 	return j.acknowledged() || slices.ContainsFunc(j.answers, func(q *record.Query) bool { return q.State == record.Promised }) ||
-		slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) })
+		slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) }) &&
+			!h.drainedBeforeRefusal(j)
+}
+
+// drainedBeforeRefusal reports whether a booking was refused, and a drain or window that bears on it may have
+// taken effect while its owner waited for that answer.
+func (h *history) drainedBeforeRefusal(j *job) bool {
+	start := *j.submit.Begin
+	return j.submit.Answer == record.Refused && slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
+		meanwhile := u.Sent <= j.submit.Replied && (u.Answer == record.Unknown || u.Replied >= j.sent())
+		return meanwhile && slices.Contains(j.groups(), u.Cluster) && h.takesNodes(u, j.sent(), start+window+j.submit.Limit+cleanUp)
+	})
 }
 
 // onlyRefused reports whether all that is left of a booking is its refusal, which the history keeps for retries.

@@ -71,3 +71,25 @@ func TestARefusedBookingMayOnlyBeInTheHistory(t *testing.T) {
 		t.Errorf("it still waits:\n%v", report)
 	}
 }
+
+func TestOnlyADrainBeforeItsAnswerMayRefuseAnAgreedBooking(t *testing.T) {
+	for name, c := range map[string]struct {
+		cluster string
+		at      float64
+		excused bool
+	}{
+		"meanwhile":          {"b", 300.06, true},
+		"earlier":            {"b", 299, false},
+		"later":              {"b", 300.2, false},
+		"on another cluster": {"a", 300.06, false},
+	} {
+		d := missed()
+		d.submit("booked").Answer, d.submit("booked").Start = record.Refused, nil
+		d.Upkeep = append(d.Upkeep, record.Upkeep{
+			Upkeep: trace.Upkeep{Drain: c.cluster + "8"}, Cluster: c.cluster, Due: c.at, Sent: c.at, Replied: c.at + 0.01, Answer: record.OK,
+		})
+		if report := Check(d.Record); report.OK() != c.excused || strings.Contains(report.String(), "was refused, but exists") == c.excused {
+			t.Errorf("with a drain %s:\n%v", name, report)
+		}
+	}
+}
