@@ -21,4 +21,5 @@ from an earlier version are now taken to have begun (`TestAnAttemptFromBeforeAnU
 **Tests.** `TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp`, its like for a workflow, and `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStartThatWasGivenUp`.
 
 **Cost.** If the second machine is dead for good, the job waits for its owner. A job's row and a loss's each have one more field.
-The record that the audit reads now has the lifting of a scheduler's hold, as it has a user's release.
+The record that the audit reads now has the lifting of a scheduler's hold, as it has a user's release. At first the audit took any lifting on trust. It now wants, for each, a run of a later attempt than one that completed
+(`TestASchedulerLiftsItsHoldOnlyAfterALaterAttemptHasBegun`).

@@ -154,3 +154,27 @@ func TestAFailoverWellBeforeANearStartLeavesItBinding(t *testing.T) {
 		}
 	}
 }
+
+func TestASchedulerLiftsItsHoldOnlyAfterALaterAttemptHasBegun(t *testing.T) {
+	for name, c := range map[string]struct {
+		first string
+		lifts []float64
+		right bool
+	}{
+		"after the next began":      {record.Completed, []float64{1100}, true},
+		"as two replicas tell it":   {record.Completed, []float64{1100, 1100}, true},
+		"before the next began":     {record.Completed, []float64{1000}, false},
+		"though none had completed": {record.NodeFailure, []float64{1100}, false},
+		"twice for one attempt":     {record.Completed, []float64{1100, 2100}, false},
+	} {
+		d := struckAt300(trace.Isolate, 200)
+		d.end("w", "a", 310, c.first)
+		d.end("w", "b", 310, c.first)
+		for _, at := range c.lifts {
+			d.Halts = append(d.Halts, record.Halt{ID: "w", At: at, Lifted: true})
+		}
+		if report := Check(d.Record); report.OK() != c.right || strings.Contains(report.String(), "released by its scheduler") == c.right {
+			t.Errorf("%s:\n%v", name, report)
+		}
+	}
+}
