@@ -1,20 +1,14 @@
-# Seeds on which the explorer asks for more than is promised
+# Eight seeds that seemed to ask for more than is promised
 
-12,000 new seeds, and 3,000 with `--slurm`, all from 7000000, had seven failures. Four were bugs ([781](bug-781-slurms-limit-hides-a-dead-node.md) and a booking that a window dropped). These are the others. The judges were left as they are, so the seeds still fail. That was at 91c99058: plain seeds in that range have since become [narrow ones](which-mistakes-the-explorer-catches.md), which draw other sites.
+Sweeps of about 27,000 new seeds, all from 7000000, left eight failures. Five were first put down to the judges, and three were not explained. On a second look only two were the judges'.
 
-| Seed | The judge says | What happened |
-| --- | --- | --- |
-| 7011787 | a refused job exists | A drain took a booking's nodes in the 2 ms between its agreement and its answer. The answer was "not booked", the job is `failed`, it never ran, and its holds went at once. That is the manual's refusal. The judge takes any agreed start for a granted booking. |
-| `--slurm` 7002408 | holds outlived the bridge by 30 s | The bridge was cut off, and killed 12 s later. The judge counted from the cut. The reaper counts from the last pulse, which came just before the kill. |
-| `--slurm` 7002606 | the same | The bridge was paused, and a node died under a pilot at its gate. Slurm took 100 s to miss the node, and the reaper leaves a job that Slurm shows as running. |
+| Seed | The judge said | What happened | Now |
+| --- | --- | --- | --- |
+| `--slurm` 7002408 and 7006593 | holds outlived the bridge by 30 s | [The pulse outlasted the holds' lease](bug-1120-pulse-outlasts-the-lease.md). | fixed |
+| `--slurm` 7007066 | a workflow was not brought forward | [Another's move was taken out of its own nodes](bug-1121-gates-at-the-same-moment.md). | fixed |
+| `--slurm` 7002606 and 7005329 | holds outlived the bridge by 30 s | [The reaper cannot tell that a pilot is dead](bug-1122-dead-pilot-keeps-its-nodes.md). | a known issue; they still fail |
+| `--slurm` 7006934 | a workflow completed twice | A node died 0.6 s after its script, with the bridge cut off and no receipt. Nothing had the end. That is [the first known issue](../README.md#known-issues), so the judge stays as it is. | it still fails |
+| 7100325 | a workflow failed with all of its nodes, and ran again | One node's lease ran out 0.2 s before the others failed, so the second run was right. The record had merged them into one failed run. | The record keeps such a kill apart. No judge changed. |
+| 7011787, at 91c99058 | a refused job exists | A drain took a booking's nodes in the 2 ms between its agreement and its answer, which was the manual's refusal. The audit took any agreed start for a grant. | It accepts that refusal, if a drain or window on one of its clusters came while the owner waited. |
 
-For the second, the pulse could be made to end no later than the holds' lease. The reaper would then race with a parent that comes back in the lease's last seconds, and remove promised holds. We did not try it.
-
-Later sweeps, of 8,000 seeds with `--slurm` and 4,000 narrow ones, had five more failures.
-
-| Seed | The judge says | What happened |
-| --- | --- | --- |
-| `--slurm` 7006934 | a workflow completed twice | A node died 0.6 s after its script, with the bridge cut off and no receipt. That is promise 2's exception for an end that is never heard. |
-| `--slurm` 7007066 | a workflow was not brought forward | Three came to their gates at once, 9 s before T, and the parent declined a move. No promise was broken. Why it declined was not found. |
-| `--slurm` 7005329 and 7006593 | holds outlived the bridge by 30 s | Not diagnosed. They have the message of the two above. |
-| 7100325 | a workflow failed with all of its nodes, and ran again | Its script's lease ran out 0.2 s before the other nodes' shares failed, so the second run was right. The judge seems to see only one end for each piece. |
+The last number has since become [a narrow seed](which-mistakes-the-explorer-catches.md), which draws another site. We checked the new rule by putting it into that commit, and `TestOnlyADrainBeforeItsAnswerMayRefuseAnAgreedBooking` has its bounds.

@@ -1,10 +1,18 @@
 package explore
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
 )
 
 func TestFixedSeedsWithSlurmKeepEveryPromise(t *testing.T) {
@@ -30,4 +38,35 @@ func TestSeedsWithSlurmThatOnceFailed(t *testing.T) {
 			t.Errorf("tutti explore --slurm --seed %d: %v", seed, err)
 		}
 	}
+}
+
+func TestKnownAPieceWhoseFirstNodeDiesKeepsItsOthersWhileTheBridgeIsDown(t *testing.T) {
+	r := &bridgedRun{dice: dice{rand.New(rand.NewPCG(1, 1))}}
+	if err := r.setUp(1, nil); err != nil {
+		t.Fatal(err)
+	}
+	defer r.sim.Close()
+	c := r.slurms[len(r.slurms)-1]
+	pieces := []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: c.Name, Nodes: 4}}
+	r.sim.At(1, func() {
+		r.insist(&tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{Key: "w", User: "ann", Limit: 600, Pieces: pieces}}, func(proto.Message) {})
+	})
+	var wrong error
+	started := false
+	r.sim.On(sim.Started, func(sim.Sighting) {
+		r.sim.At(r.sim.Now()+1, func() {
+			r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 300, Target: c.Name, Who: trace.AllReplicas})
+			c.Fail(0, 100*time.Second, time.Hour)
+		})
+		r.sim.At(r.sim.Now()+60, func() {
+			started = true
+			if left := c.Leftovers(); left != nil {
+				wrong = fmt.Errorf("a minute later Slurm still has %q", left)
+			}
+		})
+	})
+	if r.sim.RunUntil(300); !started {
+		t.Fatal("it never started")
+	}
+	knownbug.Expect(t, "a piece whose first node dies", wrong)
 }
