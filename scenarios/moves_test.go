@@ -20,7 +20,7 @@ const (
 func moving(t *testing.T, begin float64) *stage {
 	s := newStage(t, 4, sim.Options{Full: true})
 	early := job("early", "bob", freed-1, on("a", 4))
-	early.Limit = oldStart - 8
+	early.Limit = oldStart - 10
 	s.send(1, early)
 	w := job("w", "wendy", 2, on("a", 4), on("b", 4))
 	w.Begin = &begin

@@ -42,9 +42,24 @@ func staysOf(spec *tuttiv1.JobSpec, start float64) (stays []stay) {
 	return stays
 }
 
-// fits allows for the fraction of a second by which shown times differ from planned ones.
+// withSlack returns what a job needs free to be given a start. A workflow needs 2 s more than it will hold.
+func withSlack(spec *tuttiv1.JobSpec, start float64) []stay {
+	stays := staysOf(spec, start)
+	for i := range stays {
+		if len(stays) > 1 {
+			stays[i].from -= 2
+		}
+	}
+	return stays
+}
+
 func (d *diary) fits(spec *tuttiv1.JobSpec, start float64) bool {
-	for _, want := range staysOf(spec, start) {
+	return d.hasRoom(staysOf(spec, start))
+}
+
+// hasRoom allows for the fraction of a second by which shown times differ from planned ones.
+func (d *diary) hasRoom(wanted []stay) bool {
+	for _, want := range wanted {
 		for _, change := range append(slices.Clip(d.stays), want) {
 			at, taken := max(change.from, want.from)+0.2, want.nodes
 			for _, other := range d.stays {
@@ -64,10 +79,10 @@ func (d *diary) earliest(spec *tuttiv1.JobSpec, now float64) float64 {
 	first := max(now, spec.Begin)
 	starts := []float64{first}
 	for _, s := range d.stays {
-		starts = append(starts, max(first, s.until-staysOf(spec, 0)[0].from))
+		starts = append(starts, max(first, s.until-withSlack(spec, 0)[0].from))
 	}
 	slices.Sort(starts)
-	return starts[slices.IndexFunc(starts, func(at float64) bool { return d.fits(spec, at) })]
+	return starts[slices.IndexFunc(starts, func(at float64) bool { return d.hasRoom(withSlack(spec, at)) })]
 }
 
 // A ranking follows jobs that all have different priorities, so that nothing else decides their order.
@@ -109,7 +124,11 @@ func (r *ranking) check(after string) (lost int) {
 			needed = job.Spec
 		}
 		seen[job.Summary.Id] = job
-		d.stays, lean.stays = append(d.stays, staysOf(job.Spec, start)...), append(lean.stays, staysOf(needed, start)...)
+		taken := staysOf
+		if job.Summary.State == waiting {
+			taken = withSlack
+		}
+		d.stays, lean.stays = append(d.stays, taken(job.Spec, start)...), append(lean.stays, taken(needed, start)...)
 	}
 	for _, id := range r.ids {
 		switch job := r.look(id); {

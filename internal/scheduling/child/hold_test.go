@@ -19,7 +19,7 @@ func TestQuoteListsTheWindowsAtItsRank(t *testing.T) {
 	r.until(1)
 	q := r.quote(r.partOf(1000, "u", 4, time.Minute))
 	// The hole ends at 205, and a hold is 12 s longer than its limit.
-	if want := []int64{at(1), at(135) + 1, at(312)}; !q.Turn || !slices.Equal(q.From[:3], want) || q.Room[0] != 4 || q.Room[1] != 0 {
+	if want := []int64{at(1), at(135) + 1, at(314)}; !q.Turn || !slices.Equal(q.From[:3], want) || q.Room[0] != 4 || q.Room[1] != 0 {
 		t.Errorf("quote = %v, want steps at %v", q, want)
 	}
 }
@@ -34,7 +34,7 @@ func TestAWaitingPartDrainsNodesAndNudgesAtItsTurn(t *testing.T) {
 	}
 	r.until(2)
 	long := r.submit(spec("u", 4, 9000, 9000))
-	r.want(long, "pending", 9622)
+	r.want(long, "pending", 9624)
 	r.until(2999)
 	if r.nudged() {
 		t.Fatal("nudged behind a job that fills the front of the queue")
