@@ -10,4 +10,4 @@
 
 **Test.** `TestAWorkflowBehindAReservedStartTakesATightGapOnAnotherCluster`.
 
-**Cost.** 714 is open again.
+**Cost.** None. 714 was then fixed with slack that is part of the plan.

@@ -3,7 +3,6 @@ package child
 import (
 	"fmt"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/planner"
 	"tutti/internal/text/units"
@@ -12,7 +11,7 @@ import (
 // whyNotSooner says what keeps a part whose turn has come from starting before its quote's
 // estimate. It is empty if the part has room now.
 func (c *Child) whyNotSooner(q *wire.Quote, e *planner.Entry) string {
-	now, from := int64(c.env.Now()), q.KeptUntil-int64(core.ArmAhead)
+	now, from := int64(c.env.Now()), q.KeptUntil-e.Lead()
 	switch closed := c.reasonToWaitUntil(from); {
 	case q.Estimate <= now:
 		return ""

@@ -3,7 +3,6 @@ package child
 import (
 	"math"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -78,13 +77,7 @@ func (k *conditions) situationOf(e *planner.Entry, at place, rehearsed map[uint6
 
 // limitOf returns an entry's limit in whole seconds. It cannot go by the cost, since a part that
 // is only planned, or is an alternative, has none.
-func limitOf(e *planner.Entry) float64 {
-	overhead := core.KillGrace
-	if e.IsPart() {
-		overhead = core.HoldLength(0)
-	}
-	return math.Ceil((time.Duration(e.Length) - overhead).Seconds())
-}
+func limitOf(e *planner.Entry) float64 { return math.Ceil(e.Limit().Seconds()) }
 
 // A prospect is when an entry is likely to start, and by when nine in ten such do. It is zero
 // if there is no telling.

@@ -1,14 +1,12 @@
 package child
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -292,7 +290,7 @@ func TestALastingHoldHasItsSpareNodeToo(t *testing.T) {
 }
 
 // The higher job's start is a second late, as it is behind a job that takes all of its grace.
-func TestKnownAHoldShutsOutAHigherJobWhoseStartSlips(t *testing.T) {
+func TestAHoldLeavesAHigherJobsStartRoomToSlip(t *testing.T) {
 	r := newRig(t)
 	r.submit(spec("zed", 16, 6, 6))
 	high := r.submit(spec("ann", 16, 200, 200))
@@ -304,9 +302,21 @@ func TestKnownAHoldShutsOutAHigherJobWhoseStartSlips(t *testing.T) {
 	r.Connected(agentPeer)
 	r.agent.Connected(core.Peer{Group: 1})
 	r.until(13)
-	var wrong error
 	if r.jobs.get(high).queued() {
-		wrong = errors.New("the hold has shut it out")
+		t.Error("the hold has shut it out")
 	}
-	knownbug.Expect(t, "a start that slips", wrong)
+}
+
+// The higher part could start at once, and is asked for a second after the lower one has been promised.
+func TestAHoldLeavesAHigherWorkflowsStartRoomToSlip(t *testing.T) {
+	r := newRig(t)
+	r.until(1)
+	high := r.partOf(1000, "ann", 16, time.Minute)
+	r.quote(high)
+	lower := r.partOf(2000, "bob", 16, time.Hour)
+	r.book(lower, 1, core.Time(r.quote(lower).Estimate).Sub(zero).Seconds())
+	r.until(2.1)
+	if q := r.quote(high); q.Estimate > at(3) {
+		t.Errorf("the hold has shut it out: %v", q)
+	}
 }

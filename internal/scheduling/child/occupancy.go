@@ -105,8 +105,11 @@ func (y *occupancy) reserve(o *occupant, due core.Time) {
 	o.take, o.due, o.until = append(o.take[:0], o.run.Take...), due, max(due, o.run.KeptUntil())
 	y.planner.Occupy(o.take, int64(o.until))
 	y.count(o, 1)
-	y.watchOverdue(o, o.until, time.Second)
+	y.watchOverdue(o, o.until, firstOverstay)
 }
+
+// firstOverstay is short, since the starts behind a run slip by as much as the plan expects it to outstay its span.
+const firstOverstay = 250 * time.Millisecond
 
 // watchOverdue keeps a run in the plan if it outstays its span, as one on a
 // silent agent does. The longer it stays, the longer it is expected to.

@@ -50,6 +50,14 @@ func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefo
 	e.Cost = fairshare.Cost(e.Nodes, limit)
 }
 
+// Limit is the entry's length, less all that the plan adds.
+func (e *Entry) Limit() time.Duration {
+	if e.part == nil {
+		return time.Duration(e.Length) - core.KillGrace
+	}
+	return time.Duration(e.part.spec.Limit)
+}
+
 // IsPart reports whether the entry belongs to a workflow.
 func (e *Entry) IsPart() bool { return e.part != nil }
 
@@ -65,7 +73,7 @@ func (e *Entry) StartFor(at, now int64) int64 {
 		return at
 	}
 	if at > now {
-		at += int64(core.ArmAhead)
+		at += e.Lead()
 	}
 	return max(at, e.part.spec.Begin)
 }

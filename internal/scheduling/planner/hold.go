@@ -174,7 +174,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) []int32 {
 
 // chooseNodes prefers those that were free at the part's rank. It also returns what must give way.
 func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, from int64) (take []int32, way []*obstacle) {
-	now, until := int64(p.env.Now()), from+pt.Length
+	now, until := int64(p.env.Now()), from+int64(core.HoldLength(pt.Limit()))
 	var lower []*obstacle
 	if from+int64(2*core.ArmAhead) >= now { // or it is too late to be armed
 		lower = below(p.obstaclesFor(pt.clout()), pt.clout(), max(from, now), until)

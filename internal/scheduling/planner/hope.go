@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -56,7 +55,7 @@ func (p *pass) keepHope(pt *part, claimed []Span) {
 	}
 	hope, held := h.Row.Hope, h.spans[0]
 	p.planner.replanIn(time.Duration(hope.Until - p.now))
-	first := max(p.now, pt.NotBefore, hope.Start-int64(core.ArmAhead))
+	first := max(p.now, pt.NotBefore, hope.Start-pt.Lead())
 	last := min(held.From-int64(p.planner.policy.Horizon), p.lastStart(pt.family))
 	own := slices.Concat(h.spans, claimed)
 	if !p.mayStartSoonAfter(pt, first, own) {

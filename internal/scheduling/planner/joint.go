@@ -20,7 +20,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 	}
 	from := m.Start
 	if from != plan.Never {
-		from -= int64(core.ArmAhead)
+		from -= pt.Lead()
 	}
 	switch {
 	case from == plan.Never:

@@ -54,8 +54,9 @@ func (p *pass) visitHeld(pt *part) {
 	}
 	held := h.spans[0]
 	wait := time.Duration(held.From - p.now)
-	first, last := max(p.now, pt.NotBefore), min(held.From, p.lastStart(pt.family))
-	if pt.state != asked && !p.mayFitEarlier(&pt.Entry, first, last, held.From) {
+	own := max(p.now, pt.spanFrom(held))
+	first, last := max(p.now, pt.NotBefore), min(own, p.lastStart(pt.family))
+	if pt.state != asked && !p.mayFitEarlier(&pt.Entry, first, last, own) {
 		return
 	}
 
@@ -65,7 +66,7 @@ func (p *pass) visitHeld(pt *part) {
 	swap(line, h.spare, nil)
 	p.ownHold = held
 	var more []Span
-	at := held.From
+	at := own
 	p.atWorst(pt.family, func() {
 		if earlier, ok := p.line.Earliest(pt.Needs, first, last, pt.Length); ok && movable && earlier < at {
 			at, more = earlier, p.spanAt(&pt.Entry, earlier).beyond(append([]Span{held}, h.spare...)...)
@@ -77,7 +78,7 @@ func (p *pass) visitHeld(pt *part) {
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 		pt.pin = more
-	case pt.state == watching && held.From-at >= int64(core.MoveGain(wait)):
+	case pt.state == watching && held.From-max(p.now, pt.StartFor(at, p.now)-int64(core.ArmAhead)) >= int64(core.MoveGain(wait)):
 		p.planner.nudge(pt)
 	}
 	p.ownHold = Span{}

@@ -116,7 +116,7 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 	limit := time.Duration(spec.Limit)
 	pt := &part{spec: spec}
 	pt.part, pt.ID, pt.Priority, pt.Submitted = pt, spec.Job, spec.Priority, core.Time(spec.Submitted)
-	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin).Add(-core.ArmAhead), limit, core.HoldLength(limit))
+	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin-pt.Lead()), limit, slackOf(spec)+core.HoldLength(limit))
 	p.Own(&pt.Entry, spec.Account, spec.User)
 	var fraction float64
 	for _, need := range pt.Needs {

@@ -144,7 +144,7 @@ func (p *pass) answer(pt *part, at int64) {
 
 // roomFor lists the room that the pass is sure of, for spans that begin in [at, last].
 func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
-	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, p.now), KeptUntil: at + int64(core.ArmAhead)}
+	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, p.now), KeptUntil: at + pt.Lead()}
 	q.Hope = p.hopeFor(pt, at)
 	if pt.spec.FixedStart && !pt.spec.AtOnce {
 		last = min(last, p.lastOffered(pt))

@@ -286,7 +286,7 @@ func (p *pass) lastOffered(pt *part) int64 {
 		return max(p.now, pt.NotBefore)
 	}
 	if p.slips && pt.spec.FixedStart {
-		return max(p.now+int64(time.Minute), pt.NotBefore+int64(core.ArmAhead))
+		return max(p.now+int64(time.Minute), pt.NotBefore+pt.Lead())
 	}
 	return plan.Never
 }
