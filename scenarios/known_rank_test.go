@@ -58,19 +58,17 @@ func TestKnownAFarBeginTimeBreaksATieBetweenAccounts(t *testing.T) {
 	knownbug.Expect(t, "a job that cannot start", errorIf(s.get("bob").Summary.State == running, "neither account has used anything, and the later job went first"))
 }
 
-// Each node has an agent of its own, so the first job's nodes come free one at a time.
-func TestKnownANarrowJobTakesTheFirstNodesOfAnEarlyEndFromAPromisedWorkflow(t *testing.T) {
-	s := machines(t)
-	first := job("first", "ann", 20, on("a", 4))
-	first.Limit = 2 * hour
-	s.send(0, first)
-	s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
-	s.send(3, job("low", "cy", hour, on("a", 2)))
-	s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
-	s.RunUntil(40)
-	knownbug.Expect(t, "an early end on several machines", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
-}
-
 func TestKnownALongHigherJobEndsAWorkflowsClaimToAnEarlierStart(t *testing.T) {
 	knownbug.Expect(t, "a higher job that outlasts an absence", errorIf(afterAHigherJob(t, hour) != running, "it waits two days for the lower job"))
+}
+
+// The workflow's two pieces on a end one after the other.
+func TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("first", "ann", 2*hour, on("a", 2), on("a", 2)))
+	s.send(2, ranked(5, job("wide", "bob", hour, on("a", 4))))
+	s.send(3, job("low", "cy", hour, on("a", 2)))
+	s.send(20, &trace.Line{Cancel: "first"})
+	s.RunUntil(40)
+	knownbug.Expect(t, "pieces that end one after another", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
 }

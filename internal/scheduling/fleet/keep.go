@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,11 +12,13 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// A share that has ended may stay in the ledger, as kept, for two reasons:
+// A share that has ended may stay in the ledger, as kept, for three reasons:
 //  1. A script may be using any of its job's nodes, by ssh if not by steps. When a run is
 //     stopped, the other shares are empty at once while the script has its grace.
 //  2. An ordinary job is requeued only once all of its shares have ended. Lower jobs
 //     must not take its nodes one by one before that.
+//  3. The plan counts the other shares as busy until the limit. The first nodes of an early end would look
+//     like a gap that only a narrow job can use, a moment before a wide one of higher rank could start.
 
 const (
 	// keptPatience is how long a silent agent's script keeps them. Without a bound, a job
@@ -23,6 +26,8 @@ const (
 	keptPatience = 30 * time.Second
 	// stopPatience is how long they wait for shares that are in touch, and have been told to stop.
 	stopPatience = 2 * core.KillGrace
+	// restPatience is how long after the run has stopped they wait for the rest, if it will not be requeued.
+	restPatience = core.KillGrace + time.Second
 )
 
 // keep takes back the nodes of a share that has been retired and judged, if its run may still
@@ -53,26 +58,39 @@ func (f *Fleet) enrolKept(r *Run, row *rows.FleetShare) *share {
 
 // keptUntil returns when the run's ended shares give up their nodes, as things stand.
 func (r *Run) keptUntil() core.Time {
-	return max(r.keptForScript(), r.keptForHetjob(), r.keptForRequeue())
+	return max(r.keptForScript(), r.keptForHetjob(), r.keptForRequeue(), r.keptForRest())
 }
 
-// keptForRequeue never reaches past the run's limit and a script's grace, up to which the plan has counted on it.
+// countedUntil is the run's limit and a script's grace, up to which the plan has counted on it.
+func (r *Run) countedUntil() core.Time {
+	limit := core.Time(r.row.Start + r.row.Task.Limit)
+	if r.row.Scripted {
+		return limit.Add(core.KillGrace)
+	}
+	return limit
+}
+
+// keptForRest has the nodes of a run that has lost none come free together.
+func (r *Run) keptForRest() core.Time {
+	status := r.Status
+	if status.Started == 0 || status.Silence != nil || jobspec.Lost(status.Outcome) || r.size() == len(r.kept) {
+		return 0
+	}
+	return min(r.countedUntil(), cmp.Or(core.Time(status.Stopped), r.lastEnd).Add(restPatience))
+}
+
 func (r *Run) keptForRequeue() core.Time {
 	// A failure, or any end of a script, may yet turn out to have been for a lost node.
 	outcome := r.Status.Outcome
 	ranOut := outcome == wire.Outcome_OUTCOME_COMPLETED || outcome == wire.Outcome_OUTCOME_TIMEOUT
 	mayRequeue := jobspec.Lost(outcome) || outcome == wire.Outcome_OUTCOME_FAILED || ranOut && r.row.Scripted
-	limit := core.Time(r.row.Start + r.row.Task.Limit)
-	if r.row.Scripted {
-		limit = limit.Add(core.KillGrace)
-	}
 	switch {
 	case r.leased() || !mayRequeue || r.size() == len(r.kept):
 		return 0
 	case r.Status.Silence != nil:
-		return limit
+		return r.countedUntil()
 	}
-	return min(limit, r.decidedAt.Add(stopPatience))
+	return min(r.countedUntil(), r.decidedAt.Add(stopPatience))
 }
 
 // YieldsInDoubt reports whether a run gives up nodes while silent ones may yet have its job requeued.
