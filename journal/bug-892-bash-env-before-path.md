@@ -6,6 +6,8 @@
 
 **Fix.** In those two cases such a file is back. It mends `PATH`, and then reads the user's.
 
-**Test.** `TestALoginBashHasSlurmsCommandsBeforeItReadsBashEnvOrIsRestricted`.
+It came back under `-le`, when [a later fix](bug-911-set-e-in-bash-env.md) took the file away from such shells. They have it again.
+
+**Tests.** `TestALoginBashHasSlurmsCommandsBeforeItReadsBashEnvOrIsRestricted`, `TestAScriptRunsAsUnderItsShellAloneButForItsPath`.
 
 **Cost.** A `BASH_ENV` that the profile itself sets is still read before the mending.

@@ -96,29 +96,26 @@ func (s shell) dialect() *dialect {
 func outlastProfile(file, text, commands string, env []string) ([]string, error) {
 	const move = "/bin/mv"
 	s := shellOf(interpreter(text))
-	env, err := precedeBashEnv(s, file+".env", commands, env)
-	if d := s.dialect(); d != nil && err == nil && unix.Access(move, unix.X_OK) == nil {
-		kept := file + ".kept"
-		_, rest, _ := strings.Cut(text, "\n")
-		first := fmt.Sprintf(d.line, d.quote(commands), move+" -f "+d.quote(kept)+" "+d.quote(file))
-		err = cmp.Or(os.WriteFile(kept, []byte(text), 0o700), os.WriteFile(file, []byte(first+"\n"+rest), 0o700))
+	var restore string // A profile that fails keeps bash from reading the hook.
+	if users := jobenv.Value(env, "BASH_ENV"); s.needsHook(users) {
+		hook := bashHook{file + ".env", users}
+		if err := hook.write(commands); err != nil {
+			return nil, err
+		}
+		env, restore = jobenv.Merge(env, []string{"BASH_ENV=" + hook.file}), hook.restore()+"; "
 	}
-	return env, err
-}
-
-// precedeBashEnv serves a login bash for which the first line is too late: one that reads the user's BASH_ENV
-// before that, or is restricted by then. The "!" keeps that file's last status from ending a shell under -e.
-func precedeBashEnv(s shell, file, commands string, env []string) ([]string, error) {
-	users, then := jobenv.Value(env, "BASH_ENV"), "unset BASH_ENV"
-	if s.name != "bash" || !s.isLogin() || s.has("i", "-i") || s.has("p", "--posix") || users == "" && !s.isRestricted() {
+	d := s.dialect()
+	if d == nil || unix.Access(move, unix.X_OK) != nil {
 		return env, nil
 	}
-	if users != "" && s.has("e", "errexit") && !s.isRestricted() {
-		return env, nil // Under -e the "!" would also keep the file's own "set -e" from working.
-	}
-	if users != "" {
-		then = "BASH_ENV=" + bourne.quote(users) + `; if eval "[ -r \"$BASH_ENV\" ]"; then eval "! . \"$BASH_ENV\"; :"; fi`
-	}
-	text := fmt.Sprintf(mendPath, bourne.quote(commands)) + "\n" + then + "\n"
-	return jobenv.Merge(env, []string{"BASH_ENV=" + file}), os.WriteFile(file, []byte(text), 0o600)
+	kept := file + ".kept"
+	_, rest, _ := strings.Cut(text, "\n")
+	first := fmt.Sprintf(d.line, d.quote(commands), restore+move+" -f "+d.quote(kept)+" "+d.quote(file))
+	return env, cmp.Or(os.WriteFile(kept, []byte(text), 0o700), os.WriteFile(file, []byte(first+"\n"+rest), 0o700))
+}
+
+// needsHook reports whether this is a login bash for which the first line is too late: one that reads the
+// user's BASH_ENV before that, or is restricted by then.
+func (s shell) needsHook(usersBashEnv string) bool {
+	return s.name == "bash" && s.isLogin() && !s.has("i", "-i") && !s.has("p", "--posix") && (usersBashEnv != "" || s.isRestricted())
 }
