@@ -30,13 +30,21 @@ func (r *rig) outlivesWatchdog() (left bool) {
 	r.send(syscall.SIGSTOP, r.watchdogPid())
 	r.write("end", "")
 	r.write("fork", "")
-	pids := r.pids(2)
+	var made []stat
+	for _, pid := range r.pids(2) {
+		p, err := statOf(pid)
+		if err != nil {
+			r.Fatal(err)
+		}
+		made = append(made, p)
+	}
 	r.send(syscall.SIGKILL, r.watchdogPid())
 	r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE)
-	for _, pid := range pids {
-		if alive(pid) {
+	for _, p := range made {
+		// On a crowded machine a stranger may have the id by now.
+		if now, err := statOf(p.pid); err == nil && now.start == p.start && !now.dead() {
 			left = true
-			_ = syscall.Kill(pid, syscall.SIGKILL)
+			p.signal(syscall.SIGKILL)
 		}
 	}
 	return left
