@@ -51,6 +51,9 @@ func killOrphans(f folder, spec *rows.WatchdogSpec, report *rows.WatchdogReport)
 			session = 0 // The id has gone to a stranger.
 		}
 		orphans := sweep{member: func(p stat) bool {
+			if report.Pid != 0 && p.start < report.PidStart {
+				return false // It is older than the watchdog, as most are, so nothing more of it need be read.
+			}
 			if hasTag(p.pid, spec) || isOrBelowOneOf(p, listed) {
 				return true
 			}

@@ -104,8 +104,8 @@ func outlastProfile(file, text, commands string, env []string) ([]string, error)
 		}
 		env, restore = jobenv.Merge(env, []string{"BASH_ENV=" + hook.file}), hook.restore()+"; "
 	}
-	d := s.dialect()
-	if d == nil || unix.Access(move, unix.X_OK) != nil {
+	d, movable := s.dialect(), unix.Access(move, unix.X_OK) == nil
+	if d == nil || !movable {
 		return env, nil
 	}
 	kept := file + ".kept"

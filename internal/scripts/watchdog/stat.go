@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"os"
 	"strconv"
@@ -63,4 +64,20 @@ func lastPid() int {
 	text, _ := readProc("loadavg") // Without it, a sweep has only its lists.
 	pid, _ := strconv.Atoi(string(bytes.TrimSpace(text[bytes.LastIndexByte(text, ' ')+1:])))
 	return pid
+}
+
+// pidLimit returns the id at which the kernel begins again with the lowest.
+func pidLimit() int {
+	const highest = 1 << 22
+	text, _ := readProc("sys/kernel/pid_max") // The highest that Linux allows will do.
+	limit, _ := strconv.Atoi(string(bytes.TrimSpace(text)))
+	return cmp.Or(limit, highest)
+}
+
+// forkCount returns how many processes and threads the machine has made, or zero.
+func forkCount() (count int) {
+	text, _ := os.ReadFile("/proc/stat") // Without it, a sweep goes by the ids.
+	_, rest, _ := bytes.Cut(text, []byte("\nprocesses "))
+	_, _ = fmt.Sscan(string(rest), &count) // The same.
+	return count
 }

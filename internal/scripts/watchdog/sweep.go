@@ -10,8 +10,9 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// longestChase is how long a sweep goes on without gaining on the machine's newest process.
-const longestChase = 50 * time.Millisecond
+// A sweep goes on without gaining on the machine's newest process for both so long and so many rounds.
+// Time alone would be no measure, since on a starved machine one wait for the CPU outlasts it.
+const longestChase, mostRounds = 50 * time.Millisecond, 20
 
 // A sweep sends one signal to a set of processes that may be forking to escape it.
 //
@@ -26,13 +27,14 @@ type sweep struct {
 	// All that share a group with a member must then be members, except in this process's.
 	groups bool
 
-	// active is set once a member is found on which the signal had not yet had its effect.
-	active bool
+	// found is set once a member is found, and active once the signal had not yet had its effect on one.
+	found, active bool
 }
 
 // run reports whether the signal had already had its effect on every member.
-func (s sweep) run() (settled bool) {
-	tried, seen := lastPid(), map[int]bool{}
+func (s *sweep) run() (settled bool) {
+	s.found, s.active = false, false
+	forks, tried, limit, seen := forkCount(), lastPid(), pidLimit(), map[int]bool{}
 	// A process that was half made as the sweep began has an old id, and may be missing from the first list.
 	for range 2 {
 		all, err := procfs.AllProcs()
@@ -46,28 +48,32 @@ func (s sweep) run() (settled bool) {
 			}
 		}
 	}
-	return s.chase(tried) && !s.active
+	walked, caughtUp := s.chase(tried, limit)
+	// Far more forks than ids show that the ids went all the way round unseen.
+	return caughtUp && !s.active && forkCount()-forks-walked < limit/2
 }
 
-// chase visits the ids after one, and reports whether it caught up with the newest.
-func (s *sweep) chase(tried int) bool {
-	for deadline, least := Now().Add(longestChase), math.MaxInt; ; {
-		behind := lastPid() - tried
-		switch {
+// chase visits the ids after one, which begin again at a limit. It reports how many, and whether it caught up with the newest.
+func (s *sweep) chase(tried, limit int) (walked int, caughtUp bool) {
+	for deadline, least, rounds := Now().Add(longestChase), math.MaxInt, 0; ; {
+		switch behind := ((lastPid()-tried)%limit + limit) % limit; {
 		case behind == 0:
-			return true
-		case behind < 0: // The ids have wrapped round, so the next sweep starts afresh.
-			return false
-		case behind >= least && Now() > deadline:
-			return false
-		}
-		least = min(least, behind)
-		for range behind {
-			tried++
-			s.visit(tried)
+			return walked, true
+		case behind >= least && rounds >= mostRounds && Now() > deadline:
+			return walked, false
+		default:
+			least, rounds, walked = min(least, behind), rounds+1, walked+behind
+			for range behind {
+				if tried = (tried + 1) % limit; isProcess(tried) {
+					s.visit(tried)
+				}
+			}
 		}
 	}
 }
+
+// isProcess tells an id from a free one or a thread's, at far less cost than a visit.
+func isProcess(pid int) bool { return pid > 0 && syscall.Tgkill(pid, pid, 0) != syscall.ESRCH } //nolint:errorlint // It is a bare number.
 
 func (s *sweep) visit(pid int) {
 	// The handle comes first, so that the signal cannot reach a later owner of the id.
@@ -84,7 +90,7 @@ func (s *sweep) visit(pid int) {
 		_ = syscall.Kill(-p.group, s.signal) // The next sweep sees whether it worked.
 	}
 	_ = process.Signal(s.signal)
-	s.active = s.active || !hasHad(p, s.signal)
+	s.found, s.active = true, s.active || !hasHad(p, s.signal)
 }
 
 // hasHad reports whether SIGKILL or SIGSTOP has nothing more to do to a process that is not
@@ -97,7 +103,9 @@ func hasHad(p stat, sig syscall.Signal) bool {
 // stopped first, or those that fork without end would fill the room that the dead leave.
 func (s sweep) kill() (empty bool) {
 	s.signal = syscall.SIGSTOP
-	s.run()
+	if s.run() && !s.found {
+		return true
+	}
 	s.signal = syscall.SIGKILL
 	return s.run()
 }
