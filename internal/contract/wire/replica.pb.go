@@ -33,6 +33,7 @@ type ReplicaMessage struct {
 	//	*ReplicaMessage_Chunk
 	//	*ReplicaMessage_Resigned
 	//	*ReplicaMessage_Alive
+	//	*ReplicaMessage_Forked
 	Body isReplicaMessage_Body `protobuf_oneof:"body"`
 	// Least comes with a vote, which counts only for a candidate whose log
 	// reaches that far.
@@ -46,7 +47,9 @@ type ReplicaMessage struct {
 	// Callers are the groups whose replicas or agents keep asking a follower for a session.
 	Callers []uint32 `protobuf:"varint,11,rep,packed,name=callers,proto3" json:"callers,omitempty"`
 	// Brisk is a leader's word that it will send something more every 50 ms.
-	Brisk         bool `protobuf:"varint,13,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	Brisk bool `protobuf:"varint,13,opt,name=brisk,proto3" json:"brisk,omitempty"`
+	// Acked comes with the acknowledgement of an entry, and is that entry's term in the sender's log, or 0 if that is not known.
+	Acked         uint64 `protobuf:"varint,15,opt,name=acked,proto3" json:"acked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +154,15 @@ func (x *ReplicaMessage) GetAlive() bool {
 	return false
 }
 
+func (x *ReplicaMessage) GetForked() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*ReplicaMessage_Forked); ok {
+			return x.Forked
+		}
+	}
+	return 0
+}
+
 func (x *ReplicaMessage) GetLeast() *LogPosition {
 	if x != nil {
 		return x.Least
@@ -193,6 +205,13 @@ func (x *ReplicaMessage) GetBrisk() bool {
 	return false
 }
 
+func (x *ReplicaMessage) GetAcked() uint64 {
+	if x != nil {
+		return x.Acked
+	}
+	return 0
+}
+
 type isReplicaMessage_Body interface {
 	isReplicaMessage_Body()
 }
@@ -228,6 +247,11 @@ type ReplicaMessage_Alive struct {
 	Alive bool `protobuf:"varint,12,opt,name=alive,proto3,oneof"`
 }
 
+type ReplicaMessage_Forked struct {
+	// Forked is the term in which the sender leads, and has found that the receiver's log is not its own.
+	Forked uint64 `protobuf:"varint,14,opt,name=forked,proto3,oneof"`
+}
+
 func (*ReplicaMessage_Raft) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Probe) isReplicaMessage_Body() {}
@@ -241,6 +265,8 @@ func (*ReplicaMessage_Chunk) isReplicaMessage_Body() {}
 func (*ReplicaMessage_Resigned) isReplicaMessage_Body() {}
 
 func (*ReplicaMessage_Alive) isReplicaMessage_Body() {}
+
+func (*ReplicaMessage_Forked) isReplicaMessage_Body() {}
 
 // LogPosition names a log entry. Positions are ordered by term, then index.
 type LogPosition struct {
@@ -671,7 +697,7 @@ var File_tutti_wire_replica_proto protoreflect.FileDescriptor
 const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/replica.proto\x12\n" +
-	"tutti.wire\"\xdb\x03\n" +
+	"tutti.wire\"\x8b\x04\n" +
 	"\x0eReplicaMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x121\n" +
 	"\x05probe\x18\x02 \x01(\v2\x19.tutti.wire.RecoveryProbeH\x00R\x05probe\x124\n" +
@@ -679,7 +705,8 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x05fetch\x18\x04 \x01(\v2\x19.tutti.wire.SnapshotFetchH\x00R\x05fetch\x121\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x19.tutti.wire.SnapshotChunkH\x00R\x05chunk\x12\x1c\n" +
 	"\bresigned\x18\x06 \x01(\x04H\x00R\bresigned\x12\x16\n" +
-	"\x05alive\x18\f \x01(\bH\x00R\x05alive\x12-\n" +
+	"\x05alive\x18\f \x01(\bH\x00R\x05alive\x12\x18\n" +
+	"\x06forked\x18\x0e \x01(\x04H\x00R\x06forked\x12-\n" +
 	"\x05least\x18\a \x01(\v2\x17.tutti.wire.LogPositionR\x05least\x12\x12\n" +
 	"\x04full\x18\b \x01(\bR\x04full\x12\x14\n" +
 	"\x05stall\x18\t \x01(\x03R\x05stall\x12\x1d\n" +
@@ -687,7 +714,8 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"write_time\x18\n" +
 	" \x01(\x03R\twriteTime\x12\x18\n" +
 	"\acallers\x18\v \x03(\rR\acallers\x12\x14\n" +
-	"\x05brisk\x18\r \x01(\bR\x05briskB\x06\n" +
+	"\x05brisk\x18\r \x01(\bR\x05brisk\x12\x14\n" +
+	"\x05acked\x18\x0f \x01(\x04R\x05ackedB\x06\n" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
@@ -770,6 +798,7 @@ func file_tutti_wire_replica_proto_init() {
 		(*ReplicaMessage_Chunk)(nil),
 		(*ReplicaMessage_Resigned)(nil),
 		(*ReplicaMessage_Alive)(nil),
+		(*ReplicaMessage_Forked)(nil),
 	}
 	file_tutti_wire_replica_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}

@@ -171,6 +171,8 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 		if n.follows(p.id, body.Resigned) {
 			n.loseLeader()
 		}
+	case *wire.ReplicaMessage_Forked:
+		n.dropFork(p.id, body.Forked)
 	case *wire.ReplicaMessage_Raft:
 		m := &raftpb.Message{}
 		if n.raft != nil && proto.Unmarshal(body.Raft, m) == nil && m.GetFrom() == p.id {
@@ -199,7 +201,7 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 			m.Commit = nil
 		}
 	case raftpb.MsgAppResp:
-		if n.leadership != nil && m.GetTerm() == n.leadership.term && !n.admitAck(m) {
+		if n.leadership != nil && m.GetTerm() == n.leadership.term && (n.refuseFork(m, wrapper.Acked) || !n.admitAck(m)) {
 			return
 		}
 	case raftpb.MsgHeartbeatResp:
@@ -259,6 +261,8 @@ func (n *Node) sendRaft(m *raftpb.Message) {
 	msg := &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Raft{Raft: encoded}}
 	if kind := m.GetType(); kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
 		msg.Least = n.least()
+	} else if isAck(m) {
+		msg.Acked, _ = n.store.Term(m.GetIndex())
 	}
 	n.send(m.GetTo(), msg)
 }
