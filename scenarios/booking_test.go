@@ -324,8 +324,7 @@ func TestABookingIsAcceptedBehindALongQueue(t *testing.T) {
 	s.wantRefused(booking("taken", "bea", 30*hour, 600, on("a", 8)), connect.CodeFailedPrecondition, "too few nodes")
 }
 
-// The booking may have any 5 of the 6 nodes, and must leave the one that the higher job has reserved.
-func TestABookingBehindALongQueueLeavesAHigherJobItsKindOfNode(t *testing.T) {
+func stageOfKinds(t *testing.T) *stage {
 	t.Parallel()
 	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 60\n[[cluster]]\nname = 'a'\n"
 	for _, kind := range []string{"'a[1-4]'\nfeatures = ['bulk']", "'a5'\nfeatures = ['fast']", "'a6'\ngpus = 1"} {
@@ -335,7 +334,44 @@ func TestABookingBehindALongQueueLeavesAHigherJobItsKindOfNode(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := stageOf(t, config, sim.Options{})
+	return stageOf(t, config, sim.Options{})
+}
+
+func TestABookingOfOneKindOfNodeIsPlannedAndAcceptedBehindAQueue(t *testing.T) {
+	s := stageOfKinds(t)
+	queue := ranked(2, job("queue", "nick", 60, on("a", 1)))
+	queue.Tasks = 300
+	s.send(0, queue)
+	s.RunUntil(9)
+	gpu := booking("gpu", "bea", 30*day, hour, trace.Piece{Cluster: "a", Nodes: 1, GPUs: 1})
+	if plan := ask[*tuttiv1.PlanResponse](s, parent, &tuttiv1.PlanRequest{Spec: gpu.Spec(s.Zero())}); !plan.Promisable {
+		t.Errorf("its plan is %v", plan)
+	}
+	s.send(10, gpu)
+	s.wantAt(20, "gpu", tuttiv1.State_STATE_PROMISED)
+}
+
+// A window divides the nodes anew, at each moment from the booking's ask to its hold.
+func TestABookingBehindALongQueueBearsANewWindow(t *testing.T) {
+	s := stageOfKinds(t)
+	queue := ranked(2, job("queue", "nick", 60, on("a", 1)))
+	queue.Tasks = 15_000
+	s.send(0, queue)
+	for i := range 20 {
+		at, id := float64(10+i), fmt.Sprint("b", i)
+		s.send(at, booking(id, "bea", float64(30+i)*day, 600, on("a", 5)))
+		s.RunUntil(at + float64(i)*0.0001)
+		from := s.Zero().Seconds() + 100*day
+		window := &tuttiv1.Window{Name: "w", Nodes: "a1", From: from, Until: from + hour}
+		ask[*tuttiv1.MaintainResponse](s, "a", &tuttiv1.MaintainRequest{Window: window})
+		s.wantAt(at+0.5, id, tuttiv1.State_STATE_PROMISED)
+		ask[*tuttiv1.MaintainResponse](s, "a", &tuttiv1.MaintainRequest{Window: window, Remove: true})
+	}
+}
+
+// The booking may have any 5 of the 6 nodes, and must leave the one that the higher job has reserved.
+func TestABookingBehindALongQueueLeavesAHigherJobItsKindOfNode(t *testing.T) {
+	s := stageOfKinds(t)
 	s.send(0, ranked(9, from(30*day, job("high", "yan", hour, trace.Piece{Cluster: "a", Nodes: 1, Features: []string{"fast"}}))))
 	queue := ranked(2, job("queue", "nick", 60, on("a", 1)))
 	queue.Tasks = 15_000

@@ -53,10 +53,10 @@ func asRequeued(spec *wire.Part) *wire.Part {
 	return spec
 }
 
-// quoteBookingLater answers an ask that no pass has reached from a plan in the background. To put it off would refuse it.
-func (p *Planner) quoteBookingLater(pt *part) {
-	q, session, now := &wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job}, p.parts.session, int64(p.env.Now())
-	p.become(pt, deferred)
+// quoteBookingLater answers an ask of which no pass is sure from a plan in the background. To put it off would refuse it.
+func (p *Planner) quoteBookingLater(pt *part, ask *wire.Ask) {
+	q, session, now := &wire.Quote{Id: ask.Id, Job: pt.spec.Job}, p.parts.session, int64(p.env.Now())
+	divisions := p.divisions
 	snapshot, at := p.Snapshot(now), int64(NoRoom)
 	// Like any quoted view, this is the plan at the part's rank without what yields to it.
 	var view *plan.Timeline
@@ -76,7 +76,11 @@ func (p *Planner) quoteBookingLater(pt *part) {
 			}
 		}
 	}, func() {
-		if session != p.parts.session || p.parts.byJob[pt.ID] != pt {
+		switch {
+		case session != p.parts.session || !ask.Dry && p.parts.byJob[pt.ID] != pt:
+			return
+		case divisions != p.divisions && !ask.Dry:
+			p.quoteBookingLater(pt, ask) // The view is of lots that are gone.
 			return
 		}
 		if at >= 0 {

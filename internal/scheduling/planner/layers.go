@@ -90,6 +90,10 @@ func (p *Planner) Vacate(take []int32, until int64) {
 func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 	p.layers = newLayers(count, lots, closed)
 	p.pace.divide(count)
+	p.divisions++
+	for _, pt := range p.parts.bookings {
+		pt.view = nil
+	}
 	for _, f := range p.index.families { //nolint:gocritic // each is by itself
 		f.divide(lots)
 	}

@@ -65,6 +65,9 @@ type Planner struct {
 	policy *site.Policy
 
 	layers
+	// divisions counts the calls of Divide.
+	divisions int
+
 	parts    parts
 	holds    holds
 	absences absences

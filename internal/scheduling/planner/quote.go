@@ -95,8 +95,6 @@ func (p *pass) putOffAsks() {
 			}
 			p.sendQuote(pt, found.Quote)
 			p.planner.become(pt, offered)
-		case pt.spec.Booked && !pt.ask.Dry:
-			p.planner.quoteBookingLater(pt)
 		default:
 			p.putOff(pt, leftOut)
 		}
@@ -185,6 +183,15 @@ func (p *pass) quoteAndPin(pt *part, at, last int64) {
 // putOff tells the parent that a part's turn has not come. at is the part's
 // earliest start, if the pass has found it.
 func (p *pass) putOff(pt *part, at int64) {
+	if pt.spec.Booked && (at == leftOut || len(p.cutoffs) > 0) {
+		if pt.ask.Dry {
+			p.planner.become(pt, awaitingPartners)
+		} else {
+			p.planner.become(pt, deferred)
+		}
+		p.planner.quoteBookingLater(pt, pt.ask)
+		return
+	}
 	q := &wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job}
 	start, reason := p.planner.host.RoughEstimate(&pt.Entry)
 	switch {
