@@ -40,7 +40,9 @@ The mirror image was there too: a script that thawed first used up its limit wai
 would take the SIGTERM from tasks whose script has truly timed out, and does nothing for a script whose tasks froze first.
 
 **Fix.** Two minutes before its fence, a script's watchdog compares fences with its other nodes, and all take the earliest. An earlier fence is always safe. One that is over two minutes earlier is not from the same outage,
-and is ignored. Any later renewal undoes it. Nodes that cannot reach each other either still freeze apart, but no step gets through to them anyway.
+and is ignored. Any later renewal undoes it. Nodes that cannot reach each other either still freeze apart. We thought that harmless, since no step gets through to them, and took the two known issues out.
+A second reader, a model, showed on real watchdogs that such a node still times out while the script has time in hand. No word can pass between them then, so they cannot agree, and both are known issues again.
+The cut case of `TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst` and `TestKnownALateScriptsTasksAreStoppedEarlyOnANodeThatIsCutOff` are expected to fail.
 
 **Tests.** `TestAJobsNodesFreezeTogetherInAnOutage`, `TestOnlyANearFenceIsSharedAndOnlyUntilARenewal`.
 

@@ -45,7 +45,7 @@ var bugs = []bug{
 	{"quotes are weighed before the submission is saved", "scheduling/parent/negotiate.go", "w.phase = filing", "w.phase = quoting"},
 	{"a move is committed before it is saved", "scheduling/parent/negotiate.go", "send := p.env.Send", "send := p.env.Advise"},
 	{"an unsaved decision keeps its holds", "scheduling/parent/negotiate.go", "pt.report.GetRevision() == 0", "true"},
-	{"clusters keep the old priority", "scheduling/parent/priority.go", "pt.wire.Priority = priority", ""},
+	{"clusters keep the old priority", "scheduling/parent/priority.go", "pt.wire.Priority = core.Ranked(priority)", ""},
 	{"a partial start is free", "scheduling/jobspec/summary.go", "return run.GetNodeSeconds()", "return 0"},
 	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "s.agent.lostAt.Sub(start)", "time.Hour+start.Sub(start)"},
 	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.runs[r.ID] = r", "f.runs[r.ID], row.NodeSeconds = r, 0"},
@@ -72,14 +72,13 @@ var bugs = []bug{
 func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, b := range bugs {
 		t.Run(b.name, func(t *testing.T) {
-			program, seed, out := build(t, b), uint64(0), []byte(nil)
-			caught := slices.ContainsFunc([][2]int{{focusedSeeds, 500}, {1, 10000}}, func(seeds [2]int) bool {
-				// It exits non-zero when it finds the bug, and the output tells either way.
-				out, _ = exec.Command(program, "explore", "--first", fmt.Sprint(seeds[0]), "--seeds", fmt.Sprint(seeds[1]), "--max-failures", "1").Output()
-				_, err := fmt.Sscanf(string(out), "FAIL tutti explore --seed %d", &seed)
-				return err == nil
-			})
-			if !caught {
+			first, seeds, seed := 1, 10000, uint64(0)
+			if b.name == "a short booking keeps nothing" { // Only a narrow seed has one.
+				first, seeds = focusedSeeds, 500
+			}
+			// It exits non-zero when it finds the bug, and the output tells either way.
+			out, _ := exec.Command(build(t, b), "explore", "--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds), "--max-failures", "1").Output()
+			if _, err := fmt.Sscanf(string(out), "FAIL tutti explore --seed %d", &seed); err != nil {
 				t.Fatalf("not caught:\n%s", out)
 			}
 			if err := Run(seed, nil).Err; err != nil {

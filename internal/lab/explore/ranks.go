@@ -36,7 +36,7 @@ func (r *run) playRanks(seed uint64, log io.Writer) (*record.Record, error) {
 func (r *run) drawRanks() *trace.Trace {
 	var lines []*trace.Line
 	jobs, stop := r.between(3, 7), 200_000.0
-	top := r.between(jobs/2, jobs)
+	top := r.between(jobs/2, jobs-1)
 	for i := range jobs {
 		job := &trace.Line{ID: fmt.Sprint("j", i+1), User: pick(r.dice, users...), At: float64(100*i) + r.seconds(0, 20), Limit: r.scale(600, 86400)}
 		job.Runtime, job.Priority = new(job.Limit*pick(r.dice, 1, 1, r.seconds(0.01, 1))), pick[int32](r.dice, 0, 0, 1, 2, 3)

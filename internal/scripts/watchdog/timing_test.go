@@ -1,11 +1,16 @@
 package watchdog
 
 import (
+	"fmt"
+	"net"
 	"strconv"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -79,4 +84,65 @@ func TestOnlyANearFenceIsSharedAndOnlyUntilARenewal(t *testing.T) {
 			t.Fatalf("after %+v it is at %d", change, f.At)
 		}
 	}
+}
+
+// outOfReach returns an endpoint's twin that never answers.
+func (r *rig) outOfReach(endpoint *wire.Endpoint) *wire.Endpoint {
+	mute, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		r.Fatal(err)
+	}
+	r.Cleanup(func() { mute.Close() })
+	endpoint = proto.CloneOf(endpoint)
+	endpoint.Address = mute.Addr().String()
+	return endpoint
+}
+
+func TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst(t *testing.T) {
+	for _, cut := range []bool{false, true} {
+		t.Run(strconv.FormatBool(cut), func(t *testing.T) {
+			r := newRig(t, awaitsEnd)
+			// The limit lies between the two fences.
+			r.order.Fence, r.order.Task.Limit = int64(Now().Add(10*time.Second)), int64(25*time.Second)
+			other := r.another(0)
+			endpoint := other.standBy()
+			if cut {
+				endpoint = r.outOfReach(endpoint)
+			}
+			r.lead(endpoint)
+			other.renew(75*time.Second, 0)
+			other.scripts.Extend(&wire.ExtendShare{Share: r.order.Share, Lease: 1})
+			other.await(func(s *wire.ShareState) bool { return s.Lease == 1 })
+			r.renew(15*time.Second, 0)
+			r.await(func(s *wire.ShareState) bool { return s.FrozenAt > r.order.Fence })
+			time.Sleep(core.Time(r.state.Started + r.order.Task.Limit).Add(time.Second).Sub(Now()))
+			for _, node := range []*rig{other, r} {
+				node.renew(time.Hour, time.Hour)
+				node.await(func(s *wire.ShareState) bool { return s.FrozenAt == 0 })
+			}
+			var wrong error
+			if other.state.Stopped != 0 || r.state.Stopped != 0 {
+				wrong = fmt.Errorf("the script has time in hand, and they are %v and %v", r.state, other.state)
+			}
+			if cut {
+				knownbug.Expect(t, "a freeze in a job's last minute", wrong)
+			} else if wrong != nil {
+				t.Error(wrong)
+			}
+		})
+	}
+}
+
+func TestKnownALateScriptsTasksAreStoppedEarlyOnANodeThatIsCutOff(t *testing.T) {
+	r := newRig(t, awaitsEnd)
+	r.order.Task.Limit = int64(15 * time.Second)
+	other := r.another(0)
+	endpoint := other.standBy()
+	time.Sleep(2 * time.Second)
+	r.lead(r.outOfReach(endpoint))
+	var wrong error
+	if left := r.state.Started + r.order.Task.Limit - other.awaitEnd(wire.Outcome_OUTCOME_TIMEOUT).Stopped; left > 0 {
+		wrong = fmt.Errorf("they were stopped with %v of the limit left", time.Duration(left))
+	}
+	knownbug.Expect(t, "a late script's tasks are stopped early", wrong)
 }

@@ -94,7 +94,8 @@ func TestUpAndInitClaimTheirPorts(t *testing.T) {
 	expect(t, 0, "Stopped 6 processes", "down", "--dir", dirs[1])
 	var claimed []string
 	for _, link := range must(filepath.Glob(filepath.Join(cache, "tutti", "ports", "*"))) {
-		if dir, _ := os.Readlink(link); slices.Contains(dirs, dir) {
+		// Any claim that leads into this test's folders is its own, and no claim may be relative.
+		if dir, err := os.Readlink(link); err == nil && (!filepath.IsAbs(dir) || strings.HasPrefix(dir, filepath.Dir(dirs[0])+"/")) {
 			claimed = append(claimed, dir)
 		}
 	}

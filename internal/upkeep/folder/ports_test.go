@@ -78,4 +78,7 @@ func TestASiteNeedsNoCache(t *testing.T) {
 	if block := stoppedSite(t, Folder(t.TempDir()), siteAt(usualPort)); claimed(block) {
 		t.Errorf("%d is claimed, with nowhere to keep a claim", block)
 	}
+	if got := slices.Collect(unclaimedFirst([]int{usualPort, 0})); !slices.Equal(got, []int{usualPort, 0}) {
+		t.Errorf("with no cache, a new site may choose from %v", got)
+	}
 }
