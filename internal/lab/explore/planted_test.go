@@ -59,7 +59,7 @@ var bugs = []bug{
 	{"a silent job is shown as running", "scheduling/child/unknown.go", "jobspec.Unknown(run.Status, c.env.Now())", "jobspec.Unknown(run.Status, 0)"},
 	{"a silent workflow is shown as running", "scheduling/parent/unknown.go", "of := jobspec.Unknown(run, now)", "of := jobspec.Unknown(run, now-now)"},
 	{"a waiting workflow reserves nothing", "scheduling/planner/joint.go", "from := m.Start", "from := int64(plan.Never)"},
-	{"a joint start is an hour late", "scheduling/planner/joint.go", "from -= int64(core.ArmAhead)", "from += int64(1800 * core.ArmAhead)"},
+	{"a joint start is an hour late", "scheduling/planner/joint.go", "from -= pt.Lead()", "from += int64(1800 * core.ArmAhead)"},
 	{"an absent node is gone at once", "scheduling/planner/absence.go", "ShortAbsence = 12 * time.Minute", "ShortAbsence = time.Second"},
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
 	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
