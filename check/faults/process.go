@@ -134,20 +134,35 @@ func replace(folder, from string) error {
 func (p *process) signalWatchdogs(signal syscall.Signal, all bool) error {
 	procs, err := procfs.AllProcs()
 	var found []int
-	children := map[int][]int{}
+	children, born := map[int][]int{}, map[int]uint64{}
 	for _, proc := range procs {
 		// One that cannot be read has just ended.
 		if stat, err := proc.Stat(); err == nil {
-			children[stat.PPID] = append(children[stat.PPID], proc.PID)
+			children[stat.PPID], born[proc.PID] = append(children[stat.PPID], proc.PID), stat.Starttime
 		}
 		if args, _ := proc.CmdLine(); len(args) == 3 && args[1] == "watchdog" && filepath.Dir(args[2]) == p.data() {
 			found = append(found, proc.PID)
 		}
 	}
 	for i := 0; i < len(found); i++ {
-		if _ = syscall.Kill(found[i], signal); all {
-			found = append(found, children[found[i]]...)
+		signalIfBorn(found[i], born[found[i]], signal)
+		for _, child := range children[found[i]] {
+			// An older one is the child of an earlier process with that id.
+			if all && born[child] >= born[found[i]] {
+				found = append(found, child)
+			}
 		}
 	}
 	return err
+}
+
+// signalIfBorn spares a process or thread that has been given the id since, as happens within a sweep on a busy machine.
+func signalIfBorn(pid int, born uint64, signal syscall.Signal) {
+	target, _ := os.FindProcess(pid) // It cannot fail on Linux, and holds on to whichever has the id now.
+	defer target.Release()           //nolint:errcheck // It only closes a descriptor.
+	if proc, err := procfs.NewProc(pid); err == nil {
+		if stat, err := proc.Stat(); err == nil && stat.Starttime == born {
+			_ = target.Signal(signal) // It may have just ended.
+		}
+	}
 }
