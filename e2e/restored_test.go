@@ -179,3 +179,23 @@ func TestGoingOnFromOneOldDiskGivesNoIDTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	s.terminate("ash-replica-3")
+	s.running(s.spec(1, time.Hour, "sleep 1000"))
+	for _, n := range []string{"1", "2"} {
+		s.terminate("ash-replica-" + n)
+		check(t, os.RemoveAll(s.process("ash-replica-"+n).Data()))
+	}
+	for n, trust := range map[string]string{"1": "true", "2": "true", "3": "false"} {
+		replica := sh.command("replica", "ash", n, "--trust-disk="+trust)
+		check(t, replica.Start())
+		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
+	}
+	s.submit(simulated(4, time.Hour, "ash"))
+	sh.run(0, "restart")
+	if class := must(s.client.Status(s.ctx, "ash"))(t).Classes[0]; class.Busy != 1 || class.Down != 0 {
+		t.Errorf("its nodes are %v", class)
+	}
+}

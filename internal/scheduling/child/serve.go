@@ -166,7 +166,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 		Held:     int32(len(c.planner.Placed())),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
-	down, drained, unknown := c.fleet.Down(), c.fleet.Drained(), c.fleet.Unknown()
+	down, drained, unknown, strays := c.fleet.Down(), c.fleet.Drained(), c.fleet.Unknown(), c.fleet.Strays()
 	for rank := range c.cluster.Classes {
 		i := c.cluster.ByScarcity(rank)
 		class := c.cluster.Classes[i]
@@ -174,8 +174,8 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 			continue
 		}
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
-			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i], Down: down[i] - unknown[i], Drained: drained[i],
-			Unknown: unknown[i], Attributes: class.Attributes(),
+			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i] + strays[i], Down: down[i] - unknown[i] - strays[i],
+			Drained: drained[i], Unknown: unknown[i], Attributes: class.Attributes(),
 		})
 	}
 	if !c.fleet.Settled() {

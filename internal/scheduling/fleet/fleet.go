@@ -192,6 +192,23 @@ func (f *Fleet) Down() []int32 {
 	return down
 }
 
+// Strays returns, for each class, those of the Down nodes that are up, and run a job which this scheduler does not know of.
+func (f *Fleet) Strays() []int32 {
+	counts := make([]int32, len(f.taken))
+	for i := range f.agents {
+		if len(f.agents[i].strays) == 0 {
+			continue
+		}
+		for _, node := range f.cluster.Agents[i].Nodes {
+			use, state, n := &f.pool.nodes[node], f.State(node), f.cluster.Nodes[node]
+			if use.stray && use.share == nil && use.drained == "" && !state.Down && !state.Unknown && !n.Removed {
+				counts[n.Class]++
+			}
+		}
+	}
+	return counts
+}
+
 // Unknown returns, for each class, those of the Down nodes whose agents this leader is still to hear from.
 func (f *Fleet) Unknown() []int32 {
 	counts := make([]int32, len(f.taken))
