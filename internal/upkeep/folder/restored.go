@@ -18,6 +18,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
 	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/parent"
 )
 
@@ -25,6 +26,17 @@ import (
 type Mark struct {
 	At   time.Time
 	Last uint64
+}
+
+// least returns a number that every scheduler reached in the restore that left this mark. Since format 4 all go on from
+// one number, which is that of the date unless earlier ones were ahead of it. Before, each was moved on from its own count.
+func (m Mark) least() uint64 {
+	const longestRestore, mostJobs = time.Hour, 1_000_000_000
+	at := core.Time(m.At.UnixNano())
+	if jobspec.NumberAt(at.Add(-longestRestore)) <= m.Last && m.Last <= jobspec.NumberAt(at) {
+		return m.Last
+	}
+	return m.Last - min(m.Last, mostJobs)
 }
 
 // RestoredFile returns the path of the record of the last restore.
@@ -79,7 +91,7 @@ func (f Folder) LeastDescent(s *site.Site, credential *pki.Credential) *wire.Des
 	least, group := &wire.Descent{Restore: credential.Restore}, credential.Addr.Group
 	last, err := f.LastRestore()
 	if cluster := s.Group(group); err == nil && int64(credential.Generation) >= last.At.Unix() && (cluster == nil || !cluster.Added) {
-		least.Committed = last.Last
+		least.Committed = last.least()
 	}
 	return least
 }
