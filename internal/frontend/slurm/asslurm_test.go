@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -40,5 +41,24 @@ func TestRequeuedRunsAreSoughtFromMidnight(t *testing.T) {
 	now := time.Unix(noon, 0)
 	if p, err := periodOf(&selection{states: []state{requeued}}, "", "now", now); err != nil || p.from != noon-12*3600 {
 		t.Errorf("the period is %v, %v", p, err)
+	}
+}
+
+func TestAccountsThatDifferOnlyInCaseAreKeptApart(t *testing.T) {
+	upper, lower := queued(1001, "basalt:1", 0), queued(2001, "basalt:1", 0)
+	upper.Account, lower.Account = "Bio", "bio"
+	r := newRig(t, upper, lower)
+	r.prints("squeue -h -o %i -A Bio", "1001")
+	r.cancels("-A Bio", 1001)
+	r.cancels("-A Bio,bio", 1001, 2001)
+	r.fails("scancel -A BIO", 1, `some have "bio"`)
+}
+
+func TestEachPartitionHasItsOwnTimeLimit(t *testing.T) {
+	r := newRig(t)
+	r.maxLimits = map[int]float64{2: 3600}
+	r.prints("sinfo -h -o %R|%l", "basalt|7-00:00:00", "corvid|1:00:00")
+	if out, _, _ := r.run("scontrol show partition"); strings.Count(out, "MaxTime=01:00:00") != 1 {
+		t.Errorf("it shows\n%s", out)
 	}
 }

@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +25,7 @@ func init() { time.Local = time.UTC }
 
 // A rig is a scripted site with the clusters basalt and corvid, called by ann.
 type rig struct {
+	maxLimits map[int]float64
 	*testing.T
 	jobs []*tuttiv1.Summary
 	// nodes gives each cluster's.
@@ -84,7 +86,7 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 	case *tuttiv1.SubmitRequest:
 		return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: core.JobID(1, uint64(slices.Index(r.keys, request.Spec.Key)+1))}}, nil
 	case *tuttiv1.StatusRequest:
-		return &tuttiv1.StatusResponse{MaxLimit: 7 * 24 * 3600}, nil
+		return &tuttiv1.StatusResponse{MaxLimit: cmp.Or(r.maxLimits[call.Group], 7*24*3600)}, nil
 	case *tuttiv1.ShareRequest:
 		return &tuttiv1.ShareResponse{Standings: []*tuttiv1.Standing{{Account: "lab", User: "ann"}, {Account: "other", User: "bob"}}}, nil
 	case *tuttiv1.NodesRequest:

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -76,9 +77,16 @@ func (change limitChange) limitFor(ctx context.Context, c *client.Client, id uin
 	case change.sign != 0:
 		return job.Summary.Limit + change.sign*change.amount.Seconds(), nil
 	}
-	// UNLIMITED is the longest that the site allows.
-	status, err := c.Status(ctx, job.Spec.Pieces[0].Cluster)
-	return status.GetMaxLimit(), err
+	// UNLIMITED is the longest that all its clusters allow.
+	var clusters []string
+	for _, piece := range job.Spec.Pieces {
+		clusters = append(clusters, piece.Cluster)
+	}
+	limits, err := longestLimits(ctx, c, clusters)
+	if err != nil {
+		return 0, err
+	}
+	return slices.Min(limits), nil
 }
 
 func limitsDiffer(job *tuttiv1.Job) bool {

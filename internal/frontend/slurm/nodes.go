@@ -103,14 +103,35 @@ func grouped(nodes []node, named bool, key func(*group) string) (groups []*group
 }
 
 // partitions returns the nodes in a scope, and the longest time limit that the site allows.
-func (c *command) partitions(ctx context.Context, s *scope) ([]node, float64, error) {
+func (c *command) partitions(ctx context.Context, s *scope) ([]node, map[string]float64, error) {
 	if err := s.settle(ctx, c); err != nil || !s.everywhere() && len(s.clusters) == 0 {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	nodes, err := c.nodes(ctx, s.clusters)
 	if err != nil || len(nodes) == 0 {
-		return nil, 0, err
+		return nil, nil, err
 	}
-	status, err := c.Status(ctx, nodes[0].cluster)
-	return nodes, status.GetMaxLimit(), err
+	var clusters []string
+	for _, n := range nodes {
+		clusters = append(clusters, n.cluster)
+	}
+	clusters = slices.Compact(clusters)
+	longest, err := longestLimits(ctx, c.Client, clusters)
+	limits := map[string]float64{}
+	for i, limit := range longest {
+		limits[clusters[i]] = limit
+	}
+	return nodes, limits, err
+}
+
+// longestLimits returns the longest time limit of each of some clusters.
+func longestLimits(ctx context.Context, c *client.Client, clusters []string) ([]float64, error) {
+	limits, err := client.Each(ctx, c, clusters, func(ctx context.Context, cluster string) ([]float64, error) {
+		status, err := c.Status(ctx, cluster)
+		return []float64{status.GetMaxLimit()}, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return limits, nil
 }

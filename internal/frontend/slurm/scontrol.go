@@ -119,7 +119,7 @@ func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) erro
 }
 
 func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) error {
-	nodes, limit, err := c.partitions(ctx, s)
+	nodes, limits, err := c.partitions(ctx, s)
 	w := &records{oneLine: oneLine}
 	for _, g := range grouped(nodes, false, func(g *group) string { return g.cluster }) {
 		isDefault := "NO"
@@ -131,7 +131,7 @@ func (c *command) showPartitions(ctx context.Context, s *scope, oneLine bool) er
 		w.line("PartitionName", g.cluster)
 		w.line("AllowGroups", "ALL", "AllowAccounts", "ALL", "AllowQos", "ALL")
 		w.line("AllocNodes", "ALL", "Default", isDefault, "QoS", "N/A")
-		w.line("MaxNodes", "UNLIMITED", "MaxTime", fully(limit), "MinNodes", "0", "MaxCPUsPerNode", "UNLIMITED")
+		w.line("MaxNodes", "UNLIMITED", "MaxTime", fully(limits[g.cluster]), "MinNodes", "0", "MaxCPUsPerNode", "UNLIMITED")
 		w.line("Nodes", g.hosts())
 		w.line("OverSubscribe", "EXCLUSIVE", "PreemptMode", "OFF")
 		w.line("State", "UP", "TotalCPUs", strconv.Itoa(cpus), "TotalNodes", strconv.Itoa(len(g.members)))

@@ -36,11 +36,11 @@ func (c *command) sinfo(ctx context.Context) error {
 		return err
 	}
 	return c.connected(ctx, func(ctx context.Context) error {
-		nodes, limit, err := c.partitions(ctx, &s)
+		nodes, limits, err := c.partitions(ctx, &s)
 		if err != nil {
 			return err
 		}
-		all := nodeFields(c.ClusterNames(), limit)
+		all := nodeFields(c.ClusterNames(), limits)
 		format, sort := usualNodeFormat(style.long, *summary, *apart, *reasons)
 		l, err := queueLayout(c, style, all, format)
 		if err != nil {
@@ -113,7 +113,7 @@ func nodeFilter(nodeLists, states list) (func(node) bool, error) {
 }
 
 // nodeFields stars the first cluster as the default partition.
-func nodeFields(clusters []string, limit float64) fields[group] {
+func nodeFields(clusters []string, limits map[string]float64) fields[group] {
 	byCluster := func(g *group) float64 { return float64(slices.Index(clusters, g.cluster)) }
 	byState := func(g *group) float64 { return float64(g.rank()) }
 	tally := func(format string, amount func(node) int) func(*group) string {
@@ -150,7 +150,7 @@ func nodeFields(clusters []string, limit float64) fields[group] {
 		word("b features_act", "ACTIVE_FEATURES", 0, features),
 		word("G Gres", "GRES", 0, func(g *group) string { return g.gpus(true) }),
 		word("GresUsed", "GRES_USED", 0, func(g *group) string { return g.gpus(g.Busy) }),
-		word("l Time", "TIMELIMIT", whole, func(*group) string { return briefly(limit) }),
+		word("l Time", "TIMELIMIT", whole, func(g *group) string { return briefly(limits[g.cluster]) }),
 		fixed[group]("a Available", "AVAIL", "up"),
 		fixed[group]("s Size", "JOB_SIZE", "1-infinite"), fixed[group]("r Root", "ROOT", "no"), fixed[group]("g Groups", "GROUPS", "all"),
 		fixed[group]("h OverSubscribe", "OVERSUBSCRIBE", "EXCLUSIVE"), fixed[group]("w Weight", "WEIGHT", "1"),
