@@ -164,7 +164,9 @@ func (p *player) ownOutput(ask *record.Ask) string { return filepath.Join(p.Note
 func (p *player) seen(jobs ...*tuttiv1.Summary) (all []record.Seen) {
 	for _, job := range jobs {
 		state := strings.ToLower(strings.TrimPrefix(job.GetState().String(), "STATE_"))
-		all = append(all, p.sighting(job.GetId(), job.GetArrayId(), job.GetName(), state, job.GetStart()))
+		one := p.sighting(job.GetId(), job.GetArrayId(), job.GetName(), state, job.GetStart())
+		one.InDoubt = job.GetCause() == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES && strings.Contains(job.GetReason(), "may have completed")
+		all = append(all, one)
 	}
 	return all
 }

@@ -87,6 +87,7 @@ func (p *player) settle() {
 			break
 		}
 		p.cancelStrays(answer.Jobs)
+		p.releaseInDoubt(answer.Jobs)
 	}
 	busy := func(cluster string) bool {
 		answer := p.call(p.admin, record.Call{Op: record.Status, Via: record.Go, Groups: []string{cluster}})
@@ -96,6 +97,16 @@ func (p *player) settle() {
 		time.Sleep(time.Second / 2)
 	}
 	record.Sleep(p.living, 2)
+}
+
+// releaseInDoubt runs again the jobs that may have completed, as their reason tells an owner to. A machine that is dead for good will never say.
+func (p *player) releaseInDoubt(queue []record.Seen) {
+	for _, job := range queue {
+		if job.InDoubt {
+			name := fmt.Sprint("in-doubt-", job.ID, "-", record.Now())
+			p.insist(p.admin, record.Call{Op: record.Release, Via: record.Go, Groups: []string{record.Groups[job.ID%1000]}, Name: name, ID: job.ID})
+		}
+	}
 }
 
 // readEnds records how every job ended, and the state that the site is left in.

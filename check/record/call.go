@@ -197,6 +197,8 @@ type Seen struct {
 	Array uint64 `json:"array,omitempty"`
 	// T is the promised start.
 	T float64 `json:"t,omitempty"`
+	// InDoubt says that its scheduler holds it, since it may have completed.
+	InDoubt bool `json:"in_doubt,omitempty"`
 	*Detail
 }
 
