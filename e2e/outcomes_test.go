@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -89,4 +90,41 @@ func TestAHetjobThatEndedInTimeCompletesThoughItsWatchdogIsPausedPastTheLimit(t 
 	s.await(id, "the other group's limit", func(job *tuttiv1.Job) bool { return job.Runs[1].Ended != 0 })
 	script.pids[1:].signal(s, syscall.SIGCONT)
 	s.completesOnce(id)
+}
+
+func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *testing.T) {
+	// The task names its node, and the process there that stands by.
+	const task = ` sh -c 'echo $SLURMD_NODENAME $(cut -d" " -f4 /proc/$PPID/stat)' >named; mv named other; until [ -e end ]; do sleep 0.1; done`
+	for kind, submit := range map[string]func(*site) uint64{
+		"a job":      func(s *site) uint64 { return s.submit(s.spec(2, time.Hour, signs+"srun -n1 -r1"+task)).Id },
+		"a workflow": func(s *site) uint64 { return s.submit(s.spec(2, time.Hour, signs+"srun -n1 -r1"+task, "true")).Id },
+		"a hetjob":   func(s *site) uint64 { return s.hetjob(1, time.Hour, signs+"srun --het-group=1"+task) },
+	} {
+		for then, attempts := range map[string]uint32{"returns": 1, "is declared dead": 2} {
+			t.Run(kind+" whose machine "+then, func(t *testing.T) {
+				s := newSiteFrom(t, machines("5s"))
+				id := submit(s)
+				words := strings.Fields(s.read("other"))
+				node, standing := words[0], pids(words[1:])
+				s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+				heal := must(s.Isolate(s.agentOf(node)))(t)
+				standing.signal(s, syscall.SIGSTOP)
+				s.touch("end")
+				job := s.await(id, "the attempt's end", func(job *tuttiv1.Job) bool { return job.Ended != 0 || job.Attempt > 1 })
+				if job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+					t.Fatalf("it is not held: %v", job)
+				}
+				if attempts == 1 {
+					standing.signal(s, syscall.SIGCONT)
+					check(t, heal())
+				} else {
+					cluster := s.Config.GroupName(s.agentOf(node).Group)
+					check(t, s.client.Drain(s.ctx, cluster, &tuttiv1.DrainRequest{Nodes: node, Dead: true}))
+				}
+				if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != attempts || s.ran(0, 2) != (attempts == 2) {
+					t.Errorf("job = %v", job)
+				}
+			})
+		}
+	}
 }

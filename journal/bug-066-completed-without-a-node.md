@@ -25,10 +25,4 @@ If all answer, no later loss counts. If not, the scheduler's evidence decides as
 
 **Cost.** A handshake for each other agent as a script exits, 64 at a time. The news of the exit waits for those, and for 1.5 s if a node says nothing.
 
-## What cannot hold together
-
-One case still runs again that the last release let stand: a machine that does not answer at the exit, and is neither heard nor reached before the next attempt.
-Take two jobs that run `ssh other work; echo done`, and whose other machines go silent for good at the same moment. In the first, the work had just finished, and a cable was pulled before its reply. In the second, the machine
-lost power before it had finished. Both scripts exit with 0, and every process that can still be asked has seen the same. Letting both stand is this bug, and running both again repeats the first.
-
-Whether the script had a step on that node is known, but would not settle it, as the example shows. So such a machine counts as a failed node, as it does if the script runs on for two minutes more. `no_requeue` makes the other choice of fault.
+A machine that does not answer at the exit, and is not heard afterwards, [has the job held](bug-1160-completed-beside-a-silent-machine.md).

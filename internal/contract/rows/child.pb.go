@@ -483,7 +483,7 @@ type ChildJob struct {
 	// Unheard then names the nodes.
 	Unheard string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// Late is the end of an earlier attempt, which was heard of while this one was being started.
-	// It ends the job if this one turns out to be a false start.
+	// It ends the job if this one turns out to be a false start. A lost one is kept only while it may have completed.
 	Late *ChildLateEnd `protobuf:"bytes,90,opt,name=late,proto3" json:"late,omitempty"`
 	// Began is the latest lost attempt that is known to have begun its work. If a row lacks it, all may be.
 	Began *uint32 `protobuf:"varint,91,opt,name=began,proto3,oneof" json:"began,omitempty"`

@@ -520,6 +520,8 @@ type FleetShare struct {
 	Unharmed bool `protobuf:"varint,130,opt,name=unharmed,proto3" json:"unharmed,omitempty"`
 	// Presumed is taken for its end while it is given up.
 	Presumed *wire.End `protobuf:"bytes,92,opt,name=presumed,proto3" json:"presumed,omitempty"`
+	// Dead says that an admin has declared its machine dead.
+	Dead bool `protobuf:"varint,96,opt,name=dead,proto3" json:"dead,omitempty"`
 	// Endpoint is saved like started. Opened is a time after which it was still found open.
 	Endpoint *wire.Endpoint `protobuf:"bytes,94,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	Opened   int64          `protobuf:"varint,95,opt,name=opened,proto3" json:"opened,omitempty"`
@@ -676,6 +678,13 @@ func (x *FleetShare) GetPresumed() *wire.End {
 		return x.Presumed
 	}
 	return nil
+}
+
+func (x *FleetShare) GetDead() bool {
+	if x != nil {
+		return x.Dead
+	}
+	return false
 }
 
 func (x *FleetShare) GetEndpoint() *wire.Endpoint {
@@ -1096,7 +1105,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xae\x04\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xc2\x04\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1115,7 +1124,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\astarted\x18Z \x01(\bR\astarted\x12\x18\n" +
 	"\astopped\x18[ \x01(\bR\astopped\x12\x1b\n" +
 	"\bunharmed\x18\x82\x01 \x01(\bR\bunharmed\x12+\n" +
-	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\x120\n" +
+	"\bpresumed\x18\\ \x01(\v2\x0f.tutti.wire.EndR\bpresumed\x12\x12\n" +
+	"\x04dead\x18` \x01(\bR\x04dead\x120\n" +
 	"\bendpoint\x18^ \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x16\n" +
 	"\x06opened\x18_ \x01(\x03R\x06opened\x12#\n" +
 	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\"\xb0\x01\n" +

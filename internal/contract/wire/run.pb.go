@@ -621,7 +621,10 @@ type RunStatus struct {
 	Unheard string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
 	// Fence is set while one of those may still be running it, and says until when. The next
 	// attempt may be planned for that time, but may start only once this is zero.
-	Fence         int64 `protobuf:"varint,42,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence int64 `protobuf:"varint,42,opt,name=fence,proto3" json:"fence,omitempty"`
+	// IfAlive is set while a loss is dated by their silence alone. It is the cause of the run's end if
+	// they lasted until they were given up.
+	IfAlive       *End `protobuf:"bytes,43,opt,name=if_alive,json=ifAlive,proto3" json:"if_alive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +862,13 @@ func (x *RunStatus) GetFence() int64 {
 	return 0
 }
 
+func (x *RunStatus) GetIfAlive() *End {
+	if x != nil {
+		return x.IfAlive
+	}
+	return nil
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1026,7 +1036,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xb9\x06\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xe5\x06\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1057,7 +1067,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06untold\x18G \x01(\bR\x06untold\x12-\n" +
 	"\asilence\x18( \x01(\v2\x13.tutti.wire.SilenceR\asilence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12\x14\n" +
-	"\x05fence\x18* \x01(\x03R\x05fenceB\x0f\n" +
+	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +
+	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAliveB\x0f\n" +
 	"\r_node_seconds\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
@@ -1112,12 +1123,13 @@ var file_tutti_wire_run_proto_depIdxs = []int32{
 	0,  // 6: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
 	0,  // 7: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
 	7,  // 8: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	12, // 9: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	5,  // 9: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	12, // 10: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }

@@ -176,6 +176,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.note(j, "requeued: "+lossOf(status))
 	jobspec.DateRequeue(row.History, status)
 	noteBegan(row, row.Attempt, status)
+	noteLate(row, row.Attempt, row.FalseStarts, status)
 	if !j.mayHaveRun(status) {
 		row.FalseStarts++
 	}
@@ -191,8 +192,8 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	// Its end has asked for no pass if its nodes were all drained.
 	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
-	if completedInDoubt(row) {
-		c.lobby.Untold(j.ID, jobspec.CompletedInDoubt)
+	if doubt := doubtAbout(row); doubt != "" {
+		c.lobby.Untold(j.ID, doubt)
 	} else if jobspec.CostsTry(status) {
 		c.lobby.LostTry(j.ID, lossOf(status), jobspec.RanFor(status))
 	}

@@ -66,25 +66,35 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 	if row.Attempt == run.ID.Attempt || jobspec.Finished(row.State) {
 		return
 	}
-	doubted := completedInDoubt(row)
+	doubted := doubtAbout(row)
 	noteBegan(row, run.ID.Attempt, status)
-	if !jobspec.Lost(status.Outcome) && run.ID.Attempt >= row.Late.GetAttempt() {
-		// It is kept even behind a later attempt, which may turn out never to have started.
-		row.Late = &rows.ChildLateEnd{Attempt: run.ID.Attempt, FalseStarts: run.FalseStarts(), Run: status}
-	} else if jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) {
+	noteLate(row, run.ID.Attempt, run.FalseStarts(), status)
+	if jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) {
 		row.Uncounted = append(row.Uncounted, jobspec.Restarts(run.ID.Attempt, run.FalseStarts()))
 	}
 	if row.State == tuttiv1.State_STATE_PENDING {
 		row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
 	}
 	c.saveJob(j)
-	switch {
-	case row.State != tuttiv1.State_STATE_PENDING || c.finishLate(j) || doubted == completedInDoubt(row):
-	case doubted:
-		c.lobby.Told(j.ID)
-	default:
-		c.lobby.Untold(j.ID, jobspec.CompletedInDoubt)
+	if row.State == tuttiv1.State_STATE_PENDING && !c.finishLate(j) {
+		c.lobby.FollowDoubt(j.ID, doubted, doubtAbout(row))
 	}
+}
+
+// noteLate keeps the end of an attempt that was put down as lost, if that may yet stand. It does so
+// even behind a later attempt, which may turn out never to have started.
+func noteLate(row *rows.ChildJob, attempt, falseStarts uint32, status *wire.RunStatus) {
+	switch {
+	case attempt < row.Late.GetAttempt():
+	case !jobspec.Lost(status.Outcome) || exitedInDoubt(status):
+		row.Late = &rows.ChildLateEnd{Attempt: attempt, FalseStarts: falseStarts, Run: status}
+	case attempt == row.Late.GetAttempt():
+		row.Late = nil
+	}
+}
+
+func exitedInDoubt(status *wire.RunStatus) bool {
+	return status.GetIfAlive().GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
 }
 
 func noteBegan(row *rows.ChildJob, attempt uint32, status *wire.RunStatus) {
@@ -102,10 +112,17 @@ func lastBegun(row *rows.ChildJob) uint32 {
 	return *row.Began
 }
 
-// completedInDoubt reports whether an earlier attempt has completed, and no later one is known to have begun.
-// If one may have, it is as wrong to finish the job as to run it again.
-func completedInDoubt(row *rows.ChildJob) bool {
-	return row.Late.GetRun().GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && lastBegun(row) <= row.Late.Attempt
+// doubtAbout says why it is as wrong to finish a job as to run it again, or returns "". An earlier
+// attempt may have completed then, and no later one is known to have begun.
+func doubtAbout(row *rows.ChildJob) string {
+	switch late := row.Late; {
+	case late == nil || lastBegun(row) > late.Attempt:
+	case late.Run.Outcome == wire.Outcome_OUTCOME_COMPLETED:
+		return jobspec.CompletedInDoubt
+	case exitedInDoubt(late.Run):
+		return jobspec.ExitedInDoubt
+	}
+	return ""
 }
 
 // moveFence takes a job's fence from its lost attempt, and returns the job as it now is.
@@ -150,7 +167,7 @@ func (c *Child) redescribe(j *job) *job {
 // finishLate finishes a pending job if the last attempt in which it ran has turned out not to have been lost.
 func (c *Child) finishLate(j *job) (finished bool) {
 	row, late := j.row, j.row.Late
-	if late == nil || !jobspec.RanLast(late.Attempt, late.FalseStarts, row.Attempt, row.FalseStarts) {
+	if late == nil || jobspec.Lost(late.Run.Outcome) || !jobspec.RanLast(late.Attempt, late.FalseStarts, row.Attempt, row.FalseStarts) {
 		return false
 	}
 	if j.queued() {

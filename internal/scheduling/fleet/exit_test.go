@@ -152,3 +152,37 @@ func TestAForetoldExitStandsIfItsAgentComesBackOnAnOldDisk(t *testing.T) {
 		w.wantEnded(job1, completed)
 	}
 }
+
+func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
+	for name, c := range map[string]struct {
+		exit time.Duration
+		then func(*world)
+		want bool
+	}{
+		"nothing more is heard":        {3 * time.Second, func(*world) {}, true},
+		"the leader changes":           {3 * time.Second, func(w *world) { w.failOver(); w.connect(w.hosts[0]) }, true},
+		"the script was still running": {10 * time.Minute, func(*world) {}, false},
+		"the machine has restarted":    {3 * time.Second, func(w *world) { w.restart(w.hosts[1]); w.connect(w.hosts[1]) }, false},
+		"it is declared dead, and the leader changes": {3 * time.Second, func(w *world) {
+			w.do(func(f *Fleet) { _ = f.DeclareDead([]int32{1}) })
+			w.failOver()
+			w.connect(w.hosts[0])
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(2, 1, 1))
+			actors := withActors(w)
+			plot{limit: time.Hour, exit: c.exit}.begin(w, actors)
+			w.pass(2 * time.Second)
+			actors[1].dead = true
+			w.cut(w.hosts[1])
+			w.pass(3 * time.Minute)
+			c.then(w)
+			w.pass(10 * time.Second)
+			w.wantEnded(job1, nodeFailure)
+			if got := w.status(job1); (got.IfAlive.GetOutcome() == completed) != c.want {
+				t.Errorf("it is %v", got)
+			}
+		})
+	}
+}

@@ -86,7 +86,7 @@ func (f *Fleet) writeOff(s *share) {
 
 // presume sums up the run's lost shares afresh, and judges it by them.
 func (f *Fleet) presume(r *Run) {
-	r.presumed = &rows.FleetLosses{}
+	r.presumed, r.hoped = &rows.FleetLosses{}, &rows.FleetLosses{}
 	for _, s := range r.lost {
 		r.presumeOf(s)
 	}
@@ -97,7 +97,17 @@ func (r *Run) presumeOf(s *share) {
 	r.presumed.Unstarted = r.presumed.Unstarted || !s.started
 	if s.row.Presumed != nil {
 		addLoss(r.presumed, s.row.Presumed)
+		addLoss(r.hoped, s.atBest())
 	}
+}
+
+// atBest returns the presumed end of a lost share, as late as its machine's silence allows.
+func (s *share) atBest() *wire.End {
+	if s.row.Dead {
+		return s.row.Presumed
+	}
+	at := max(s.row.Presumed.At, s.row.GivenUp+int64(jobspec.Simultaneous))
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: at}
 }
 
 func (f *Fleet) enrolLost(s *share) {
@@ -295,7 +305,8 @@ func (f *Fleet) bury(p *peer) {
 		}
 	}
 	for _, s := range lostOn(p) {
-		f.liftFence(s)
+		s.row.Dead, s.row.Fence = true, 0
+		f.saveShare(s)
 		f.reviewAt(s.run, f.env.Now())
 	}
 }

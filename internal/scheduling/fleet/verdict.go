@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
@@ -24,7 +25,7 @@ func (f *Fleet) judge(r *Run) {
 	if r.Status.Ended != 0 && !jobspec.Lost(r.Status.Outcome) {
 		return
 	}
-	cause := r.cause()
+	cause := r.cause(r.presumed)
 	if cause == nil {
 		return
 	}
@@ -44,16 +45,16 @@ func (f *Fleet) judge(r *Run) {
 	}
 }
 
-// cause returns what has ended the run, as far as is known, or nil.
-func (r *Run) cause() *wire.End {
+// cause returns what has ended the run, or nil, given what is presumed of its lost shares.
+func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 	row := r.row
 	if row.Stop.GetOutcome() == wire.Outcome_OUTCOME_CANCELLED {
 		return row.Stop
 	}
-	own, losses := row.Own, []*wire.End{r.dateMiss(row.Losses.Missed), r.dateMiss(r.presumed.Missed)}
+	own, losses := row.Own, []*wire.End{r.dateMiss(row.Losses.Missed), r.dateMiss(presumed.Missed)}
 	// The other nodes' having lasted says nothing for a script that was itself lost.
 	if !row.Whole || own == nil {
-		losses = append(losses, row.Losses.Broke, r.presumed.Broke)
+		losses = append(losses, row.Losses.Broke, presumed.Broke)
 	}
 	if !row.Scripted && own.GetOutcome() != wire.Outcome_OUTCOME_FAILED && (r.size() > len(r.kept) || row.KilledAt != 0 || cmp.Or(losses...) != nil) {
 		own = nil // It completes, or times out, only if all of its shares do.
@@ -99,7 +100,7 @@ func (r *Run) expiry() *wire.End {
 func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	row, wasLost := r.row, jobspec.Lost(status.Outcome)
 	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
-	status.Detail, status.CostsTry = cause.Detail, cause.CostsTry
+	status.Detail, status.CostsTry, status.IfAlive = cause.Detail, cause.CostsTry, r.ifAlive(cause)
 	if !row.Scripted {
 		status.ExitCode = row.Own.GetExitCode()
 	}
@@ -122,6 +123,17 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	if status.Ended != 0 && wasLost && !jobspec.Lost(status.Outcome) {
 		status.Ended = max(int64(r.lastEnd), cause.At, status.Started)
 	}
+}
+
+// ifAlive returns what would take the place of a loss if the silent machines had only been cut off, or nil.
+func (r *Run) ifAlive(cause *wire.End) *wire.End {
+	if !r.row.Scripted || !jobspec.Lost(cause.Outcome) || len(r.lost) == 0 {
+		return nil
+	}
+	if other := r.cause(r.hoped); !proto.Equal(other, cause) {
+		return other
+	}
+	return nil
 }
 
 // ifStarted returns what an outcome becomes once some share may have run.

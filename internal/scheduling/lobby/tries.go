@@ -58,8 +58,19 @@ func (l *Lobby) Untold(id uint64, how string) {
 	l.saveTries(id, t)
 }
 
-// Told undoes Untold, once it is known that the job must run again. A person's hold stands.
-func (l *Lobby) Told(id uint64) {
+// FollowDoubt is given why a waiting job may have completed, before and after some news. Either may be "".
+func (l *Lobby) FollowDoubt(id uint64, was, is string) {
+	switch is {
+	case was:
+	case "":
+		l.endDoubt(id)
+	default:
+		l.Untold(id, is)
+	}
+}
+
+// endDoubt undoes Untold, once it is known that the job must run again. A person's hold stands.
+func (l *Lobby) endDoubt(id uint64) {
 	job, ok := l.changeable(id)
 	if !ok || !untold(job.Ticket) {
 		return
@@ -73,7 +84,7 @@ func (l *Lobby) Told(id uint64) {
 	if l.env.Witnessing() {
 		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_RELEASED, Job: id})
 	}
-	l.setHold(id, 0, "its scheduler, since a later attempt had begun")
+	l.setHold(id, 0, "its scheduler, since its work is known not to be whole")
 }
 
 func untold(t *rows.Ticket) bool { return t.GetTries() == 0 && t.GetLastTry() != "" }

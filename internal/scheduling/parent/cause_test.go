@@ -460,3 +460,52 @@ func TestAHetjobThatTimesOutInAnOutageIsNotChargedForStandingBy(t *testing.T) {
 	}
 	knownbug.Expect(t, "a stopped hetjob's other pieces", wrong)
 }
+
+// doubtful builds the report on a piece whose script exited with 0 after another of its machines had fallen silent.
+func doubtful() *wire.Report {
+	report := unheardOf(a, 101)
+	report.Pieces[0].IfAlive = &wire.End{Outcome: completed, At: at(103)}
+	return report
+}
+
+func TestAWorkflowThatExitsWithZeroBesideAMachineThatIsDeadForGoodRunsAgain(t *testing.T) {
+	r := scriptsGoing(t, false)
+	r.until(230)
+	r.report(a, doubtful())
+	r.report(b, stopped(b, completed, 102, 0))
+	r.until(1000)
+	var wrong error
+	if summary := r.job().Summary; jobspec.Held(summary.Cause) {
+		wrong = fmt.Errorf("after 15 minutes, %s", summary.Reason)
+	}
+	knownbug.Expect(t, "a job that exits with 0 beside a dead machine", wrong)
+}
+
+func TestAWorkflowThatHasCompletedUnlessASilentMachineFailedWaitsForWordOfThat(t *testing.T) {
+	for name, c := range map[string]struct {
+		partner, then *wire.Report
+		held          bool
+		state         tuttiv1.State
+	}{
+		"it had lasted":           {stopped(b, completed, 102, 0), stopped(a, completed, 103, 0), true, tuttiv1.State_STATE_COMPLETED},
+		"it had failed":           {stopped(b, completed, 102, 0), stopped(a, nodeFailure, 101, 0), true, tuttiv1.State_STATE_WAITING},
+		"its partner was stopped": {released(stopped(b, killedAlone, 225, 0)), doubtful(), false, tuttiv1.State_STATE_WAITING},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := scriptsGoing(t, false)
+			held := func() bool { return r.job().Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES }
+			r.until(230)
+			r.report(a, doubtful())
+			r.report(b, c.partner)
+			r.failOver()
+			r.open(a, doubtful())
+			if r.open(b); held() != c.held {
+				t.Fatalf("before any word, it is %v", r.job().Summary)
+			}
+			r.report(a, c.then)
+			if r.wantState(c.state, ""); held() {
+				t.Errorf("it is %v", r.job().Summary)
+			}
+		})
+	}
+}

@@ -17,7 +17,8 @@ import (
 // loss until they are heard from, and its children go on reporting it. The invariants:
 //  1. No round begins while a loss has a fence. So only the latest loss can have one.
 //  2. One that turns out not to have been lost ends its workflow, unless a later attempt may have undone its work.
-//     If it completed, and it is not known whether any of those began, the workflow is held.
+//     If it completed, and it is not known whether any of those began, the workflow is held. So it is if it
+//     completed unless a silent machine had failed.
 //  3. A loss's runs are counted in its workflow's use exactly as they are saved.
 
 func lossKey(loss *rows.ParentLoss) core.Key {
@@ -74,13 +75,33 @@ func (p *Parent) supersede(job uint64, attempt uint32, runs []*wire.RunStatus) {
 	}
 }
 
-// completedInDoubt reports whether a loss has completed, and it is not known whether a later attempt undid its work.
-// It is then as wrong to finish the workflow, which may be nil, as to run it again.
-func (p *Parent) completedInDoubt(w *workflow) bool {
-	return w != nil && slices.ContainsFunc(p.losses[w.id], func(loss *rows.ParentLoss) bool {
-		_, bad := p.judgeLoss(w, loss)
-		return !bad && !loss.Superseded && len(loss.Doubts) > 0
-	})
+// doubtAbout says why it is as wrong to finish a workflow, which may be nil, as to run it again, or returns "".
+func (p *Parent) doubtAbout(w *workflow) string {
+	if w == nil {
+		return ""
+	}
+	for _, loss := range p.losses[w.id] {
+		switch _, bad := p.judgeLoss(w, loss); {
+		case loss.Superseded:
+		case !bad && len(loss.Doubts) > 0:
+			return jobspec.CompletedInDoubt
+		case bad && p.completedIfAlive(w, loss):
+			return jobspec.ExitedInDoubt
+		}
+	}
+	return ""
+}
+
+// completedIfAlive reports whether a loss had its joint start, and has completed if its silent machines were only cut off.
+func (p *Parent) completedIfAlive(w *workflow, loss *rows.ParentLoss) bool {
+	hoped := proto.CloneOf(loss)
+	for _, run := range hoped.Runs {
+		if end := run.IfAlive; end != nil {
+			run.Outcome, run.Stopped, run.Released = end.Outcome, end.At, end.Ordered
+		}
+	}
+	_, bad := p.judgeLoss(w, hoped)
+	return !bad && !slices.ContainsFunc(loss.Runs, notStarted)
 }
 
 // fencedLoss returns the loss that may still be running, or nil.
@@ -137,7 +158,7 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		return
 	}
 	loss, w := p.losses[job][i], p.live[job]
-	wasFenced, doubted := loss == p.fencedLoss(job), p.completedInDoubt(w)
+	wasFenced, doubted := loss == p.fencedLoss(job), p.doubtAbout(w)
 	counted := w != nil && loss.FalseStarts != nil && p.anyMayHaveRun(w, loss.Runs)
 	for _, run := range pieces {
 		p.chargeMore(loss, run)
@@ -156,12 +177,8 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		p.followFence(w)
 		p.lobby.Unfenced(job)
 	}
-	switch {
-	case w.begun() || doubted == p.completedInDoubt(w):
-	case doubted:
-		p.lobby.Told(job)
-	default:
-		p.lobby.Untold(job, jobspec.CompletedInDoubt)
+	if !w.begun() {
+		p.lobby.FollowDoubt(job, doubted, p.doubtAbout(w))
 	}
 }
 

@@ -36,11 +36,11 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 		p.followFence(w)
 	}
 	p.lobby.Requeued(w.id)
-	switch {
+	switch doubt := p.doubtAbout(w); {
 	case mayHaveCompleted(runs):
 		p.lobby.Untold(w.id, why)
-	case p.completedInDoubt(w):
-		p.lobby.Untold(w.id, jobspec.CompletedInDoubt)
+	case doubt != "":
+		p.lobby.Untold(w.id, doubt)
 	case piece >= 0:
 		p.lobby.LostTry(w.id, why, jobspec.RanFor(runs[piece]))
 	}
