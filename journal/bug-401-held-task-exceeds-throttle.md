@@ -6,21 +6,12 @@
 
 **Cause.** A held task gave up its seat unless its present attempt had begun. The lobby knew nothing of fences.
 
-**Fix, in part.** A task that is held as it is requeued leaves the queue, and keeps its seat until the fence is lifted. That covers a hold for lost tries, one for a completion in doubt, and one that was asked for
-while the task was running. It goes for ensembles too. What is left is a hold that is asked for during the fence, while the task's reason says where it may be running.
+**Fix.** A held task leaves the queue, and keeps its seat until the fence is lifted, whoever held it and whenever. It goes for ensembles too.
 
-**Why that is left.** The last release promises both that a throttle is never exceeded, and that a held task gives up its turn. Take two such holds, one with the machine dead and one with it cut off and running the script.
-The schedulers have heard the same in both, so the next task starts in both or in neither.
+**What failed.** We built this once, and undid it for a hold that is asked for during the fence. Such a hold was how an owner got an array past a dead machine, and the script that first showed
+[the parent's crash](bug-056-cancelled-fenced-task.md) uses it so. But the schedulers cannot tell a dead machine from one that is cut off, so that also ran two tasks at once. A late turn costs only time, and `tutti dead` ends the wait.
 
-| Option | What it breaks |
-| --- | --- |
-| Free the seat at once, as now | The throttle, if the machine is alive. The promise counts no held task, but the script runs all the same |
-| Free it at the fence | The turn, for 12 minutes. We built this, and undid it: it is how an owner gets an array past a dead machine without losing the task, and the script that first showed [the parent's crash](bug-056-cancelled-fenced-task.md) relies on it |
-| Refuse the hold, or answer it at the fence | The same script, and holding a queued job |
-| Stop the script first | Nothing can reach a machine that is cut off |
+**Tests.** `TestALostTaskThatIsHeldKeepsItsSeatWhileItMayBeRunning`, `TestATaskThatIsHeldForItsTriesKeepsItsSeatWhileItMayBeRunning` and `TestATaskThatWasHeldWhileItRanKeepsItsSeatWhileItMayBeRunning`.
+`TestACancelledTaskThatMayStillRunIsNotLetIn` had relied on the early turn. It now wants the last task to wait for the fence, and then run.
 
-An owner who needs the throttle can leave the task queued, or cancel it.
-
-**Tests.** `TestATaskThatIsHeldForItsTriesKeepsItsSeatWhileItMayBeRunning` and `TestATaskThatWasHeldWhileItRanKeepsItsSeatWhileItMayBeRunning`. `TestKnownHoldingALostTaskLetsTheNextRunBesideIt` is expected to fail.
-
-**Cost.** The next task waits for the fence, as it does after a cancel. A saved ticket has one more possible value.
+**Cost.** The next task waits for the fence, for up to 12 minutes, as it does after a cancel. A saved ticket has one more possible value.
