@@ -130,3 +130,19 @@ func TestAReplacedMachineIsRefusedWhenItReturns(t *testing.T) {
 	}
 	s.stillRunning(job)
 }
+
+func TestAJobDoesNotRunAgainBesideItsAttemptOnAMachineThatIsReplaced(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.running(simulated(4, time.Hour, "ash"))
+	m := machine{s, t.TempDir(), nil}
+	s.terminate("ash-agent-1")
+	check(t, os.MkdirAll(filepath.Join(m.dir, "processes", "ash-agent-1"), 0o700))
+	m.copyFiles("site.toml", "roster.toml")
+	sh.run(0, "credential", "--process", "ash-agent-1", "--out", filepath.Join(m.dir, "processes", "ash-agent-1", "credential.pem"))
+	process := sh.command("agent", "ash", "1", "--dir", m.dir)
+	check(t, process.Start())
+	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	if got := s.await(job.Summary.Id, "the requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 }); !strings.Contains(got.Summary.Reason, "may be running") {
+		t.Errorf("job = %v", got)
+	}
+}

@@ -71,6 +71,9 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 	return a
 }
 
+// SetMachine gives the number that tells this machine from one that it has replaced. It comes before any session.
+func (a *Agent) SetMachine(number uint64) { a.greeting.Machine = number }
+
 // Layout returns a digest of an agent's nodes. A scheduler and an agent that
 // agree on it mean the same nodes by the same numbers.
 func Layout(cluster *site.Cluster, number int) uint64 {

@@ -28,7 +28,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	}
 	returned := p.state == silent
 	f.welcome(p)
-	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
+	p.incarnation, p.machine, p.strays = inventory.Greeting.Incarnation, inventory.Greeting.Machine, nil
 	for _, n := range f.cluster.Agents[p.number-1].Nodes {
 		f.pool.nodes[n].down, f.pool.nodes[n].stray = false, false
 		f.pool.update(int32(n))
@@ -98,9 +98,16 @@ func (s *share) neverOrdered() bool {
 	return !s.mayStart() || !s.started && s.row.Window.Incarnation == s.agent.incarnation
 }
 
+// leftBehind reports whether a share was given to a machine that its agent's has replaced. The agent knows nothing of what runs there.
+func (s *share) leftBehind() bool { return s.mayStart() && s.row.Window.Machine != s.agent.machine }
+
 // restore deals with a share that its agent does not have.
 func (f *Fleet) restore(s *share) {
 	switch r := s.run; {
+	case s.leftBehind():
+		f.giveUp(s, f.surelyStopped(s), s.failure("the machine of "+f.hostList(s.row.Nodes)+" was replaced"))
+		f.reviewLost(r) // The run must not end without its fence.
+		f.reviewSoon(r)
 	case !s.neverOrdered():
 		f.lose(s)
 	case r.decided():

@@ -195,6 +195,8 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 		case states[s.row.Id] != nil:
 			f.killLost(s)
 			continue
+		case s.leftBehind() && s.row.Fence != 0:
+			continue
 		case s.neverOrdered():
 			f.noteUnstarted(s, f.tooLate(), false)
 		default:

@@ -64,3 +64,27 @@ func TestANodeIsBusyUntilTheFenceOfARunThatWasGivenUpOnIt(t *testing.T) {
 		w.pass(12 * time.Minute)
 	}
 }
+
+func TestWorkOnAMachineThatIsReplacedKeepsItsFence(t *testing.T) {
+	for _, away := range []time.Duration{0, 10 * time.Second, 3 * time.Minute} {
+		for machine, fenced := range []bool{false, true} {
+			w := newWorld(t, newCluster(1, 1, 1))
+			plot{limit: time.Hour}.begin(w, withActors(w))
+			w.pass(2 * time.Second)
+			w.restart(w.hosts[0])
+			w.hosts[0].agent.SetMachine(uint64(machine))
+			w.pass(away)
+			for _, then := range []func(){w.connectAll, func() { w.failOver(); w.connectAll() }} {
+				then()
+				w.pass(time.Second)
+				w.wantEnded(job1, nodeFailure)
+				if got := w.status(job1); (got.Fence != 0) != fenced || w.fleet.Free()[0] != 1 {
+					t.Fatalf("after %v, with machine %d, it is %v, and %v are free", away, machine, got, w.fleet.Free())
+				}
+			}
+			if w.pass(13 * time.Minute); w.status(job1).Fence != 0 {
+				t.Errorf("its fence stays: %v", w.status(job1))
+			}
+		}
+	}
+}

@@ -34,6 +34,7 @@ type peer struct {
 	// misplaced says that its site file gives it other nodes than this one does.
 	misplaced   bool
 	incarnation uint64
+	machine     uint64
 	// offset is the least by which its clock was ahead of site time, when it was last heard.
 	offset time.Duration
 	heard  core.Time
