@@ -17,6 +17,9 @@ the script's, and nothing past that counts. The order to forget the attempt carr
 A tester, which is a model, showed that this missed a hetjob that was cancelled during such an outage (893). Its pieces now count until a grace after the end of its first
 (`TestAHetjobThatIsCancelledLongAfterItsScriptIsNotChargedForStandingBy`).
 
-**What is left.** If the script was stopped or lost, its tasks may really have run on, so such a piece counts until it ends. To do better its nodes would have to report when their last task ended, which was not built
-(`TestAHetjobThatTimesOutInAnOutageIsNotChargedForStandingBy` is expected to fail).
+We had left out a script that was stopped or lost, since its tasks may run on. But a piece that is told in time was already charged no further, so the charge depended on the outage. Whenever the script's end is known, it now bounds
+the others, in an attempt that is requeued too (`TestAHetjobWhoseScriptIsStoppedInAnOutageIsNotChargedForStandingBy`).
+
+**What is left.** If that end is heard only after the requeue, the other clusters have forgotten the attempt, and no message takes a charge back from them. The history could be put right, but would then differ from fair-share.
+To keep those pieces for as long as a dead machine may yet speak was not built (`TestAHetjobWhoseScriptsEndIsHeardAfterItsRequeueIsNotChargedForStandingBy` is expected to fail).
 A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design.

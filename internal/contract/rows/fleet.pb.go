@@ -84,7 +84,10 @@ type FleetRun struct {
 	// ScriptStarted is when the piece with its hetjob's script started, if that was after this one.
 	ScriptStarted int64 `protobuf:"varint,101,opt,name=script_started,json=scriptStarted,proto3" json:"script_started,omitempty"`
 	// ScriptEnded is when that script was gone.
-	ScriptEnded   int64 `protobuf:"varint,102,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
+	ScriptEnded int64 `protobuf:"varint,102,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
+	// Nodes is how many a run with a script has. Graces is the node-seconds that those without the script took to stop.
+	Nodes         int32   `protobuf:"varint,103,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Graces        float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +356,20 @@ func (x *FleetRun) GetScriptStarted() int64 {
 func (x *FleetRun) GetScriptEnded() int64 {
 	if x != nil {
 		return x.ScriptEnded
+	}
+	return 0
+}
+
+func (x *FleetRun) GetNodes() int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *FleetRun) GetGraces() float64 {
+	if x != nil {
+		return x.Graces
 	}
 	return 0
 }
@@ -1055,7 +1072,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x9f\b\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xcd\b\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1096,7 +1113,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"expired_at\x18d \x01(\x03R\texpiredAt\x12%\n" +
 	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\x12!\n" +
-	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\"{\n" +
+	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\x12\x14\n" +
+	"\x05nodes\x18g \x01(\x05R\x05nodes\x12\x16\n" +
+	"\x06graces\x18h \x01(\x01R\x06graces\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +

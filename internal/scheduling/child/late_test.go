@@ -355,3 +355,14 @@ func TestAClientThatGoesByEndsHasALateJobInOneOfTwoAdjoiningHistories(t *testing
 	}
 	knownbug.Expect(t, "the last release's history and usage", wrong)
 }
+
+func TestACorrectionThatLowersAChargeLowersUsage(t *testing.T) {
+	r := newRig(t)
+	id := r.submit(spec("u", 4, 30, 10))
+	r.until(11)
+	row := r.findJob(id)
+	r.chargeMore(row.Spec.Account, "u", 4, row.Run, &wire.RunStatus{NodeSeconds: new(12.0)})
+	if usage := call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "u"}).Standings[0].Usage; usage < 11.9 || usage > 12.1 {
+		t.Errorf("its owner's usage is %v", usage)
+	}
+}

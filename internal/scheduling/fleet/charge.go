@@ -43,6 +43,9 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 		lasted = max(0, lasted-time.Duration(grace-s.row.Grace))
 	}
 	script := r.row.Scripted && s.row.Lead
+	if r.row.Scripted && !script {
+		r.row.Graces += float64(len(s.row.Nodes)) * time.Duration(s.row.Grace).Seconds()
+	}
 	if !script && r.Status.ScriptEnded != 0 {
 		lasted = min(lasted, time.Duration(r.row.ScriptLasted+s.row.Grace))
 	}
@@ -57,10 +60,15 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 
 // used is what an ended run costs. Nodes that stood by are free unless their script is known to have begun.
 func (r *Run) used() float64 {
-	if r.row.Scripted && (r.Status.ScriptUnstarted || !jobspec.Began(r.Status)) {
+	row := r.row
+	switch {
+	case row.Scripted && (r.Status.ScriptUnstarted || !jobspec.Began(r.Status)):
 		return 0
+	case row.Nodes > 0 && row.Own != nil && r.Status.ScriptEnded != 0 && !r.servesHetjob():
+		// Its other nodes may have been charged, and freed, before the script's end was heard of.
+		return min(row.NodeSeconds, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()+row.Graces)
 	}
-	return r.row.NodeSeconds
+	return row.NodeSeconds
 }
 
 func (s *share) chargeUpTo(lasted int64) { s.setCharge(max(lasted, s.row.Charged)) }

@@ -240,3 +240,18 @@ func TestNodesThatStoodByForAScriptThatNeverStartedAreFree(t *testing.T) {
 		w.wantCharge(0)
 	}
 }
+
+func TestNodesThatStoodByForAScriptWhoseEndIsHeardLateAreNotChargedForThat(t *testing.T) {
+	w := newWorld(t, newCluster(3, 1, 1))
+	plot{limit: time.Hour, exit: 3 * time.Second, graces: [3]time.Duration{0, 2 * time.Second}}.begin(w, withActors(w))
+	w.pass(time.Second)
+	w.cut(w.hosts[0])
+	w.pass(3 * time.Minute)
+	w.failOver()
+	w.connectAll()
+	w.pass(time.Second)
+	w.wantEnded(job1, completed)
+	if used := w.status(job1).GetNodeSeconds(); used < 10.9 || used > 11.1 {
+		t.Errorf("three nodes are charged %g node-seconds for a script of 3 s, and one grace of 2 s", used)
+	}
+}

@@ -242,6 +242,9 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	if r.script != nil {
 		// The other nodes are kept for the script for as long as it may run.
 		r.row.Task = proto.CloneOf(task)
+		for _, nodes := range take {
+			r.row.Nodes += nodes
+		}
 		r.row.Task.Script, r.row.Task.Runtime, r.row.Task.ExitCode = nil, math.MaxInt64, 0
 		r.row.Scripted = true
 		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})

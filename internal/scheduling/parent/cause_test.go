@@ -448,17 +448,35 @@ func TestAHetjobThatIsCancelledLongAfterItsScriptIsNotChargedForStandingBy(t *te
 	}
 }
 
-func TestAHetjobThatTimesOutInAnOutageIsNotChargedForStandingBy(t *testing.T) {
+func TestAHetjobWhoseScriptIsStoppedInAnOutageIsNotChargedForStandingBy(t *testing.T) {
+	for outcome, state := range map[wire.Outcome]tuttiv1.State{timedOut: tuttiv1.State_STATE_TIMEOUT, nodeFailure: tuttiv1.State_STATE_WAITING} {
+		r := scriptsGoing(t, true)
+		r.until(130)
+		r.report(a, stopped(a, outcome, 102, 0))
+		r.report(b, stopped(b, killedAlone, 120, 0))
+		r.wantState(state, "")
+		told := slices.ContainsFunc(r.drain(), func(sent coretest.Sent) bool {
+			return sent.To.Group == b && math.Round(since(sent.Message.GetToChild().GetForget().GetChargedUntil())) == 107
+		})
+		r.call("ann", &tuttiv1.CancelRequest{Id: first})
+		if used := jobspec.UsedBy(r.job().Summary, 1); math.Abs(used-70) > 1 || !told {
+			t.Errorf("%v: ten nodes are charged %g node-seconds for a script of 2 s; their cluster is told: %v", outcome, used, told)
+		}
+	}
+}
+
+func TestAHetjobWhoseScriptsEndIsHeardAfterItsRequeueIsNotChargedForStandingBy(t *testing.T) {
 	r := scriptsGoing(t, true)
-	r.until(130)
-	r.report(a, stopped(a, timedOut, 102, 0))
-	r.report(b, stopped(b, killedAlone, 120, 0))
-	r.wantState(tuttiv1.State_STATE_TIMEOUT, "")
+	r.until(230)
+	r.report(a, unheardOf(a, 101))
+	r.report(b, released(stopped(b, killedAlone, 225, 0)))
+	r.report(a, stopped(a, completed, 102, 0))
+	r.wantState(tuttiv1.State_STATE_COMPLETED, "")
 	var wrong error
 	if used := r.job().Runs[1].GetNodeSeconds(); used > 10*(2+2*core.KillGrace.Seconds()) {
 		wrong = fmt.Errorf("ten nodes are charged %g node-seconds for a script of 2 s", used)
 	}
-	knownbug.Expect(t, "a stopped hetjob's other pieces", wrong)
+	knownbug.Expect(t, "a hetjob whose script's machine was given up", wrong)
 }
 
 // doubtful builds the report on a piece whose script exited with 0 after another of its machines had fallen silent.

@@ -15,12 +15,11 @@ import (
 // A workflow's charge is the sum of what its pieces report, with two exceptions. One that is cancelled is in the history
 // before they have ended. A hetjob's pieces may stand by for a script that has ended, or that never starts.
 
-// endWithScript returns a workflow's end, given that of its last piece. After a hetjob's script has exited, its
+// endWithScript returns a workflow's end, given that of its last piece. After a hetjob's script has gone, its
 // tasks have a grace, and so have their nodes. A piece that lasted longer had not been told.
 func (p *Parent) endWithScript(w *workflow, last core.Time) core.Time {
-	script := w.runs()[0]
-	gone := core.Time(script.GetScriptEnded())
-	if gone != 0 && exited(script) && p.task(w, 0).Script.GetHetjob() && last.Sub(gone) > 2*core.KillGrace {
+	gone := core.Time(w.runs()[0].GetScriptEnded())
+	if gone != 0 && p.task(w, 0).Script.GetHetjob() && last.Sub(gone) > 2*core.KillGrace {
 		return gone.Add(core.KillGrace)
 	}
 	return last
@@ -38,21 +37,32 @@ func chargedUntil(first *tuttiv1.Script, state tuttiv1.State, ended, firstEnded 
 	return 0
 }
 
-// waiveFalseStart makes a hetjob's attempt free if its script never started. It returns the time after which no
-// piece counts, or zero. A part that may yet be corrected keeps its charge, as its cluster does.
-func (p *Parent) waiveFalseStart(w *workflow) (until core.Time) {
-	if !p.task(w, 0).Script.GetHetjob() || p.mayHaveRun(w) {
+// waiveStandingBy takes from a hetjob's lost attempt what its pieces used without their script. It returns the time
+// after which no piece counts, or zero. A part that may yet be corrected keeps its charge, as its cluster does.
+func (p *Parent) waiveStandingBy(w *workflow) (until core.Time) {
+	if !p.task(w, 0).Script.GetHetjob() {
+		return 0
+	}
+	ran, last := p.mayHaveRun(w), p.endOf(w.runs())
+	if until = p.endWithScript(w, last); !ran {
+		until = w.start().Add(-core.ArmAhead)
+	} else if until == last {
 		return 0
 	}
 	for _, pt := range w.parts {
-		if !slices.ContainsFunc(pt.report.Pieces, unheard) {
-			pt.report = proto.CloneOf(pt.report)
-			for _, run := range pt.report.Pieces {
-				run.NodeSeconds, run.Partial = new(0.0), true
+		if slices.ContainsFunc(pt.report.Pieces, unheard) {
+			continue
+		}
+		pt.report = proto.CloneOf(pt.report)
+		for _, run := range pt.report.Pieces {
+			var used float64
+			if nodes := w.spec.Pieces[run.Piece].Nodes; ran {
+				used = jobspec.Used(nodes, run) - jobspec.Excess(nodes, run, until)
 			}
+			run.NodeSeconds, run.Partial = &used, true
 		}
 	}
-	return w.start().Add(-core.ArmAhead)
+	return until
 }
 
 func chargedRun(nodes int32, status *wire.RunStatus, until core.Time) *tuttiv1.PieceRun {

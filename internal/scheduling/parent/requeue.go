@@ -9,7 +9,7 @@ import (
 
 // requeue begins the next attempt, once all of one that was lost has ended.
 func (p *Parent) requeue(w *workflow, v verdict) {
-	until := p.waiveFalseStart(w)
+	until := p.waiveStandingBy(w)
 	runs := w.runs()
 	piece := slices.IndexFunc(runs, jobspec.CostsTry)
 	if piece >= 0 && !jobspec.CostsTry(v.run) {
