@@ -120,7 +120,9 @@ func TestAReplacedMachineIsRefusedWhenItReturns(t *testing.T) {
 		sh.run(0, "credential", "--process", name, "--out", filepath.Join(m.dir, "processes", name, "credential.pem"))
 		start(m.dir, args...)
 	}
-	job := s.running(simulated(4, time.Hour, "ash"))
+	spec := simulated(4, time.Hour, "ash")
+	spec.NoRequeue = true // It then waits for the new agents, and is not sent to the old ones.
+	job := s.running(spec)
 	for _, number := range []string{"1", "4"} {
 		old := sh.command("agent", "ash", number)
 		old.Stderr = must(s.process("ash-agent-" + number).OpenLog())(t)
