@@ -8,6 +8,9 @@ gone, and its key with it. What is left is a script that reaches its old nodes b
 **A script on a silent machine.** Nobody can stop it before its fence, 12 minutes on. Its other nodes could be kept until then, but the manual promises that they are free within 30 s of giving up, and
 one dead machine would idle a whole wide job's nodes. Both cannot hold. A shorter fence would freeze every job in a short outage of the schedulers.
 
+One way is left untried. The script's watchdog could keep a call open to another node, and stop the script when that is stopped. It would help where only the agent, or its link to the schedulers, is gone.
+It cannot close the gap: a machine that is cut off from everything hears nothing, and its script reaches the reused nodes as soon as the cut heals. It also needs a connection for each job's whole life, and must tell an order from a node's own limit, or it would stop sound work.
+
 `TestNoNodeIsReusedWhileItsScriptMayLiveOnASilentMachine` is expected to fail.
 
 **A hetjob's grace.** Each other piece was freed as soon as its own tasks were dead. It now keeps its nodes until it hears that the script has gone: from the script's run on the same cluster, or else
