@@ -8,7 +8,11 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 )
+
+// clockTick is the unit of times in /proc.
+const clockTick = 10 * time.Millisecond
 
 // A stat is what /proc says of a process. A sweep must read one in less time than
 // a fork takes, and the procfs library needs several times as long.

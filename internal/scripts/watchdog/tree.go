@@ -60,9 +60,24 @@ func (s stat) signal(sig syscall.Signal) {
 // signal signals each process once, parents first, but for those that run a spared command. One
 // that is being made may be missed.
 func (*tree) signal(sig syscall.Signal, spared ...string) {
-	for _, p := range descendants() {
+	inSight(descendants, func(p stat) {
 		if !slices.ContainsFunc(spared, p.isNamed) {
 			p.signal(sig)
+		}
+	})
+}
+
+// inSight visits the processes of a glimpse at once, since a full list can take most of a grace to read. It then
+// visits those that the glimpse missed, and none that has been made since, as by a handler that saves its work.
+func inSight(fullList func() []stat, visit func(stat)) {
+	began, seen := uint64(time.Duration(Now())/clockTick), map[identity]bool{}
+	for _, p := range glimpse() {
+		seen[p.identity()] = true
+		visit(p)
+	}
+	for _, p := range fullList() {
+		if !seen[p.identity()] && p.start < began {
+			visit(p)
 		}
 	}
 }

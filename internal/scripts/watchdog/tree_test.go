@@ -209,3 +209,28 @@ func TestAKillThatIsStarvedDoesNotReadEveryProcessOfTheMachine(t *testing.T) {
 		t.Errorf("it made %s reads: %v", said, err)
 	}
 }
+
+func TestASignalDoesNotWaitForTheListOfEveryProcess(t *testing.T) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		t.Skip(err)
+	}
+	start := func() int {
+		child := exec.CommandContext(t.Context(), "sleep", "100")
+		if err := child.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = child.Wait() })
+		return child.Process.Pid
+	}
+	visits, early, late, missed := map[int]int{}, start(), 0, stat{pid: -1}
+	inSight(func() []stat {
+		if visits[early] != 1 {
+			t.Error("a child waits for the list")
+		}
+		late = start()
+		return append(descendants(), missed)
+	}, func(p stat) { visits[p.pid]++ })
+	if visits[early] != 1 || visits[missed.pid] != 1 || visits[late] != 0 {
+		t.Errorf("the visits to %d, to one that was missed and to the newer %d are %v", early, late, visits)
+	}
+}
