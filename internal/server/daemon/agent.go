@@ -36,7 +36,7 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 	var stateMachine *agent.Agent
 	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.StateMachine {
 		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
-		stateMachine.SetMachine(d.credential.Identity.Generation)
+		stateMachine.SetMachine(d.credential.Generation)
 		return stateMachine
 	})
 	w.mayOversleep = stateMachine.Empty
