@@ -9,7 +9,7 @@ A node can fail between go and T + 4 s, and is then replaced. If a script starte
 | Let a completion stand | The script may have sent its work to the dead node, and exited with 0 all the same. That is [the wrong answer](bug-066-completed-without-a-node.md) that was just removed, and nothing shows whether a script read its list |
 | Swap nothing after go | The node then never starts, so promise 1 has the attempt abandoned anyway. Starts that a swap now saves would be lost too |
 | Have scripts wait until every node has started | The node can fail just after saying so, which gives the same second run. Every start would also need all the schedulers at T |
-| Hold it, as [one whose completion is in doubt](bug-500-completion-behind-a-given-up-start.md) | There the work is known to have been whole. Here the job is known to have lost a node, and the manual promises a requeue for that, whatever the exit code |
+| Hold it, as [one whose completion is in doubt](bug-500-completion-behind-a-given-up-start.md) | There the work is known to have been whole, and [beside a silent machine](bug-1160-completed-beside-a-silent-machine.md) no node is known to have failed, and later word can tell. Here a node is known to have failed before the script began, no word can ever end the hold, and the last release's manual promises a requeue "however that script ends" |
 
 So the job did lose one of the nodes that it was given, and a second run is the safe answer. One thing is narrower: a run is now decided when its script exits, and not when its leftovers have gone, and no node of a decided run is swapped.
 
