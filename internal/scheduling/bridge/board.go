@@ -22,6 +22,8 @@ type board struct {
 	taken [][]span
 	// pauses has, for the nodes of reservations that repeat, the longest that each is free after all that is taken.
 	pauses map[int32]time.Duration
+	// repeating has the reservations that come again after all that is taken.
+	repeating []*Reservation
 }
 
 func newBoard(s *Scan, now core.Time) *board {

@@ -190,3 +190,17 @@ func TestFailureOfAPulseIsForgottenOnceNoneIsNeeded(t *testing.T) {
 		t.Errorf("it still warns: %v", r.clerk.pulseFailure)
 	}
 }
+
+func TestAHoldKeepsClearOfARepeatThatIsNotYetListed(t *testing.T) {
+	r := newRig(t)
+	r.slurm.state.Reservations = hourly(0, 1)
+	r.until(11)
+	part := partOf(1000, 2)
+	part.Begin = int64(at(7400))
+	r.commit(part, 7400)
+	r.wantDone("reserve 1000-1-1 n[2-3] from 7325")
+	r.slurm.state.Reservations = append(r.slurm.state.Reservations, hourly(2, 3)...)
+	if r.until(25); r.report().Phase != wire.Phase_PHASE_ENDED {
+		t.Errorf("under a new reservation the report is %v", r.report())
+	}
+}

@@ -68,7 +68,7 @@ func (h *hold) flaw(r *reservation) string {
 		case slices.ContainsFunc(v.occupancies[n], func(c occupancy) bool {
 			// A job that overruns is allowed for, until it is the reason for a late start.
 			return !h.owns(c.label) && c.from < core.Time(r.Until) && from < c.until
-		}):
+		}), v.repeatsOn(n, span{from, core.Time(r.Until)}):
 			return "its node " + node.Name + " has been taken"
 		}
 	}

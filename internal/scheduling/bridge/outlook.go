@@ -141,7 +141,7 @@ func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn boo
 // roomFor returns the steps at which a part's reservation could begin on a board.
 func (v *view) roomFor(spec *wire.Part, b *board, most int) []step {
 	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.LeadTime))
-	return b.room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), most)
+	return b.withRepeats(first).room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), most)
 }
 
 func (v *view) needs(spec *wire.Part) []plan.Need {

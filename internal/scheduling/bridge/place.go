@@ -78,7 +78,7 @@ func (b *book) reserve(m *wire.Hold) *reservation {
 }
 
 func (b *book) reserveOn(board *board, needs []plan.Need, s span) *reservation {
-	chosen := board.choose(needs, s)
+	chosen := board.withRepeats(s.from).choose(needs, s)
 	if chosen == nil {
 		return nil
 	}

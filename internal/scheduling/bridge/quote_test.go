@@ -1,13 +1,11 @@
 package bridge
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 
 	"tutti/internal/contract/wire"
@@ -120,17 +118,26 @@ func TestPieceThatAsksForMoreMemoryThanAJobMayHaveIsRefused(t *testing.T) {
 	}
 }
 
-// An hourly reservation of ten minutes is listed twice, and comes again at 7200 s.
-func TestKnownAStartIsPromisedInsideARepeatThatIsNotYetListed(t *testing.T) {
-	r := newRig(t)
-	all := []int32{0, 1, 2, 3}
-	r.slurm.state.Reservations = []Reservation{{From: at(0), Until: at(600), Nodes: all}, {From: at(3600), Until: at(4200), Nodes: all, Pause: 50 * time.Minute}}
-	r.until(11)
-	part := partOf(1000, 2)
-	part.Begin = int64(at(7400))
-	var wrong error
-	if q := r.quote(part); q.Turn && core.Time(q.Estimate) < at(7800) {
-		wrong = fmt.Errorf("it is quoted %v", q)
+// hourly is a reservation of ten minutes that is listed twice, and comes again at 7200 s.
+func hourly(nodes ...int32) []Reservation {
+	return []Reservation{{From: at(0), Until: at(600), Nodes: nodes}, {From: at(3600), Until: at(4200), Nodes: nodes, Pause: 50 * time.Minute, Every: time.Hour}}
+}
+
+func TestNoStartIsOfferedInsideARepeatThatIsNotYetListed(t *testing.T) {
+	for _, begin := range []float64{0, 7400, 1000*3600 + 200} {
+		r := newRig(t)
+		r.slurm.state.Reservations = hourly(0, 1, 2, 3)
+		r.until(11)
+		part := partOf(1000, 2)
+		part.Begin = int64(at(begin))
+		q := r.quote(part)
+		if !q.Turn || core.Time(q.Estimate) > at(begin+3600) || q.Room[len(q.Room)-1] != 0 {
+			t.Fatalf("from %v s it is quoted %v", begin, q)
+		}
+		for i, from := range q.From {
+			if q.Room[i] > 0 && (core.Time(from).Sub(zero)%time.Hour < 10*time.Minute || q.From[i+1]-from > int64(50*time.Minute)) {
+				t.Errorf("from %v s it is offered a start at %v", begin, core.Time(from).Sub(zero))
+			}
+		}
 	}
-	knownbug.Expect(t, "a start over a week away on a Slurm cluster", wrong)
 }

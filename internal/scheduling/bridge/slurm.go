@@ -152,6 +152,8 @@ type Reservation struct {
 	Nodes       []int32
 	// Pause is set on the last that is listed of one which repeats for ever. Its nodes are never again free for longer.
 	Pause time.Duration
+	// Every is set on the last cycle that is listed of such a one. Each of those comes again after so long, for ever.
+	Every time.Duration
 	// Names is a host list. It takes the place of Nodes in a reservation that is to be made.
 	Names string
 	// Overlap lets it be made beside another. Slurm then checks it only against running jobs.

@@ -25,8 +25,9 @@ type view struct {
 	everyNode []int32
 	// occupancies has, for each node, the running jobs and reservations on it.
 	occupancies [][]occupancy
-	// pauses is for boards.
-	pauses map[int32]time.Duration
+	// pauses and repeating are for boards.
+	pauses    map[int32]time.Duration
+	repeating []*Reservation
 	// queue has the jobs that wait for nodes, in Slurm's order.
 	queue []waiter
 	// own and byID have the bridge's jobs. Jobs and reservations have the bridge's by label. Of two
@@ -66,6 +67,9 @@ func newView(s *Scan, name string, at core.Time) *view {
 	for i := range s.Reservations {
 		r := &s.Reservations[i]
 		v.occupy(r.Nodes, occupancy{span{r.From, r.Until}, r.Label})
+		if r.Every != 0 {
+			v.repeating = append(v.repeating, r)
+		}
 		if r.Label != "" {
 			v.reservations[r.Label] = r
 		} else if r.Pause != 0 {
@@ -243,7 +247,7 @@ func (v *view) blocked(waiters []waiter) []core.Time {
 // board returns one with the occupancies, but for those that leave picks by their labels.
 func (v *view) board(now core.Time, leave func(label string) bool) *board {
 	b := newBoard(v.Scan, now)
-	b.pauses = v.pauses
+	b.pauses, b.repeating = v.pauses, v.repeating
 	for n, occupancies := range v.occupancies {
 		for _, c := range occupancies {
 			if c.label == "" || leave == nil || !leave(c.label) {

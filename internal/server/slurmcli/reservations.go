@@ -37,6 +37,11 @@ func (r record) repeats(first bridge.Reservation) []bridge.Reservation {
 	for last := first; r.period(last.Until) != 0; {
 		if last.From >= first.From.Add(lookAhead) {
 			all[len(all)-1].Pause = pause
+			for i := range all {
+				if all[i].From > last.From.Add(-r.cycle()) {
+					all[i].Every = r.cycle()
+				}
+			}
 			break
 		}
 		period := r.period(last.Until)
@@ -44,6 +49,14 @@ func (r record) repeats(first bridge.Reservation) []bridge.Reservation {
 		all, pause, last = append(all, next), max(pause, next.From.Sub(last.Until)), next
 	}
 	return all
+}
+
+// cycle returns the time after which the periods of a repeating reservation begin again.
+func (r record) cycle() time.Duration {
+	if r.hasFlag("WEEKDAY") || r.hasFlag("WEEKEND") {
+		return 7 * units.Day
+	}
+	return r.period(0)
 }
 
 // period returns how far Slurm moves a reservation when it ends at some time, or zero. It goes

@@ -14,15 +14,18 @@ func TestReservationsAreForeseenAsSlurmMovesThem(t *testing.T) {
 	for flag, want := range map[string]string{
 		"MAINT":      "Thu ",
 		"TIME_FLOAT": "Thu for ever",
-		"DAILY":      "Thu Fri Sat Sun Mon Tue Wed Thu then pauses of 14h0m0s",
-		"WEEKDAY":    "Thu Fri Mon Tue Wed Thu then pauses of 62h0m0s",
-		"WEEKEND":    "Thu Sat Sun Sat then pauses of 134h0m0s",
-		"WEEKLY":     "Thu Thu then pauses of 158h0m0s",
+		"DAILY":      "Thu Fri Sat Sun Mon Tue Wed Thu (each 24h) then pauses of 14h0m0s",
+		"WEEKDAY":    "Thu Fri (each 168h) Mon (each 168h) Tue (each 168h) Wed (each 168h) Thu (each 168h) then pauses of 62h0m0s",
+		"WEEKEND":    "Thu Sat Sun (each 168h) Sat (each 168h) then pauses of 134h0m0s",
+		"WEEKLY":     "Thu Thu (each 168h) then pauses of 158h0m0s",
 	} {
 		line := fmt.Sprintf("ReservationName=r StartTime=%d EndTime=%d Nodes=n1 Flags=SPEC_NODES,%s", start.Unix(), start.Add(10*time.Hour).Unix(), flag)
 		var got string
 		for _, r := range (&Client{}).readReservations(line, map[string]int32{"n1": 0}) {
 			got += time.Unix(0, int64(r.From)).Format("Mon ")
+			if r.Every != 0 {
+				got += fmt.Sprintf("(each %vh) ", r.Every.Hours())
+			}
 			if r.Until == core.Never {
 				got += "for ever"
 			} else if r.Pause != 0 {
