@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -174,9 +173,10 @@ func TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace(t *testing.T) {
 		again  bool
 		known  string
 	}{
-		"its step is killed":     {onSecondNode, true, ""},
-		"and the script goes on": {onSecondNode + "; true", true, "a preempted piece that goes on"},
-		"it finishes in its own": {"echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 0.2; done", false, ""},
+		"its step is killed":      {onSecondNode, true, ""},
+		"and the script goes on":  {onSecondNode + "; true", true, ""},
+		"after a step has failed": {"srun false\n" + onSecondNode + "; true", true, "a preempted piece that goes on"},
+		"it finishes in its own":  {"srun true; echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 0.2; done", false, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")
@@ -211,18 +211,21 @@ func TestBridgeAsksAgainWhetherANodeWasGivenBack(t *testing.T) {
 	s.wantOneRun()
 }
 
-func TestBridgeKnownASignalForTheBatchScriptIsSwallowed(t *testing.T) {
+func TestBridgePassesOnEachSignalForTheBatchScriptOnce(t *testing.T) {
 	s := newBridgedSite(t, true)
-	script := "trap 'exit 0' USR1; echo $SLURM_JOB_ID > job; for i in $(seq 50); do sleep 0.1; done; [ -e sent ] || sleep 30 & wait; touch missed"
-	id := s.submit(s.workflow(script, "true")).Id
-	s.slurm(ash, "scancel", "--batch", "--signal=USR1", s.read("job"))
-	s.touch("sent")
-	s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	var wrong error
-	if _, err := os.Stat(s.work + "/missed"); err == nil {
-		wrong = errors.New("the script had no signal")
+	script := counted + `for name in USR1 USR2 INT ALRM; do trap "echo $name >> got; echo > $name" $name; done
+(sleep 600 &); echo $SLURM_JOB_ID > job; until [ -e enough ]; do sleep 0.1; done`
+	id := s.submit(s.workflow(script, counted)).Id
+	for _, sent := range [][2]string{{"--batch", "USR1"}, {"--full", "USR2"}, {"--batch", "INT"}, {"--batch", "ALRM"}} {
+		s.slurm(ash, "scancel", sent[0], "--signal="+sent[1], s.read("job"))
+		s.read(sent[1])
 	}
-	knownbug.Expect(t, "Slurm's scancel --batch", wrong)
+	s.touch("enough")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
+	if got := strings.Fields(s.read("got")); len(got) != 4 {
+		t.Errorf("the script had %v", got)
+	}
 }
 
 func TestBridgeStopsAScriptWhoseGuardHasLostItsLease(t *testing.T) {

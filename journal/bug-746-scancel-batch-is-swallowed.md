@@ -1,10 +1,14 @@
-# Slurm's `scancel --batch --signal` does not reach a piece's script
+# Slurm's `scancel --batch --signal` did not reach a piece's script
 
-**Found by** a tester, which is a model, on real Slurm. The last release has it too. It is still open.
+**Found by** a tester, which is a model, on real Slurm. The last release has it too.
 
-**Cause.** To Slurm the batch script is the pilot's shell, which ignores such signals so as to survive them.
+**Cause.** To Slurm the batch script is the pilot's shell, which ignored such signals so as to survive them. ALRM killed it.
 
-**Why it stays.** The shell could pass them on. But with control groups, `scancel --full` gives a signal to the shell and to the script alike, and the shell cannot tell which option was used. The script would then have it twice,
-and many take a second signal for an order to quit at once. We did not build it. `tutti signal` reaches the script once.
+**A wrong guess.** We first left it, in the belief that `scancel --full` signals every process of the job, so that the script would have a forwarded signal twice.
+On Slurm 22.05 it signals only the shell's process group: a child in another session got nothing. The script is in another.
 
-**Test.** `TestBridgeKnownASignalForTheBatchScriptIsSwallowed`, which is expected to fail.
+**Fix.** The shell traps the signals that users send, and has `tutti` give each to the script's first process, once that has started.
+
+**Test.** `TestBridgePassesOnEachSignalForTheBatchScriptOnce`.
+
+**Cost.** With `--full` the script's own children do not have it, but for Slurm's tasks. Two signals that are sent together may change places. TERM still ends the piece, as a loss.

@@ -9,3 +9,5 @@
 **Turned down.** A shorter time makes the wrong guess rarer, and no less wrong. We found nothing that says whether a job had a step at the notice, without Slurm's accounting.
 
 **Test.** `TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace`, "it finishes in its own", which now ends at once.
+
+**Since then** Slurm's [highest status of the steps](bug-742-preemption-with-grace.md) has turned out to say it in most cases.

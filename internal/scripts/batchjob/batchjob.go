@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/watchdog"
 )
@@ -23,11 +25,14 @@ const (
 	flyWord   = "run"
 	guardWord = "guard"
 	cleanWord = "clean"
+	// passWord is followed by the name of a signal, as in pass-USR1.
+	passWord = "pass-"
 )
 
 // Script returns the job's batch script. The ticket is in it, and not among its arguments
 // or variables, because only the owner and Slurm's admins can read a script. It passes SIGTERM
-// on, because newer versions of Slurm signal only the script itself.
+// on, because newer versions of Slurm signal only the script itself. The signals that users send a batch
+// script go on to the owner's, which Slurm's never reach, since it has a process group of its own.
 func Script(program, ticket string) string {
 	return fmt.Sprintf(`#!/bin/sh
 # Tutti made this job. It waits for its workflow's other pieces, and then runs your script.
@@ -39,10 +44,11 @@ dir=$(mktemp -d) || exit %[2]d
 END
 pilot=$!
 trap 'kill -TERM $pilot' TERM
+for name in HUP INT QUIT USR1 USR2 ALRM URG XCPU; do trap '"$tutti" %[3]s %[7]s'$name' "$dir" &' $name; done
 while wait $pilot; code=$?; kill -0 $pilot; do :; done
 "$tutti" %[3]s %[5]s "$dir"
 exit $code
-`, strings.ReplaceAll(program, "'", `'\''`), pilot.ExitNoFolder, Word, flyWord, cleanWord, ticket)
+`, strings.ReplaceAll(program, "'", `'\''`), pilot.ExitNoFolder, Word, flyWord, cleanWord, ticket, passWord)
 }
 
 // Main is the program's pilot verb, and returns its exit code. Its arguments come from this package.
@@ -55,6 +61,10 @@ func Main(args []string) (int, error) {
 			return 0, guard(dir)
 		case cleanWord:
 			return 0, clean(dir)
+		}
+		if name, found := strings.CutPrefix(args[0], passWord); found {
+			watchdog.SignalScripts(args[1], unix.SignalNum("SIG"+name))
+			return 0, nil
 		}
 	}
 	return pilot.ExitLost, errors.New("only a bridge starts a pilot")

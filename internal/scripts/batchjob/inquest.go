@@ -39,8 +39,8 @@ func (s *guardedScripts) openInquest() {
 	s.asking = true
 	s.askSlurm(func(job standing) {
 		s.asking = false
-		// A script that completes after the notice has made use of its grace.
-		if job.ended || job.preempted && s.state.Outcome != wire.Outcome_OUTCOME_COMPLETED {
+		// A script that completes after the notice has made use of its grace, unless that killed its tasks.
+		if job.ended || job.preempted && (job.stepTerminated || s.state.Outcome != wire.Outcome_OUTCOME_COMPLETED) {
 			s.loss = cmp.Or(s.loss, "Slurm ended its job")
 		}
 	})

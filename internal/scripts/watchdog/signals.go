@@ -14,6 +14,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
@@ -156,6 +157,34 @@ func (s *signaller) deliver(signal *tuttiv1.Signal, first int) []stat {
 		s.tree.pass(p, syscall.Signal(signal.GetNumber()))
 	}
 	return chosen
+}
+
+// SignalScripts signals the first process of each script in dir that has started. It needs no agent.
+func SignalScripts(dir string, sig syscall.Signal) {
+	for _, name := range Recorded(dir) {
+		f := folder(filepath.Join(dir, name))
+		if spec, err := f.spec(); err == nil {
+			if first, running := firstProcess(f.report(spec.Order.Share)); running {
+				first.signal(sig)
+			}
+		}
+	}
+}
+
+// firstProcess returns a watchdog's oldest child while its script runs. The others are orphans that it has been left.
+func firstProcess(saved *rows.WatchdogReport) (first stat, running bool) {
+	report := cmp.Or(latestAfter(saved), saved)
+	watchdog, err := statOf(int(report.Pid))
+	if err != nil || watchdog.start != report.PidStart || !report.State.Ran || report.State.Phase == wire.ShareState_PHASE_ENDED {
+		return first, false
+	}
+	all, _ := procfs.AllProcs() // The watchdog has just been read there.
+	for _, process := range all {
+		if p, err := statOf(process.PID); err == nil && p.parent == watchdog.pid && (!running || p.start < first.start) {
+			first, running = p, true
+		}
+	}
+	return first, running
 }
 
 // A role is what a process below a watchdog is there for.
