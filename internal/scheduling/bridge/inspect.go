@@ -88,12 +88,12 @@ func (b *book) moveNodes(h *hold) (moved bool) {
 	if h.row.Tentative != nil {
 		b.dropTentative(h)
 	}
-	old, needs := h.row.Committed.Reservation, b.view.needs(h.row.Part)
+	old := h.row.Committed.Reservation
 	s := span{core.Time(old.From), core.Time(old.Until)}
 	atRank, _, _ := b.line.boardAtRank(h.row.Part)
-	r := b.reserveOn(atRank, needs, s)
+	r := b.reserveOn(atRank, h.row.Part, s)
 	if r == nil {
-		r = b.reserveOn(b.board(h.id.Job), needs, s)
+		r = b.reserveOn(b.board(h.id.Job), h.row.Part, s)
 	}
 	if r == nil || h.start().Sub(b.env.Now()) < leastLeadTime {
 		return false

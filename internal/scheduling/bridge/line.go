@@ -191,6 +191,9 @@ func (l *line) answer(m *wire.Ask) {
 			q.From, q.Room = append(q.From, int64(s.from)), append(q.Room, s.room)
 		}
 	}
+	if o.turn && l.view != nil {
+		q.Growth = l.view.growth(m.Part, o.steps)
+	}
 	l.link.Advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
 	if pt := l.parts[m.Part.Job]; pt != nil && !m.Dry {
 		pt.outlook, pt.told = o, q.Turn && l.book.standing[m.Part.Job] == nil

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -141,13 +143,19 @@ func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn boo
 // roomFor returns the steps at which a part's reservation could begin on a board.
 func (v *view) roomFor(spec *wire.Part, b *board, most int) []step {
 	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.LeadTime))
-	return b.withRepeats(first).room(v.needs(spec), first, v.length(time.Duration(spec.Limit)), most)
+	var steps []step
+	b = v.byIsland(b.withRepeats(first))
+	for _, needs := range v.layouts(spec) {
+		steps = either(steps, b.room(needs, first, v.length(time.Duration(spec.Limit)), most), most)
+	}
+	return steps
 }
 
 func (v *view) needs(spec *wire.Part) []plan.Need {
 	needs := make([]plan.Need, len(spec.Pieces))
 	for i, piece := range spec.Pieces {
-		needs[i] = plan.Need{Nodes: piece.Nodes, Classes: v.cluster.Matching(piece)}
+		classes := slices.DeleteFunc(v.cluster.Matching(piece), func(class int32) bool { return !v.givesWhole(class) })
+		needs[i] = plan.Need{Nodes: piece.Nodes, Classes: classes}
 	}
 	return needs
 }
@@ -164,8 +172,32 @@ func (v *view) admit(spec *wire.Part) error {
 			return Refusal("the partition takes no job of under " + units.Count(v.MinNodes, "node"))
 		}
 	}
-	if err := jobspec.FitOn(v.cluster, spec.Pieces); err != nil {
+	switch err := jobspec.FitOn(v.cluster, spec.Pieces); {
+	case err != nil && v.MaxCPUs != 0:
+		return Refusal(fmt.Sprintf("%v, among those that MaxCPUsPerNode=%d lets a job have whole", err, v.MaxCPUs))
+	case err != nil:
 		return Refusal(err.Error())
+	case v.layouts(spec) == nil:
+		return Refusal("Slurm's switches join too few of its nodes for one job")
 	}
 	return nil
+}
+
+// growth returns how far a part's ranges may grow at each step, if the partition's MaxNodes is a bound on any.
+func (v *view) growth(spec *wire.Part, steps []step) (all []*wire.Growth) {
+	if v.MaxNodes == 0 || !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return int(piece.MaxNodes) > v.MaxNodes }) {
+		return nil
+	}
+	for _, s := range steps {
+		spare, more := s.room, make([]int32, len(spec.Pieces))
+		for _, piece := range spec.Pieces {
+			spare -= piece.Nodes
+		}
+		for i, piece := range spec.Pieces {
+			more[i] = max(0, min(spare, min(piece.MaxNodes, int32(v.MaxNodes))-piece.Nodes))
+			spare -= more[i]
+		}
+		all = append(all, &wire.Growth{From: int64(s.from), Nodes: more})
+	}
+	return all
 }

@@ -7,7 +7,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/plan"
 )
 
 // Hold makes a tentative claim. The parent hears yes once its reservation stands in Slurm.
@@ -59,16 +58,16 @@ func (h *hold) number(r *reservation) {
 // are for a start that was promised before.
 func (b *book) reserve(m *wire.Hold) *reservation {
 	spec, start := m.Part, core.Time(m.Start)
-	needs, left := b.view.needs(spec), start.Sub(b.env.Now())
+	left := start.Sub(b.env.Now())
 	s := span{floor(start.Add(-b.view.LeadTime)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail))}
 	switch {
 	case m.FallsBack && left >= leastLeadTime:
-		return b.reserveOn(b.board(spec.Job), needs, s)
+		return b.reserveOn(b.board(spec.Job), spec, s)
 	case left < b.view.LeadTime-core.TentativeLife:
 		return nil
 	}
 	board, higher, _ := b.line.boardAtRank(spec)
-	r := b.reserveOn(board, needs, s)
+	r := b.reserveOn(board, spec, s)
 	for _, w := range higher {
 		if r != nil && w.nodes != nil {
 			r.Higher = append(r.Higher, &rows.BridgeHold_Higher{Job: w.ID, Start: int64(max(w.start, w.Start, board.now))})
@@ -77,8 +76,14 @@ func (b *book) reserve(m *wire.Hold) *reservation {
 	return r
 }
 
-func (b *book) reserveOn(board *board, needs []plan.Need, s span) *reservation {
-	chosen := board.withRepeats(s.from).choose(needs, s)
+func (b *book) reserveOn(board *board, spec *wire.Part, s span) *reservation {
+	var chosen [][]int32
+	board = b.view.byIsland(board.withRepeats(s.from))
+	for _, needs := range b.view.layouts(spec) {
+		if chosen = board.choose(needs, s); chosen != nil {
+			break
+		}
+	}
 	if chosen == nil {
 		return nil
 	}

@@ -48,6 +48,8 @@ type Scan struct {
 	Nodes        []Node
 	Jobs         []Job
 	Reservations []Reservation
+	// Islands, if there are any, are sets of nodes that no switch joins. No job spans two, and one on a node of none has only that.
+	Islands [][]int32
 }
 
 // Settings are those of Slurm's that a bridge goes by.
@@ -63,6 +65,8 @@ type Settings struct {
 	MinNodes, MaxNodes int
 	// MaxMemory and MaxMemoryPerCPU bound what a job has of a node, in bytes, unless they are zero.
 	MaxMemory, MaxMemoryPerCPU int64
+	// MaxCPUs, unless it is zero, is the most that a job has of a node. So no piece can have a larger node whole.
+	MaxCPUs int
 	// ByArrival says that jobs rank by when they came. Otherwise a job gains
 	// AgeWeight of priority, evenly over MaxAge. Slurm adds that up only each AgePeriod.
 	ByArrival         bool

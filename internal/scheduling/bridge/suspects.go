@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"slices"
-	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -34,7 +33,7 @@ func (b *book) shunned(spec *wire.Part) (nodes []int32) {
 			empty = newBoard(b.view.Scan, b.env.Now())
 		}
 		empty.take([]int32{n}, span{0, core.Never})
-		if empty.earliest(b.view.needs(spec), time.Minute) == core.Never {
+		if b.view.roomFor(spec, empty, 1) == nil {
 			break
 		}
 		nodes = append(nodes, n)

@@ -92,11 +92,18 @@ func newView(s *Scan, name string, at core.Time) *view {
 func (s *Scan) allowedClasses() []site.Class {
 	classes := slices.Clone(s.Classes)
 	for i := range classes {
+		if !s.givesWhole(int32(i)) {
+			classes[i].Count = 0
+		}
 		if most := cmp.Or(s.MaxMemory, s.MaxMemoryPerCPU*int64(classes[i].CPUs)); most != 0 {
 			classes[i].Memory = min(classes[i].Memory, most)
 		}
 	}
 	return classes
+}
+
+func (s *Scan) givesWhole(class int32) bool {
+	return s.MaxCPUs == 0 || s.Classes[class].CPUs <= s.MaxCPUs
 }
 
 func (v *view) occupy(nodes []int32, c occupancy) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,6 +45,9 @@ type config struct {
 	memory memoryCap
 	// overheads has those of the nodes that have any, by name.
 	overheads map[string]overhead
+	// hasTree is set if Slurm keeps each job below one switch, and trees then has the host lists of the topmost.
+	hasTree bool
+	trees   []string
 	// excluded has the nodes that pending jobs rule out, by their numbers. The scan's form of squeue has no field for them.
 	excluded record
 }
@@ -75,6 +79,14 @@ func (c *Client) readConfig() (*config, error) {
 	}
 	read := c.parseConfig(settings, partitions, began, answered)
 	read.overheads, read.excluded = readOverheads(nodes), pairs(excluded)
+	read.checkCPUs(nodes)
+	if read.hasTree {
+		switches, err := c.ask("scontrol", "show", "topology")
+		if err != nil {
+			return nil, err
+		}
+		read.trees = readTrees(switches)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known != nil && known.booted != read.booted {
@@ -117,6 +129,10 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	if !read.ByArrival {
 		read.AgeWeight, read.MaxAge, read.AgePeriod = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge"), all.limit("PriorityCalcPeriod")
 	}
+	if all["SelectType"] == "select/cons_tres" {
+		read.MaxCPUs = int(partition.number("MaxCPUsPerNode"))
+	}
+	read.hasTree = all["TopologyPlugin"] == "topology/tree" && !strings.Contains(strings.ToLower(all["TopologyParam"]), "topooptional")
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
@@ -142,6 +158,24 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read.unusable = read.Obstacles
 	lacks(partition != nil && partition["State"] != "UP", "Slurm's partition %s is %s, so it starts no job", read.partition, partition["State"])
 	return read
+}
+
+// checkCPUs takes scontrol's lines of nodes. It adds an obstacle if the partition has nodes, and none that a job may have whole.
+func (c *config) checkCPUs(nodes string) {
+	if c.MaxCPUs == 0 {
+		return
+	}
+	var cpus []int64
+	for line := range strings.Lines(nodes) {
+		if r := pairs(line); slices.Contains(strings.Split(r["Partitions"], ","), c.partition) {
+			cpus = append(cpus, cmp.Or(r.number("CPUEfctv"), r.number("CPUTot")))
+		}
+	}
+	if cpus != nil && slices.Min(cpus) > int64(c.MaxCPUs) {
+		why := fmt.Sprintf("Slurm's partition %s has MaxCPUsPerNode=%d, and pieces have whole nodes, of at least %d CPUs: give the bridge a partition without it",
+			c.partition, c.MaxCPUs, slices.Min(cpus))
+		c.Obstacles, c.unusable = append(c.Obstacles, why), append(slices.Clone(c.unusable), why)
+	}
 }
 
 // leadTime adds up what comes between one job's limit and the next job's being at its gate.

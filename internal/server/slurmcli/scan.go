@@ -63,6 +63,7 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	home := &partition{
 		name: config.partition, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
 	}
+	s.Islands = home.islands(config.trees)
 	for _, r := range jobs {
 		r["ExcNodes"] = config.excluded[r["JobID"]]
 		if j, matters := readJob(c.identify(r, known), r, home); matters {
