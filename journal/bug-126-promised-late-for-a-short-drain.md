@@ -18,4 +18,9 @@
 **The second half.** A workflow that came during an absence was promised the late start, and kept nothing for the early one. Its quote now also gives the start that the absent nodes would allow,
 and the commit passes that to all its clusters. Each keeps room from then at the part's rank, until the nodes are gone, and T moves as usual if they return.
 `TestAWorkflowThatIsPromisedDuringAnAbsenceKeepsTheEarlierStart` shows it. It costs three optional fields, and those nodes may idle for 12 minutes, as they do for a waiting workflow.
-That time does not follow jobs that end early, so a lower job that ends before it may still start. A fixed start cannot move, and keeps nothing. `TestKnownAWorkflowThatIsPromisedDuringAnAbsenceMissesAnEarlyEnd` is expected to fail.
+A fixed start cannot move, and keeps nothing.
+
+**The third part.** That time was worked out once, so a lower job could take the room of an early end. Surveys now list the openings of such a held part as if it had no hold, and the parent moves the time as it would a joint start.
+Until that is heard, the end of a run has the hold claim its room for a second, once in 5 s at most. `TestAWorkflowThatIsPromisedDuringAnAbsenceKeepsTheRoomOfAnEarlyEnd` shows it.
+It costs one optional field, and surveys while such a hold exists. A part on a Slurm cluster keeps the start that it was quoted, and after a change of parent its workflow's time no longer moves.
+We did not reserve that room in the surveys themselves: two such workflows in opposite orders would push each other later without end.

@@ -10,4 +10,4 @@
 
 **Test.** `TestAPromisedWorkflowKeepsNothingForAStartThatItCanNoLongerHave`.
 
-**Cost.** The earlier start does not come back if the higher job goes.
+**Cost.** None now: the earlier start [comes back](bug-901-short-higher-job-ends-a-hope.md) if the higher job goes.

@@ -12,5 +12,5 @@
 
 **Cost.** The workflow's other clusters may keep idle nodes meanwhile, for at most the absence's 12 minutes.
 
-**What stays.** A higher job whose limit outlasts the absence still ends the claim, even if it then ends early. To keep it for any later room would bring 862 back.
-`TestKnownALongHigherJobEndsAWorkflowsClaimToAnEarlierStart` is expected to fail.
+**The rest.** A higher job whose limit outlasted the absence still ended the claim, even if it then ended early. The earlier start now [follows surveys](bug-126-promised-late-for-a-short-drain.md), later and earlier again.
+A cluster gives those 2 s before it ends the claim, and a survey that finds another start renews it. `TestAPromisedWorkflowKeepsItsEarlierStartBehindALongHigherJobThatEndsEarly` shows it.

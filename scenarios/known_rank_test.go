@@ -19,20 +19,6 @@ func TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow(t *testing
 	knownbug.Expect(t, "a start that slips", errorIf(s.get("next").Summary.State == pending, "it waits ten hours for a later workflow"))
 }
 
-func TestKnownAWorkflowThatIsPromisedDuringAnAbsenceMissesAnEarlyEnd(t *testing.T) {
-	s := machines(t)
-	s.send(0, job("a", "ann", 2*hour, on("a", 4)))
-	s.send(0, job("b", "ann", 3*day, on("b", 2)))
-	s.send(1, draining("b4"))
-	s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
-	s.send(3, job("low", "cy", hour, on("a", 4)))
-	s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
-	s.send(20, &trace.Line{Cancel: "a"})
-	s.send(30, &trace.Line{Upkeep: trace.Upkeep{Resume: "b4"}})
-	s.RunUntil(60)
-	knownbug.Expect(t, "a workflow that is promised while nodes are away", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
-}
-
 // Physics has used less than Bob, and one of its users has a job for which too few nodes are left.
 func TestKnownAJobThatCannotStartCountsAgainstItsAccount(t *testing.T) {
 	s := physicsStage(t)
@@ -56,10 +42,6 @@ func TestKnownAFarBeginTimeBreaksATieBetweenAccounts(t *testing.T) {
 	s.send(3, job("bob", "bob", 20, on("a", 2)))
 	s.RunUntil(15)
 	knownbug.Expect(t, "a job that cannot start", errorIf(s.get("bob").Summary.State == running, "neither account has used anything, and the later job went first"))
-}
-
-func TestKnownALongHigherJobEndsAWorkflowsClaimToAnEarlierStart(t *testing.T) {
-	knownbug.Expect(t, "a higher job that outlasts an absence", errorIf(afterAHigherJob(t, hour) != running, "it waits two days for the lower job"))
 }
 
 // The workflow's two pieces on a end one after the other.

@@ -1008,7 +1008,9 @@ type Openings struct {
 	// at its Aim, if it has none.
 	Rivals []uint64 `protobuf:"varint,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
 	// SlipsUntil is set if the openings count on absent nodes, and is when those are given up for gone.
-	SlipsUntil    int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
+	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
+	// Held makes them those of a part with a Hope, as if it had no hold. A Commit with a new Hope may answer them.
+	Held          bool `protobuf:"varint,110,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1071,13 @@ func (x *Openings) GetSlipsUntil() int64 {
 		return x.SlipsUntil
 	}
 	return 0
+}
+
+func (x *Openings) GetHeld() bool {
+	if x != nil {
+		return x.Held
+	}
+	return false
 }
 
 // Aims tells waiting parts their workflows' joint starts. A child may ignore it.
@@ -1638,6 +1647,7 @@ func (x *Quote) GetHope() *Hope {
 }
 
 // Hope is a start that needs absent nodes to come back. They are expected until the given time.
+// In a Commit, one with no start ends the last, and one with no such time keeps the last one's.
 type Hope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Start         int64                  `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -3176,13 +3186,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +
 	"\x06Survey\x12*\n" +
-	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"k\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"\x7f\n" +
 	"\bOpenings\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x16\n" +
 	"\x06rivals\x18\x03 \x03(\x04R\x06rivals\x12\x1f\n" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
-	"slipsUntil\"-\n" +
+	"slipsUntil\x12\x12\n" +
+	"\x04held\x18n \x01(\bR\x04held\"-\n" +
 	"\x04Aims\x12%\n" +
 	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"|\n" +
 	"\x03Aim\x12\x10\n" +

@@ -1,7 +1,6 @@
 package child
 
 import (
-	"cmp"
 	"container/list"
 	"maps"
 	"slices"
@@ -151,13 +150,13 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 		if len(m.Tasks) > 0 {
 			row.Tasks = m.Tasks
 		}
-		row.Hope = cmp.Or(m.Hope, row.Hope)
+		b.planner.SetHope(&h.Hold, m.Hope)
 		b.lay(h)
 		b.layFallback(h)
 		b.save(h)
 		b.witness(h, row.Committed, &wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED})
 	} else if m.Hope != nil {
-		row.Hope = m.Hope
+		b.planner.SetHope(&h.Hold, m.Hope)
 		b.planner.Replan()
 		b.save(h)
 	}

@@ -128,6 +128,7 @@ func (y *occupancy) unreserve(o *occupant) {
 // vacate removes an ended run, and charges its owner for what it really used.
 func (y *occupancy) vacate(o *occupant) {
 	y.unreserve(o)
+	y.planner.RunEnded()
 	y.timers.Stop(&o.overdue)
 	delete(y.runs, o.run.ID)
 	y.forecaster.ended(o, len(y.runs))

@@ -2,25 +2,52 @@ package parent
 
 import (
 	"cmp"
+	"slices"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
-// hope returns the start that absent nodes would allow, or nil if no part awaits any.
-func (pl *poll) hope() *wire.Hope {
-	var start, until int64
+// beginHope takes the start that absent nodes would allow from the quotes of a first promise, if any part awaits some.
+func (w *workflow) beginHope(pl *poll) {
+	hope := &wire.Hope{}
 	for _, b := range pl.bids {
-		start, until = max(start, cmp.Or(b.quote.Hope.GetStart(), b.quote.Estimate)), max(until, b.quote.Hope.GetUntil())
+		start := cmp.Or(b.quote.Hope.GetStart(), b.quote.Estimate)
+		hope.Start, hope.Until = max(hope.Start, start), max(hope.Until, b.quote.Hope.GetUntil())
+		b.part.hoped = openings{}
+		if b.part.link.traits != nil { // A bridge surveys no holds.
+			b.part.hoped = openings{edges: []int64{start}, expires: core.Never}
+		}
 	}
-	if until == 0 {
-		return nil
+	if hope.Until == 0 {
+		hope = nil
 	}
-	return &wire.Hope{Start: start, Until: until}
+	w.hope, w.hopedFor = hope, core.Time(hope.GetStart())
 }
 
-// endHope has Tutti's own clusters stop keeping room for that start.
-func (p *Parent) endHope(w *workflow) {
-	w.hope = &wire.Hope{}
+// followHope moves that start by a held part's openings. w may be nil.
+func (p *Parent) followHope(w *workflow, pt *part, o *wire.Openings) {
+	if w == nil || !w.committed() || !slices.Contains(w.parts, pt) {
+		return
+	}
+	pt.hoped = openings{edges: o.Edges, expires: core.Never}
+	start, known := p.firstInAll(w.parts, func(pt *part) *openings { return &pt.hoped })
+	if !known || !(aim{start: start}).differs(aim{start: w.hopedFor}, p.env.Now()) {
+		return
+	}
+	if w.hopedFor = start; start == core.Never {
+		p.endHope(w)
+	} else {
+		p.sendHope(w, start)
+	}
+}
+
+// endHope has the clusters stop keeping room for that start.
+func (p *Parent) endHope(w *workflow) { p.sendHope(w, 0) }
+
+// sendHope tells only Tutti's own clusters.
+func (p *Parent) sendHope(w *workflow, start core.Time) {
+	w.hope = &wire.Hope{Start: int64(start), Until: w.hope.GetUntil()}
 	for _, pt := range w.parts {
 		if w.committed() && pt.link.traits == nil {
 			p.send(pt.link, p.commitMessage(w, pt))

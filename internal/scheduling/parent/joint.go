@@ -46,6 +46,10 @@ func (a aim) differs(told aim, now core.Time) bool {
 func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
 	for _, o := range parts {
 		w, pt := p.findWay(l, o.Job)
+		if o.Held {
+			p.followHope(w, pt, o)
+			continue
+		}
 		if w == nil || !w.eligible() || w.row.Stage == rows.ParentProgress_STAGE_STARTED && pt.runsOn() {
 			// A child queues a part again by itself when an attempt fails, which may cross its end.
 			p.withdraw(l, o.Job)
@@ -102,6 +106,11 @@ func (p *Parent) aim(w *workflow) {
 
 // jointStart returns core.Never for a workflow that cannot start as things are.
 func (p *Parent) jointStart(parts []*part) (start core.Time, known bool) {
+	return p.firstInAll(parts, func(pt *part) *openings { return &pt.openings })
+}
+
+// firstInAll is jointStart for any openings of the parts.
+func (p *Parent) firstInAll(parts []*part, of func(*part) *openings) (start core.Time, known bool) {
 	now := p.env.Now()
 	known = true
 	for _, pt := range parts {
@@ -109,16 +118,16 @@ func (p *Parent) jointStart(parts []*part) (start core.Time, known bool) {
 		switch {
 		case !l.open && now >= l.closedAt.Add(core.LinkLease):
 			return core.Never, true
-		case pt.openings.expires == 0:
+		case of(pt).expires == 0:
 			known = false
-		case now >= pt.openings.expires, l.open && p.longOutOfStep(l):
+		case now >= of(pt).expires, l.open && p.longOutOfStep(l):
 			return core.Never, true
 		}
 	}
 	// Each part in turn moves the start to its next opening, until all have let it stand.
 	start = now
 	for i, agreed := 0, 0; known && agreed < len(parts) && start != core.Never; i++ {
-		next := parts[i%len(parts)].openings.next(start)
+		next := of(parts[i%len(parts)]).next(start)
 		if next != start {
 			start, agreed = next, 0
 		}

@@ -232,7 +232,7 @@ func (p *Parent) commit(w *workflow, r *round) {
 	send := p.env.Send
 	w.phase = idle
 	if !w.decided() {
-		w.hope = r.hope()
+		w.beginHope(r.poll)
 		send, w.phase = p.env.Advise, saving
 		if l := w.slowToCommit(); l != nil {
 			p.show(w, r.start, l.cluster.Name+" is making sure of its hold")

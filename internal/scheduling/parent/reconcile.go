@@ -70,6 +70,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	if lost {
 		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
 	}
+	w.hopedFor = 0 // The last hope may have been lost with the link.
 	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}
 	switch pt.tentative {
 	case 0:

@@ -48,6 +48,8 @@ type workflow struct {
 	nextExtend  core.Time
 	// hope is from the quotes of the attempt's first start, or nil.
 	hope *wire.Hope
+	// hopedFor is the start that its parts' openings last gave for that.
+	hopedFor core.Time
 
 	// pushedBy and behind are for finding and breaking circles.
 	pushedBy, behind rivals
@@ -67,6 +69,8 @@ type part struct {
 	pieces []int
 	// openings outlive a session, but not a commit.
 	openings openings
+	// hoped take their place while the workflow may hope.
+	hoped openings
 	partState
 	candidacy
 }

@@ -26,6 +26,10 @@ type Hold struct {
 	movesUntil int64
 	// doubtedIn is the session in which the parent was told that its hope is lost.
 	doubtedIn uint64
+	// doubtAt is when it will be, unless the hope has room again or is replaced.
+	doubtAt int64
+	// rousedAt is when the end of a run last had it claim room for its hope's sake.
+	rousedAt core.Time
 	// slot is its index in the list of placed holds, or of armed ones.
 	slot int
 }
@@ -39,7 +43,9 @@ type holds struct {
 	floor int32
 	// No placed hold that may move has a priority above ceiling.
 	ceiling int32
-	rousing rousing
+	// No hold may hope from hopeUntil on.
+	hopeUntil int64
+	rousing   rousing
 	// scratch is memory that coverShortfalls reuses.
 	scratch plan.Timeline
 }
@@ -69,6 +75,7 @@ func (p *Planner) AddHold(h *Hold) {
 	h.part = p.partFor(h.Row.Part)
 	p.setHold(h.part, h)
 	p.holds.placed = with(p.holds.placed, h)
+	p.holds.hopeUntil = max(p.holds.hopeUntil, h.Row.Hope.GetUntil())
 }
 
 // Lay makes the plan agree with the hold's claims.

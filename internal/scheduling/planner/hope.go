@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 // No start is promised on absent nodes, and a promise ends the joint start that counted on them. So a workflow that was
 // waiting when they left goes on waiting. One that has come since is promised what there is, and keeps room for a move.
+// That earlier start is its hope. Until the nodes are gone it follows surveys, as a joint start does.
 
 // awaitsAbsent reports whether a part's turn must wait for absent nodes.
 func (p *pass) awaitsAbsent(pt *part, at int64) bool {
@@ -45,7 +47,30 @@ func (p *pass) hopeFor(pt *part, at int64) *wire.Hope {
 	return nil
 }
 
-func (h *Hold) hopes(now int64) bool { return now < h.Row.Hope.GetUntil() && h.movable(now) }
+// mayHope stays true when a hope ends for lack of room, since there may be room again.
+func (h *Hold) mayHope(now int64) bool { return now < h.Row.Hope.GetUntil() && h.movable(now) }
+
+func (h *Hold) hopes(now int64) bool { return h.mayHope(now) && h.Row.Hope.Start != 0 }
+
+// SetHope takes that of a commit, which may be nil. The caller saves the row.
+func (p *Planner) SetHope(h *Hold, hope *wire.Hope) {
+	if hope != nil {
+		h.Row.Hope = &wire.Hope{Start: hope.Start, Until: cmp.Or(hope.Until, h.Row.Hope.GetUntil())}
+		h.doubtedIn, h.doubtAt = 0, 0
+		p.holds.hopeUntil = max(p.holds.hopeUntil, hope.Until)
+	}
+}
+
+// hopefuls returns the room of each hold that may hope, by job.
+func (p *Planner) hopefuls(now int64) map[uint64][]Span {
+	held := map[uint64][]Span{}
+	for _, h := range p.holds.placed {
+		if h.mayHope(now) {
+			held[h.part.ID] = []Span{{h.part.ID, h.spans[0].From, h.spans[0].Until, slices.Clone(h.spans[0].Take)}}
+		}
+	}
+	return held
+}
 
 // keepHope keeps the room that a held part would move to, beside its hold and the spans that it claims for now.
 func (p *pass) keepHope(pt *part, claimed []Span) {
@@ -58,8 +83,9 @@ func (p *pass) keepHope(pt *part, claimed []Span) {
 	first := max(p.now, pt.NotBefore, hope.Start-pt.Lead())
 	last := min(held.From-int64(p.planner.policy.Horizon), p.lastStart(pt.family))
 	own := slices.Concat(h.spans, claimed)
-	if !p.mayStartSoonAfter(pt, first, own) {
-		p.planner.doubtHope(h)
+	if p.mayStartSoonAfter(pt, first, own) {
+		h.doubtAt = 0
+	} else if p.planner.doubtHope(h, p.now) {
 		return
 	}
 	if first > last {
@@ -85,10 +111,17 @@ func (p *pass) mayStartSoonAfter(pt *part, first int64, own []Span) (fits bool) 
 	return fits || p.firstWithAbsent(pt, first, last) != NoRoom
 }
 
-// doubtHope asks the parent, once in a session, to end a hope on all of the workflow's clusters.
-func (p *Planner) doubtHope(h *Hold) {
+// doubtHope asks the parent, once in a session, to end a hope on all of the workflow's clusters. It first gives a
+// survey time to move the hope, and reports whether that time is over. No survey knows of the room that other hopes keep.
+func (p *Planner) doubtHope(h *Hold, now int64) bool {
+	h.doubtAt = cmp.Or(h.doubtAt, now+int64(aimSettles))
+	if now < h.doubtAt {
+		p.replanIn(time.Duration(h.doubtAt - now))
+		return false
+	}
 	if h.doubtedIn != p.parts.session {
 		h.doubtedIn = p.parts.session
 		p.host.Nudge(&wire.Nudge{Job: h.part.ID, HopeLost: true})
 	}
+	return true
 }

@@ -17,7 +17,7 @@ const (
 )
 
 type rousing struct {
-	wanted bool
+	wanted, runEnded bool
 	// last is when holds were last roused, and paidUntil when the times so far will have been spread out enough.
 	last, paidUntil core.Time
 }
@@ -25,16 +25,41 @@ type rousing struct {
 // WorkflowYields follows a workflow's giving up nodes, or a hold.
 func (p *Planner) WorkflowYields() { p.holds.rousing.wanted = true }
 
+// RunEnded follows the end of any run.
+func (p *Planner) RunEnded() { p.holds.rousing.runEnded = int64(p.env.Now()) < p.holds.hopeUntil }
+
+// rouse reports whether the hold had to be.
+func (p *Planner) rouse(h *Hold, now core.Time) bool {
+	state := h.part.state
+	if !h.movable(int64(now)) || state != offered && state != awaitingPartners && state != resting {
+		return false
+	}
+	p.become(h.part, watching)
+	return true
+}
+
+// rouseHopefuls has holds claim the room that a run has left until a survey can move their hopes there.
+func (p *Planner) rouseHopefuls(now core.Time) {
+	for _, h := range p.holds.placed {
+		if h.mayHope(int64(now)) && now.Sub(h.rousedAt) >= rouseEvery && p.rouse(h, now) {
+			h.rousedAt = now
+		}
+	}
+}
+
 func (p *Planner) rouseHolds(now core.Time) {
 	r := &p.holds.rousing
+	if r.runEnded {
+		r.runEnded = false
+		p.rouseHopefuls(now)
+	}
 	wanted := r.wanted && now.Sub(r.last) >= rouseGap && r.paidUntil <= now
 	r.wanted = false
 	if !wanted {
 		return
 	}
 	for _, h := range p.holds.placed {
-		if state := h.part.state; h.movable(int64(now)) && (state == offered || state == awaitingPartners || state == resting) {
-			p.become(h.part, watching)
+		if p.rouse(h, now) {
 			r.last = now
 		}
 	}

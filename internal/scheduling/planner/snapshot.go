@@ -12,6 +12,8 @@ type Snapshot struct {
 	sweep
 	// onWaiter reserves a waiting part.
 	onWaiter func(waiter) Span
+	// onHeld may be nil.
+	onHeld func(waiter)
 	// unlent has the absent nodes that no entry so far would start on by themselves.
 	unlent *plan.Pass
 }
@@ -63,7 +65,11 @@ func (s *Snapshot) reserveNext(e *Entry) (reserved Span) {
 	switch w := s.waiter(); {
 	case e.part == nil:
 		reserved = s.reserveFrom(w)
-	case !s.item.Held && !s.lineUp.park(w):
+	case s.item.Held:
+		if s.onHeld != nil {
+			s.onHeld(w)
+		}
+	case !s.lineUp.park(w):
 		reserved = s.onWaiter(w)
 		s.lineUp.pass(e.ID, func(w waiter) { s.onWaiter(w) })
 	}

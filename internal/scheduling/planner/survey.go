@@ -75,7 +75,7 @@ func (p *Planner) surveysSoon(pt *part) bool {
 }
 
 func (p *Planner) surveyIfDue(now core.Time) {
-	if !p.parts.linked || p.Waiting() == 0 {
+	if !p.parts.linked || p.Waiting() == 0 && int64(now) >= p.holds.hopeUntil {
 		return
 	}
 	depths := surveyDepths[:]
@@ -106,6 +106,7 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	p.surveyor.begun++
 	*level = surveyLevel{at: now, version: p.version, running: true}
 	number, session, waiting, snapshot := p.surveyor.begun, p.parts.session, p.Waiting(), p.Snapshot(int64(now))
+	hopefuls := p.hopefuls(int64(now))
 	whole := depth >= p.Tree.Len()
 	var found []*wire.Openings
 	var sent int
@@ -127,7 +128,7 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 		}
 		p.env.Background(func() {}, send)
 	}
-	p.env.Background(func() { found = snapshot.openings(depth, waiting) }, send)
+	p.env.Background(func() { found = snapshot.openings(depth, waiting, hopefuls) }, send)
 }
 
 // report sends some of a survey's openings, but for parts of which a later survey has already told, or whose last nodes linger.
@@ -143,22 +144,33 @@ func (p *Planner) report(survey uint64, found []*wire.Openings) {
 		p.host.Survey(m)
 	}
 	for _, o := range m.Parts {
-		if pt := p.parts.byJob[o.Job]; pt != nil {
+		if pt := p.parts.byJob[o.Job]; pt != nil && !o.Held {
 			p.nudgeIfDue(pt)
 		}
 	}
 }
 
-// openings plans so many entries, or as far as the last of so many waiting parts.
-func (s *Snapshot) openings(depth, waiting int) (found []*wire.Openings) {
+// openings plans so many entries, or as far as the last of so many waiting parts and of the holds that may hope.
+func (s *Snapshot) openings(depth, waiting int, hopefuls map[uint64][]Span) (found []*wire.Openings) {
 	var rivals []Span
+	var hoped []*wire.Openings
 	planned := 0
-	s.onWaiter = func(w waiter) Span {
-		var lower []Span
+	yielding := func(w waiter) []Span {
 		if planned < mostDisplacers {
-			lower = s.lowerThan(w.clout)
+			return s.lowerThan(w.clout)
 		}
-		s.without(lower, func() {
+		return nil
+	}
+	s.onHeld = func(w waiter) {
+		if held := hopefuls[w.ID]; held != nil {
+			s.without(append(yielding(w), held...), func() {
+				o := s.openingsOf(w.Entry)
+				o.Held, hoped = true, append(hoped, o)
+			})
+		}
+	}
+	s.onWaiter = func(w waiter) Span {
+		s.without(yielding(w), func() {
 			o := s.openingsOf(w.Entry)
 			// Deeper down, starts shift with every job that ends, and a circle does not last.
 			if planned < frontDepth && w.from != plan.Never && s.earliest(w.Entry, w.from, max(w.from, s.now)) == NoRoom {
@@ -175,11 +187,11 @@ func (s *Snapshot) openings(depth, waiting int) (found []*wire.Openings) {
 	}
 	for range s.Plan(math.MaxInt) {
 		planned++
-		if planned == depth || len(found) == waiting {
+		if planned == depth || len(found) == waiting && len(hoped) == len(hopefuls) {
 			break
 		}
 	}
-	return found
+	return append(found, hoped...)
 }
 
 // openingsOf lists a part's possible starts. They count on absent nodes if it would.
