@@ -17,6 +17,8 @@ const Never Time = math.MaxInt64
 const (
 	// ArmAhead is how long before T a hold's nodes are named and armed.
 	ArmAhead = 2 * time.Second
+	// Slack is how long before that they must be free in the plan, for the start to be promised.
+	Slack = 2 * time.Second
 	// StartDeadline is how long after T an agent may still start a piece.
 	StartDeadline = 4 * time.Second
 	// StartWindow is how long after T a hold lasts if nothing has started.

@@ -35,7 +35,7 @@ type aim struct {
 
 // imminent is how near a joint start must be to count as now. Telling the children of each
 // step that it then takes would only lead to another survey.
-const imminent = 5 * time.Second
+const imminent = core.ArmAhead + core.Slack + 3*time.Second
 
 func (a aim) differs(told aim, now core.Time) bool {
 	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))

@@ -13,14 +13,12 @@ import (
 // So a part's span begins with slack, alike in its reserved start, its openings, its quotes and its moves. Its
 // hold leaves the slack out, and whatever is planned before it may slip that far.
 
-const slack = 2 * time.Second
-
 // slackOf is zero for a part that cannot choose its start.
 func slackOf(spec *wire.Part) time.Duration {
 	if spec.Booked || spec.AtOnce {
 		return 0
 	}
-	return slack
+	return core.Slack
 }
 
 // Lead is how long before its start an entry's span begins.
