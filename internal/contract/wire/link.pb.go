@@ -1010,7 +1010,10 @@ type Openings struct {
 	// SlipsUntil is set if the openings count on absent nodes, and is when those are given up for gone.
 	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
 	// Held makes them those of a part with a Hope, as if it had no hold. A Commit with a new Hope may answer them.
-	Held          bool `protobuf:"varint,110,opt,name=held,proto3" json:"held,omitempty"`
+	Held bool `protobuf:"varint,110,opt,name=held,proto3" json:"held,omitempty"`
+	// Place is how many entries rank ahead of the part. It compares only with others of the same Survey, if that is not zero.
+	Place         int32  `protobuf:"varint,111,opt,name=place,proto3" json:"place,omitempty"`
+	Survey        uint64 `protobuf:"varint,112,opt,name=survey,proto3" json:"survey,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1078,6 +1081,20 @@ func (x *Openings) GetHeld() bool {
 		return x.Held
 	}
 	return false
+}
+
+func (x *Openings) GetPlace() int32 {
+	if x != nil {
+		return x.Place
+	}
+	return 0
+}
+
+func (x *Openings) GetSurvey() uint64 {
+	if x != nil {
+		return x.Survey
+	}
+	return 0
 }
 
 // Aims tells waiting parts their workflows' joint starts. A child may ignore it.
@@ -3186,14 +3203,16 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +
 	"\x06Survey\x12*\n" +
-	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"\x7f\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"\xad\x01\n" +
 	"\bOpenings\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x16\n" +
 	"\x06rivals\x18\x03 \x03(\x04R\x06rivals\x12\x1f\n" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\x12\x12\n" +
-	"\x04held\x18n \x01(\bR\x04held\"-\n" +
+	"\x04held\x18n \x01(\bR\x04held\x12\x14\n" +
+	"\x05place\x18o \x01(\x05R\x05place\x12\x16\n" +
+	"\x06survey\x18p \x01(\x04R\x06survey\"-\n" +
 	"\x04Aims\x12%\n" +
 	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"|\n" +
 	"\x03Aim\x12\x10\n" +

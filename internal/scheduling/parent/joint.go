@@ -57,6 +57,8 @@ func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
 		}
 		if !w.committed() || pt.candidate.GetJob() == o.Job {
 			pt.openings = openings{o.Edges, core.Never, o.SlipsUntil}
+			pt.place = place{o.Survey, o.Place}
+			p.reviewCircles(w)
 			p.noteRivals(w, pt, o.Rivals)
 			p.aim(w)
 		}

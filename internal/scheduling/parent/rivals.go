@@ -26,13 +26,19 @@ type rival struct {
 	job   uint64
 	link  *link
 	until core.Time
+	// byRank is set if it pushed because it ranked first there, and not because another circle was broken.
+	byRank bool
 }
 
 type rivals []rival
 
 func (rs rivals) with(r rival) rivals {
-	rs = append(slices.DeleteFunc(rs, func(old rival) bool { return old.job == r.job }), r)
+	rs = append(rs.without(r.job), r)
 	return rs[max(0, len(rs)-mostRivals):]
+}
+
+func (rs rivals) without(job uint64) rivals {
+	return slices.DeleteFunc(rs, func(r rival) bool { return r.job == job })
 }
 
 // current drops the rivals that have been forgotten, or no longer wait.
@@ -45,7 +51,7 @@ func (p *Parent) current(rs rivals) rivals {
 
 // leadersOf lists the workflows that w stands behind.
 func (p *Parent) leadersOf(w *workflow) (jobs []uint64) {
-	w.behind = p.current(w.behind)
+	w.behind = slices.DeleteFunc(p.current(w.behind), func(r rival) bool { return p.live[r.job].spec.Priority != w.spec.Priority })
 	for _, r := range w.behind {
 		jobs = append(jobs, r.job)
 	}
@@ -59,7 +65,7 @@ func (p *Parent) noteRivals(w *workflow, pt *part, jobs []uint64) {
 		// Giving way to a leader is the order itself.
 		if !slices.Contains(pt.aim.behind, job) {
 			news = news || !slices.ContainsFunc(w.pushedBy, func(r rival) bool { return r.job == job && r.until > p.env.Now() })
-			w.pushedBy = w.pushedBy.with(rival{job, pt.link, until})
+			w.pushedBy = w.pushedBy.with(rival{job, pt.link, until, pt.link.ranksBefore(job, w.id)})
 		}
 	}
 	if !news {
@@ -75,7 +81,8 @@ func (p *Parent) noteRivals(w *workflow, pt *part, jobs []uint64) {
 func (p *Parent) breakCircle(circle []*workflow, until core.Time) {
 	oldest := slices.Index(circle, slices.MinFunc(circle, func(a, b *workflow) int { return cmp.Compare(a.id, b.id) }))
 	winner, loser := circle[oldest], circle[(oldest+1)%len(circle)]
-	loser.behind = loser.behind.with(rival{winner.id, nil, until})
+	loser.behind = loser.behind.with(rival{job: winner.id, until: until})
+	watchCircle(circle, winner, loser, until)
 	// The openings that the loser narrowed are void, and the next survey will have the right ones.
 	i := slices.IndexFunc(winner.pushedBy, func(r rival) bool { return r.job == loser.id })
 	winner.pushedBy[i].link.parts[winner.id].openings = openings{edges: []int64{0}, expires: p.env.Now().Add(quoteLife)}

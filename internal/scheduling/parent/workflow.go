@@ -53,6 +53,8 @@ type workflow struct {
 
 	// pushedBy and behind are for finding and breaking circles.
 	pushedBy, behind rivals
+	// circles has the pushes, by it or of it, that made those that are broken.
+	circles []circlePush
 
 	submitters submitters
 	// askers wait for a fresh estimate.
@@ -69,6 +71,8 @@ type part struct {
 	pieces []int
 	// openings outlive a session, but not a commit.
 	openings openings
+	// place is its rank in the last survey.
+	place place
 	// hoped take their place while the workflow may hope.
 	hoped openings
 	partState

@@ -137,7 +137,7 @@ func (p *Planner) report(survey uint64, found []*wire.Openings) {
 	for _, o := range found {
 		pt := p.parts.byJob[o.Job]
 		if pt != nil && pt.survey < survey && !p.lingers(pt) {
-			pt.survey, m.Parts = survey, append(m.Parts, o)
+			pt.survey, o.Survey, m.Parts = survey, survey, append(m.Parts, o)
 		}
 	}
 	if len(m.Parts) > 0 {
@@ -185,11 +185,18 @@ func (s *Snapshot) openings(depth, waiting int, hopefuls map[uint64][]Span) (fou
 		}
 		return reserved
 	}
-	for range s.Plan(math.MaxInt) {
+	places := map[uint64]int32{}
+	for e := range s.Plan(math.MaxInt) {
+		if e.IsPart() {
+			places[e.ID] = int32(planned)
+		}
 		planned++
 		if planned == depth || len(found) == waiting && len(hoped) == len(hopefuls) {
 			break
 		}
+	}
+	for _, o := range found {
+		o.Place = places[o.Job]
 	}
 	return append(found, hoped...)
 }
