@@ -54,3 +54,12 @@ func TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds(t *testing.T) {
 	s.RunUntil(40)
 	knownbug.Expect(t, "pieces that end one after another", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
 }
+
+// The workflow does not fit before the job's begin time, and is first promised a start behind it.
+func TestKnownAPromisedWorkflowMovesAheadOfItsOwnersEarlierJob(t *testing.T) {
+	s := machines(t)
+	s.send(0, from(2000, job("earlier", "ann", 600, on("a", 4))))
+	s.send(2, job("w", "ann", 2*hour, on("a", 4), on("b", 4)))
+	s.RunUntil(10)
+	knownbug.Expect(t, "a promised workflow passes its owner's earlier jobs", errorIf(s.get("w").Summary.State == running, "the job begins 90 minutes late"))
+}
