@@ -110,7 +110,7 @@ func (a *Authority) IssueProcess(addr core.Addr) ([]byte, error) {
 func (a *Authority) IssueReplacement(addr core.Addr) ([]byte, error) {
 	issuer, id := *a, Identity{Addr: addr}
 	id.Generation, issuer.Revoked = a.Revoked.generation(id.holder()), newRevocations(a.pair.Leaf)
-	if err := issuer.Revoke(id); err != nil {
+	if err := issuer.revoke(id, 1); err != nil {
 		return nil, err
 	}
 	issuer.Replaces = string(issuer.Revoked.Encode())

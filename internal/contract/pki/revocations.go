@@ -141,14 +141,17 @@ func (r *Revocations) MergeEncoded(text []byte) ([]*wire.Revocation, error) {
 }
 
 // Revoke ends every credential that has been issued to a user or a process so far.
-func (a *Authority) Revoke(id Identity) (err error) {
+// It goes one generation further than a replacement, of which the authority keeps no record.
+func (a *Authority) Revoke(id Identity) error { return a.revoke(id, 2) }
+
+func (a *Authority) revoke(id Identity, step uint64) (err error) {
 	if id.holder() == (holder{}) {
 		return errNoIdentity
 	}
 	r := &wire.Revocation{
 		User: id.User, Group: int32(id.Addr.Group), Agent: int32(id.Addr.Agent), Replica: int32(id.Addr.Replica),
 		// The time is only a floor, which lifts it above those that a lost list had.
-		Generation: max(id.Generation, a.Revoked.generation(id.holder()), uint64(max(0, time.Now().Unix()))) + 1,
+		Generation: max(id.Generation, a.Revoked.generation(id.holder()), uint64(max(0, time.Now().Unix()))) + step,
 	}
 	digest := sha256.Sum256(signed(r))
 	if r.Signature, err = ecdsa.SignASN1(rand.Reader, a.pair.PrivateKey.(*ecdsa.PrivateKey), digest[:]); err == nil {

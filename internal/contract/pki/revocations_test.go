@@ -45,3 +45,16 @@ func TestNobodyCannotBeRevoked(t *testing.T) {
 		t.Errorf("got %v, and the revocations %v", err, a.Revoked.All())
 	}
 }
+
+func TestARevocationEndsAReplacementOfTheSameSecond(t *testing.T) {
+	a, addr := must(pki.NewAuthority(directory)), core.Addr{Replica: 1}
+	for range 2 {
+		replacement := must(pki.Parse(must(a.IssueReplacement(addr))))
+		if err := a.Revoked.Check(replacement.Identity); err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(a.Revoke(pki.Identity{Addr: addr}), a.Revoked.Check(replacement.Identity)); !errors.Is(err, pki.ErrRevoked) {
+			t.Errorf("the replacement gave %v", err)
+		}
+	}
+}
