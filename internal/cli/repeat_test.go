@@ -93,3 +93,17 @@ func TestASlowStandardInputIsNoOutage(t *testing.T) {
 		t.Errorf("exited %d: %s", code, &out)
 	}
 }
+
+func TestSubmitFailsWithAJobThatHasFailedWithoutStarting(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	for start, want := range map[float64]int{0: exitJobFailed, 1e9: 0} {
+		t.Setenv("TUTTI_CREDENTIAL", apitest.Start(t, func(apitest.Call) (proto.Message, error) {
+			return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001, State: tuttiv1.State_STATE_FAILED, Start: start}}, nil
+		}).Credential)
+		for _, flags := range []string{"", "--quiet", "--json"} {
+			if output, got := runUserVerb("submit -M basalt -t 1h " + flags); got != want || !strings.Contains(output, "1001") {
+				t.Errorf("with a start of %v, %q exited %d: %s", start, flags, got, output)
+			}
+		}
+	}
+}

@@ -67,7 +67,7 @@ func (v *userVerb) submitAndPrint(ctx context.Context, try once.Try, wait, quiet
 	case err != nil:
 		return err
 	case v.json && !wait:
-		return v.printJSON(summaryAsJSON(job))
+		err = v.printJSON(summaryAsJSON(job))
 	case v.json:
 		// Standard output is kept for the one JSON value.
 		fmt.Fprintln(v.stderr, describeJob(job))
@@ -75,6 +75,10 @@ func (v *userVerb) submitAndPrint(ctx context.Context, try once.Try, wait, quiet
 		_, err = fmt.Fprintln(v.stdout, job.Id)
 	default:
 		_, err = fmt.Fprintln(v.stdout, describeJob(job))
+	}
+	if err == nil && !wait && job.State == tuttiv1.State_STATE_FAILED && job.Start == 0 {
+		// A cluster's own Slurm has refused it, which is known only once it is a job.
+		err = failureOfJob(&tuttiv1.Job{Summary: job})
 	}
 	if err != nil || !wait {
 		return err

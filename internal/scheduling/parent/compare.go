@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -93,6 +94,10 @@ func (p *Parent) planChoice(call *core.Call, spec *tuttiv1.JobSpec, m *menu) {
 			if err := p.unreachable(call, l); err != nil {
 				p.env.Reply(call, nil, err)
 			}
+			return
+		}
+		if !slices.ContainsFunc(m.combinations, func(c *combination) bool { return c.refusal == "" }) {
+			p.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, best.refusal))
 			return
 		}
 		o := best.quoted

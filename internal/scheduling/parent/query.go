@@ -77,6 +77,10 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "cluster %s did not answer in time", pt.name()))
 			return
 		}
+		if why := pl.refusal(); why != "" {
+			p.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, why))
+			return
+		}
 		o := pl.outlook(p.env.Now())
 		if why := pl.missesBooking(o); why != "" {
 			o = outlook{start: o.start, reason: why}

@@ -355,3 +355,12 @@ func TestAStartThatNobodyHasConfirmedIsNotShownAsPromised(t *testing.T) {
 	r.report(b, running(b, core.LeaseStep))
 	r.wantState(tuttiv1.State_STATE_RUNNING, "")
 }
+
+func TestAPlanOfWhatAClusterCanNeverRunIsRefused(t *testing.T) {
+	r := newRig(t)
+	answer := r.call("ann", &tuttiv1.PlanRequest{Spec: spec("a", "b")})
+	r.expect("a ask dry, b ask dry")
+	r.quote(a, 0, room(0, 10))
+	r.quote(b, 0, &wire.Quote{Refused: true, Reason: "too wide"})
+	wantError(t, answer, connect.CodeInvalidArgument, "b: too wide")
+}
