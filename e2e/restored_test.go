@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -198,4 +200,22 @@ func TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown(t *testing.T) {
 	if class := must(s.client.Status(s.ctx, "ash"))(t).Classes[0]; class.Busy != 1 || class.Down != 0 {
 		t.Errorf("its nodes are %v", class)
 	}
+}
+
+func TestASiteStartsAsItWasIfARestoreCannotMoveItsData(t *testing.T) {
+	mounted := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", `mount --bind "$0" "$0" && exec "$@"`}
+	if out, err := exec.Command(mounted[0], append(mounted[1:], t.TempDir(), "true")...).CombinedOutput(); err != nil {
+		t.Skipf("this machine allows no private mount: %s", out)
+	}
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "backup", "site.zip")
+	id := strings.TrimSpace(sh.run(0, "submit", "-q", "-M", "ash", "-t", "1m", "--hold"))
+	sh.run(0, "down")
+	restore := sh.command("restore", "site.zip")
+	restore.Args = slices.Concat(mounted, []string{filepath.Join(string(s.Folder), "processes"), restore.Path}, restore.Args[1:])
+	restore.Path = must(exec.LookPath(mounted[0]))(t)
+	out, _ := restore.CombinedOutput()
+	sh.shows(string(out), "resource busy")
+	sh.run(0, "up")
+	sh.shows(sh.run(0, "show", id), "held")
 }

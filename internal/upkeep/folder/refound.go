@@ -31,14 +31,6 @@ func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mar
 	if err == nil {
 		err = f.SaveRevoked(authority)
 	}
-	// A site file from the backup would not suit an authority that still knows of later edits.
-	// Otherwise the authority waits, since its mark shuts the old data out.
-	if _, missing := os.Stat(f.SiteFile()); err == nil && errors.Is(missing, fs.ErrNotExist) {
-		err = f.saveAuthority(authority)
-	}
-	if err == nil {
-		err = f.record(s, text, authority)
-	}
 	if err != nil {
 		return "", err
 	}
@@ -47,6 +39,20 @@ func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mar
 	if err := os.Rename(f.processes(), aside); errors.Is(err, fs.ErrNotExist) {
 		aside = ""
 	} else if err != nil {
+		return "", err
+	}
+	// A site file from the backup would not suit an authority that still knows of later edits.
+	// Otherwise the authority waits, since its mark shuts the old data out.
+	if _, missing := os.Stat(f.SiteFile()); errors.Is(missing, fs.ErrNotExist) {
+		err = f.saveAuthority(authority)
+	}
+	if err == nil {
+		err = f.record(s, text, authority)
+	}
+	if err != nil && aside != "" {
+		err = errors.Join(err, os.Rename(aside, f.processes()))
+	}
+	if err != nil {
 		return "", err
 	}
 	return aside, errors.Join(os.Rename(fresh, f.processes()), syncDir(string(f)))
