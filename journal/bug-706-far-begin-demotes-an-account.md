@@ -12,4 +12,9 @@
 
 **Cost.** None that we measured.
 
-**What stays.** A job that waits for nodes still counts against its account, however long it waits. Without that, an account with many users would start all their jobs before another account's first. That is so even once its nodes are gone: `TestKnownAJobThatCannotStartCountsAgainstItsAccount` is expected to fail.
+**A second of the kind.** A job that needed more nodes than were left counted too, for as long as they were gone. It is now spared in the same way, from when they are no longer expected back until they are back
+(`TestAJobWhoseNodesAreGoneDoesNotCountAgainstAnAccount`, `TestANewLeaderDefersAJobWhoseNodesAreGone`). That costs a look at each shape in the queue when those counts change.
+
+**What stays.** A job that waits for busy nodes counts against its account, however long it waits. Without that, an account with many users would start all their jobs before another account's first.
+A spared job still counts as one node-second, since the walk's narrowing needs an account's standing to rise with each entry. And a cluster does not know that a workflow's nodes are gone on another.
+`TestKnownAFarBeginTimeBreaksATieBetweenAccounts` and `TestKnownAWorkflowWhoseNodesAreGoneElsewhereCountsAgainstItsAccount` are expected to fail.

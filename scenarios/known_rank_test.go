@@ -19,18 +19,18 @@ func TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow(t *testing
 	knownbug.Expect(t, "a start that slips", errorIf(s.get("next").Summary.State == pending, "it waits ten hours for a later workflow"))
 }
 
-// Physics has used less than Bob, and one of its users has a job for which too few nodes are left.
-func TestKnownAJobThatCannotStartCountsAgainstItsAccount(t *testing.T) {
+// Physics has used less than Bob on a, and one of its users has a workflow for which too few nodes are left on b.
+func TestKnownAWorkflowWhoseNodesAreGoneElsewhereCountsAgainstItsAccount(t *testing.T) {
 	s := physicsStage(t)
 	for i, user := range []string{"ann", "dee", "bob"} {
 		s.send(float64(2*i), job("used-"+user, user, float64(1+i*i), on("a", 1)))
 	}
-	s.send(12, draining("a2"))
-	s.send(15, job("wide", "ann", 10*hour, on("a", 2)))
-	s.send(hour, job("blocker", "zed", 10, on("a", 1)))
-	s.send(hour+1, job("dee", "dee", 20, on("a", 1)))
-	s.send(hour+2, job("bob", "bob", 20, on("a", 1)))
-	s.wantAt(hour+15, "wide", pending)
+	s.send(12, draining("b2"))
+	s.send(15, job("wide", "ann", 10*hour, on("a", 1), on("b", 2)))
+	s.send(hour, job("blocker", "zed", 10, on("a", 2)))
+	s.send(hour+1, job("dee", "dee", 20, on("a", 2)))
+	s.send(hour+2, job("bob", "bob", 20, on("a", 2)))
+	s.RunUntil(hour + 15)
 	knownbug.Expect(t, "a job that cannot start", errorIf(s.get("bob").Summary.State == running, "the later job of the account that has used more went first"))
 }
 

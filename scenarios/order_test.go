@@ -327,6 +327,41 @@ func TestAFarBeginTimeDoesNotCountAgainstAnAccount(t *testing.T) {
 	}
 }
 
+// Physics has used less than Bob, and one of its users needs a node that is drained at 12 s.
+func TestAJobWhoseNodesAreGoneDoesNotCountAgainstAnAccount(t *testing.T) {
+	wide, resume := job("wide", "ann", 10*hour, on("a", 2)), &trace.Line{Upkeep: trace.Upkeep{Resume: "a2"}}
+	for name, test := range map[string]struct {
+		lines map[float64]*trace.Line
+		at    float64
+		first string
+	}{
+		"while the node is only absent": {map[float64]*trace.Line{15: wide}, 100, "bob"},
+		"once it is gone":               {map[float64]*trace.Line{15: wide}, hour, "dee"},
+		"submitted after that":          {map[float64]*trace.Line{hour - 5: wide}, hour, "dee"},
+		"a workflow":                    {map[float64]*trace.Line{15: job("wide", "ann", 10*hour, on("a", 2), on("b", 1))}, hour, "dee"},
+		"once it is back":               {map[float64]*trace.Line{15: wide, hour + 3: resume}, hour, "bob"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := physicsStage(t)
+			for i, user := range []string{"ann", "dee", "bob"} {
+				s.send(float64(2*i), job("used-"+user, user, float64(1+i*i), on("a", 1)))
+			}
+			s.send(12, draining("a2"))
+			for at, line := range test.lines {
+				s.send(at, new(*line))
+			}
+			s.send(test.at, job("blocker", "zed", 10, on("a", 1)))
+			s.send(test.at+1, job("bob", "bob", 5, on("a", 1)))
+			s.send(test.at+2, job("dee", "dee", 5, on("a", 1)))
+			s.RunUntil(test.at + 14)
+			other := map[string]string{"bob": "dee", "dee": "bob"}[test.first]
+			if first, second := s.get(test.first).Summary, s.get(other).Summary; first.Start == 0 || second.Start < first.Start {
+				t.Errorf("%s is %v, and %s is %v", test.first, first, other, second)
+			}
+		})
+	}
+}
+
 // In the other order, the two higher jobs would need the nodes that it is promised.
 func TestAHoldDoesNotReorderTheJobsThatCouldDisplaceIt(t *testing.T) {
 	for _, owner := range []string{"ann", "cy"} {

@@ -87,3 +87,16 @@ func TestKnownAStartIsLostToNodesThatASilentScriptKeeps(t *testing.T) {
 	}
 	knownbug.Expect(t, "nodes that a silent script keeps", wrong)
 }
+
+func TestANewLeaderDefersAJobWhoseNodesAreGone(t *testing.T) {
+	r := newRig(t)
+	call[*tuttiv1.DrainResponse](r, &tuttiv1.DrainRequest{Nodes: "a01"})
+	id := r.submit(spec("ann", 16, 60, 60))
+	for _, now := range []float64{60, 900} {
+		r.until(now)
+		r.lead(r.site)
+		if deferred := r.jobs.get(id).Deferred; deferred != (now == 900) {
+			t.Errorf("after %g s it is deferred: %v", now, deferred)
+		}
+	}
+}

@@ -116,6 +116,7 @@ func (p *Planner) Age(now core.Time) {
 // known which nodes are up.
 func (p *Planner) PlanIfDue(now core.Time) {
 	p.noteCapacity(now)
+	p.noteExpected()
 	p.passIfDue(now)
 	p.surveyIfDue(now)
 }

@@ -22,6 +22,8 @@ type Queue struct {
 	// started is set once there is a clock. A follower loads its queue before that.
 	started bool
 	version uint64
+	// expected has the nodes of each class that are up or only absent. It is nil until those are known.
+	expected []int32
 }
 
 // Start says that the planner may now read the time.
@@ -45,32 +47,7 @@ func (q *Queue) Add(e *Entry) {
 	q.version++
 	e.Since = q.version
 	q.offer(e)
-	q.deferIfFar(e)
-}
-
-// deferIfFar spares the owner's accounts an entry whose begin time is beyond the horizon for those, until it no longer is.
-func (q *Queue) deferIfFar(e *Entry) {
-	p := q.planner
-	near := core.Time(e.NotBefore).Add(-p.beginHorizon())
-	if near <= 0 {
-		return
-	}
-	e.SetDeferred(q.started && near > p.env.Now())
-	switch {
-	case !q.started:
-		near = 0
-	case !e.Deferred:
-		return
-	}
-	if e.nearing == nil {
-		e.nearing = &timers.Timer{}
-	}
-	q.begins.Set(e.nearing, near, func() {
-		if e.Queued() {
-			q.deferIfFar(e)
-			p.ReplanSoon()
-		}
-	})
+	q.weighDeferral(e)
 }
 
 // Remove takes out a queued entry that has not been started.
@@ -116,10 +93,4 @@ func (q *Queue) NextBegin() core.Time { return q.begins.Next() }
 func (q *Queue) retract(e *Entry) {
 	q.begins.Stop(&e.begin)
 	q.index.unfile(e)
-}
-
-func (q *Queue) stopNearing(e *Entry) {
-	if e.nearing != nil {
-		q.begins.Stop(e.nearing)
-	}
 }

@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/plan"
+)
+
+// An entry that will not start for a long time is deferred, which spares its owner's accounts its cost. That is
+// one whose begin time is beyond the horizon for those, or that needs nodes which are gone.
+
+// weighDeferral takes a queued entry, and does so again when its begin time is no longer far.
+func (q *Queue) weighDeferral(e *Entry) {
+	p := q.planner
+	near := core.Time(e.NotBefore).Add(-p.beginHorizon())
+	far := q.started && near > p.env.Now()
+	e.SetDeferred(far || !enough(e.Needs, q.expected))
+	switch {
+	case !q.started && near > 0:
+		near = 0
+	case !far:
+		return
+	}
+	if e.nearing == nil {
+		e.nearing = &timers.Timer{}
+	}
+	q.begins.Set(e.nearing, near, func() {
+		if e.Queued() {
+			q.weighDeferral(e)
+			p.ReplanSoon()
+		}
+	})
+}
+
+func (q *Queue) stopNearing(e *Entry) {
+	if e.nearing != nil {
+		q.begins.Stop(e.nearing)
+	}
+}
+
+func enough(needs []plan.Need, expected []int32) bool {
+	return expected == nil || plan.Enough(needs, expected)
+}
+
+// noteExpected follows noteCapacity, and weighs the entries that have lost their nodes or have them again.
+func (p *Planner) noteExpected() {
+	was, is := p.expected, p.absences.row.Up
+	if p.absences.absent != nil {
+		is = slices.Clone(is)
+		for class, absent := range p.absences.absent {
+			is[class] += absent
+		}
+	}
+	if slices.Equal(was, is) {
+		return
+	}
+	p.expected = slices.Clone(is)
+	weigh := func(needs []plan.Need, entries ...*Entry) {
+		if enough(needs, was) == enough(needs, is) {
+			return
+		}
+		for _, e := range entries {
+			p.weighDeferral(e)
+		}
+		p.version++
+		p.Replan()
+	}
+	for _, f := range p.index.active {
+		for _, s := range f.shapes {
+			for _, b := range s.bands {
+				weigh(s.needs, b.entries...)
+			}
+		}
+	}
+	for _, o := range p.index.others {
+		weigh(o.entry.Needs, o.entry)
+	}
+}
