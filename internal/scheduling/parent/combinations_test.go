@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
 )
 
 // choices returns a held array whose tasks have 64 combinations each.
@@ -55,5 +56,31 @@ func TestAUsersCombinationsAreLimited(t *testing.T) {
 	}
 	if err := r.submit(spec("a", "b")).Err; err != nil {
 		t.Errorf("a workflow with no alternatives: %v", err)
+	}
+}
+
+// Each task has 126 ways, of which each is a question, and then a part in a queue.
+func TestTasksWithManyCombinationsAreAskedAboutAndRequeuedAFewAtATime(t *testing.T) {
+	const tasks, ways = 300, 126
+	r, s := newRig(t), choices(fmt.Sprint("1-", tasks))
+	s.Held = false
+	r.submit(s)
+	if asks := len(r.drain()); asks == 0 || asks > maxAsking*waysInAStep+2*ways {
+		t.Errorf("%d questions are out at once", asks)
+	}
+	for now := 1.0; r.pacer.asking > 0; now++ {
+		r.until(now)
+		for id := range r.polls {
+			for _, group := range []int{a, b} {
+				r.hear(group, &wire.ToParent{Body: &wire.ToParent_Quote{Quote: &wire.Quote{Id: id}}})
+			}
+		}
+		r.drain()
+	}
+	r.failOver()
+	r.drain()
+	r.receive(a, &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{}}})
+	if watches := len(r.drain()); watches == 0 || watches > walkSlice*waysInAStep {
+		t.Errorf("a new leader's first batch sent %d messages", watches)
 	}
 }

@@ -87,6 +87,17 @@ func (w *workflow) ways() []*part {
 	return w.menu.ways
 }
 
+// waysInAStep is how many ways make as much work as a whole workflow without a choice.
+const waysInAStep = 8
+
+// effort is how many workflows w counts for in a batch's slice of work, since each of its ways is asked about and queued.
+func (w *workflow) effort() int {
+	if w == nil || w.menu == nil {
+		return 1
+	}
+	return max(1, len(w.menu.ways)/waysInAStep)
+}
+
 // ordinary reports whether w is at the parent only for the sake of its choice.
 func (w *workflow) ordinary() bool { return len(w.asked.Pieces) == 1 && !w.asked.Book }
 
@@ -174,7 +185,7 @@ func (p *Parent) syncCandidates(w *workflow) {
 		}
 		if wanted && pt.candidate == nil {
 			pt.basis, pt.candidate = pt.wire, proto.CloneOf(pt.wire)
-			pt.candidate.Job, pt.candidate.CandidateOf = candidateID(w.id, pt.wire.Way), w.id
+			pt.candidate.Job, pt.candidate.CandidateOf, pt.candidate.Pieces = candidateID(w.id, pt.wire.Way), w.id, pt.wire.Pieces
 			p.sendWatch(pt)
 		}
 	}

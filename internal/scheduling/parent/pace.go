@@ -6,6 +6,7 @@ import "google.golang.org/protobuf/proto"
 // paced by the wait for their answers. An ensemble comes in one call, and asking for
 // all of it together would outlast every quote, and keep other workflows waiting.
 // Each hold carries its scripts to a child's log, so a task counts once more for each slotBytes of those.
+// One with many ways counts for its effort, if that is more.
 const (
 	maxAsking = 256
 	slotBytes = 16 << 10
@@ -42,7 +43,7 @@ func (p *Parent) giveSlots() {
 	for pc := &p.pacer; pc.asking < maxAsking && len(pc.line) > 0; pc.line = pc.line[1:] {
 		if w := pc.line[0]; p.live[w.id] == w {
 			w.slot, w.weight = hasSlot, p.weigh(w)
-			pc.asking += w.weight
+			pc.asking += max(w.weight, w.effort())
 			p.wake(w)
 		}
 	}
@@ -66,7 +67,7 @@ func (w *workflow) needsSlot() bool {
 func (p *Parent) freeSlot(w *workflow) {
 	if w.slot == hasSlot {
 		w.slot = noSlot
-		p.pacer.asking -= w.weight
+		p.pacer.asking -= max(w.weight, w.effort())
 		p.giveSlots()
 	}
 }

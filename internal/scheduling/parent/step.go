@@ -28,8 +28,9 @@ type steps struct {
 func (p *Parent) Advance() core.Time {
 	p.inbound.take(p.surveyed)
 	s := &p.steps
-	for s.spent = 0; s.spent < stepSlice && len(s.line) > 0; s.spent++ {
+	for s.spent = 0; s.spent < stepSlice && len(s.line) > 0; {
 		w := s.line[0]
+		s.spent += w.effort()
 		s.line[0], s.line, w.awaitsStep = nil, s.line[1:], false
 		if p.live[w.id] == w {
 			p.step(w)
@@ -70,7 +71,7 @@ func (p *Parent) stepInTurn(w *workflow) {
 	case p.pressing(w):
 		p.step(w)
 	case s.spent < stepSlice:
-		s.spent++
+		s.spent += w.effort()
 		p.step(w)
 	case !w.awaitsStep:
 		s.line, w.awaitsStep = append(s.line, w), true

@@ -54,7 +54,7 @@ func (p *Parent) walkOn() {
 			w.done()
 			continue
 		}
-		ws.spent++
+		ws.spent += p.live[w.after].effort()
 		w.visit(w.after)
 	}
 	if ws.spent > 0 && !ws.pause.Pending() {
