@@ -63,6 +63,8 @@ type Search struct {
 	// ByRecorded has Since go by when a job entered the history, which may be long after its end.
 	// Periods that are told apart by Recorded then have each job once.
 	ByRecorded bool
+	// Corrected also keeps the jobs whose charges have been corrected from Since on.
+	Corrected bool
 	// Schedulers and Clusters are as in a [Filter].
 	Schedulers, Clusters []string
 	// Estimates has Jobs give queued jobs' expected starts, and exact reasons.
@@ -72,7 +74,7 @@ type Search struct {
 }
 
 func (s Search) request() *tuttiv1.HistoryRequest {
-	return &tuttiv1.HistoryRequest{User: s.User, Account: s.Account, Name: s.Name, Since: s.Since, ByRecorded: s.ByRecorded}
+	return &tuttiv1.HistoryRequest{User: s.User, Account: s.Account, Name: s.Name, Since: s.Since, ByRecorded: s.ByRecorded, Corrected: s.Corrected}
 }
 
 // History returns finished jobs, in the order of List. It too is whole, or it fails.

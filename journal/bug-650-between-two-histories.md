@@ -17,4 +17,4 @@
 
 **Cost.** A field in rows, summaries and the request. After an outage, a period can have a job whose end lies before it. The last release's clients are answered as they were, and so keep the gap for ordinary jobs
 (`TestAClientThatGoesByEndsHasALateJobInOneOfTwoAdjoiningHistories` is expected to fail).
-A silent machine's later correction of a charge still lands in the job's own period, so a bill has that job up to the machine's last word.
+A later correction of a charge [had the same fault](bug-1051-correction-in-no-bill.md).

@@ -1184,7 +1184,9 @@ type Summary struct {
 	Ended    float64 `protobuf:"fixed64,13,opt,name=ended,proto3" json:"ended,omitempty"`
 	// Recorded is when a finished job entered the history. That is later than ended by the time that the news took.
 	Recorded float64 `protobuf:"fixed64,101,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	ExitCode int32   `protobuf:"varint,14,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Corrections are the changes to a finished job's charge since then. Node_seconds includes them.
+	Corrections []*Correction `protobuf:"bytes,112,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	ExitCode    int32         `protobuf:"varint,14,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Nodes has a host list for each piece, once its nodes are named.
 	Nodes []string `protobuf:"bytes,15,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// ArrayId is the id of a task's array, and array_index its index there.
@@ -1347,6 +1349,13 @@ func (x *Summary) GetRecorded() float64 {
 	return 0
 }
 
+func (x *Summary) GetCorrections() []*Correction {
+	if x != nil {
+		return x.Corrections
+	}
+	return nil
+}
+
 func (x *Summary) GetExitCode() int32 {
 	if x != nil {
 		return x.ExitCode
@@ -1499,6 +1508,67 @@ func (x *ClusterUse) GetNodeSeconds() float64 {
 	return 0
 }
 
+// Correction is a change to what a finished job is charged on a cluster, and when that was heard of.
+type Correction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            float64                `protobuf:"fixed64,1,opt,name=at,proto3" json:"at,omitempty"`
+	Cluster       string                 `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	NodeSeconds   float64                `protobuf:"fixed64,3,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Correction) Reset() {
+	*x = Correction{}
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Correction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Correction) ProtoMessage() {}
+
+func (x *Correction) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Correction.ProtoReflect.Descriptor instead.
+func (*Correction) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Correction) GetAt() float64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Correction) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Correction) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
 // Forecast is when a job may be expected to start, going by the site's recent history.
 type Forecast struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1511,7 +1581,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1593,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1606,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forecast) GetLikely() float64 {
@@ -1566,7 +1636,7 @@ type PieceUse struct {
 
 func (x *PieceUse) Reset() {
 	*x = PieceUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1648,7 @@ func (x *PieceUse) String() string {
 func (*PieceUse) ProtoMessage() {}
 
 func (x *PieceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1661,7 @@ func (x *PieceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
 func (*PieceUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PieceUse) GetEnded() float64 {
@@ -1632,7 +1702,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1714,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1727,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -1746,7 +1816,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1828,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1841,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -1849,7 +1919,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1931,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1944,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Event) GetAt() float64 {
@@ -1937,7 +2007,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2019,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2032,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -2004,7 +2074,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2086,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2099,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -2055,7 +2125,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2137,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2150,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -2099,7 +2169,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +2181,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +2194,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -2143,7 +2213,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2225,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2238,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -2196,7 +2266,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2208,7 +2278,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2221,7 +2291,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -2277,7 +2347,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2289,7 +2359,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2302,7 +2372,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -2328,7 +2398,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2410,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2423,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -2384,7 +2454,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2466,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2479,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -2463,7 +2533,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2545,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2558,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -2510,7 +2580,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2592,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2605,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -2555,7 +2625,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2637,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2650,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -2610,7 +2680,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2622,7 +2692,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2635,7 +2705,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Details) GetId() uint64 {
@@ -2718,7 +2788,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2800,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2813,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Paths) GetDir() string {
@@ -2800,7 +2870,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2882,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +2895,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -2851,7 +2921,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2863,7 +2933,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2876,7 +2946,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -2905,7 +2975,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +2987,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +3000,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -2984,7 +3054,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3066,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3079,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -3033,7 +3103,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3115,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3128,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -3091,7 +3161,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3103,7 +3173,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3116,7 +3186,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -3138,14 +3208,16 @@ type HistoryRequest struct {
 	Page []byte `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	// ByRecorded has since go by recorded, so that no job is ever added to a period that is past.
 	// Without it, a workflow's ended is given as its recorded, as earlier versions gave it.
-	ByRecorded    bool `protobuf:"varint,6,opt,name=by_recorded,json=byRecorded,proto3" json:"by_recorded,omitempty"`
+	ByRecorded bool `protobuf:"varint,6,opt,name=by_recorded,json=byRecorded,proto3" json:"by_recorded,omitempty"`
+	// Corrected also keeps the jobs that have a correction from since or later.
+	Corrected     bool `protobuf:"varint,7,opt,name=corrected,proto3" json:"corrected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3229,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3242,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -3215,6 +3287,13 @@ func (x *HistoryRequest) GetByRecorded() bool {
 	return false
 }
 
+func (x *HistoryRequest) GetCorrected() bool {
+	if x != nil {
+		return x.Corrected
+	}
+	return false
+}
+
 type HistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Summary             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -3226,7 +3305,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3317,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3330,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -3276,7 +3355,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3367,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3380,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 type NodesResponse struct {
@@ -3326,7 +3405,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3338,7 +3417,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3351,7 +3430,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -3426,7 +3505,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3517,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3530,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -3537,7 +3616,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3549,7 +3628,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3562,7 +3641,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -3615,7 +3694,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3627,7 +3706,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3640,7 +3719,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -3659,7 +3738,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3750,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3763,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Window) GetName() string {
@@ -3735,7 +3814,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3826,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3839,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -3794,7 +3873,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3806,7 +3885,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3819,7 +3898,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -3837,7 +3916,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3849,7 +3928,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3862,7 +3941,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 type StatusResponse struct {
@@ -3888,7 +3967,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +3979,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3913,7 +3992,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -4012,7 +4091,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4024,7 +4103,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4037,7 +4116,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -4098,7 +4177,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4110,7 +4189,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4123,7 +4202,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -4142,7 +4221,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4154,7 +4233,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4167,7 +4246,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -4194,7 +4273,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4206,7 +4285,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4219,7 +4298,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Standing) GetAccount() string {
@@ -4276,7 +4355,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4288,7 +4367,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4301,7 +4380,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -4420,7 +4499,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xbd\x06\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xf5\x06\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4437,7 +4516,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\aaccount\x18\v \x01(\tR\aaccount\x12\x1a\n" +
 	"\bpriority\x18\f \x01(\x05R\bpriority\x12\x14\n" +
 	"\x05ended\x18\r \x01(\x01R\x05ended\x12\x1a\n" +
-	"\brecorded\x18e \x01(\x01R\brecorded\x12\x1b\n" +
+	"\brecorded\x18e \x01(\x01R\brecorded\x126\n" +
+	"\vcorrections\x18p \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12\x1b\n" +
 	"\texit_code\x18\x0e \x01(\x05R\bexitCode\x12\x14\n" +
 	"\x05nodes\x18\x0f \x03(\tR\x05nodes\x12\x19\n" +
 	"\barray_id\x18\x10 \x01(\x04R\aarrayId\x12\x1f\n" +
@@ -4455,6 +4535,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\x12!\n" +
+	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\"Y\n" +
+	"\n" +
+	"Correction\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\":\n" +
 	"\bForecast\x12\x16\n" +
@@ -4578,7 +4663,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06signal\x18\x02 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"5\n" +
 	"\x0eSignalResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x9d\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xbb\x01\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -4586,7 +4671,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05since\x18\x04 \x01(\x01R\x05since\x12\x12\n" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x1f\n" +
 	"\vby_recorded\x18\x06 \x01(\bR\n" +
-	"byRecorded\"U\n" +
+	"byRecorded\x12\x1c\n" +
+	"\tcorrected\x18\a \x01(\bR\tcorrected\"U\n" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
@@ -4719,7 +4805,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -4736,48 +4822,49 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*Silence)(nil),                    // 12: tutti.v1.Silence
 	(*Summary)(nil),                    // 13: tutti.v1.Summary
 	(*ClusterUse)(nil),                 // 14: tutti.v1.ClusterUse
-	(*Forecast)(nil),                   // 15: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 16: tutti.v1.PieceUse
-	(*Job)(nil),                        // 17: tutti.v1.Job
-	(*PieceRun)(nil),                   // 18: tutti.v1.PieceRun
-	(*Event)(nil),                      // 19: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 20: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 21: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 22: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 23: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 24: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 25: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 26: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 27: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 28: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 29: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 30: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 31: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 32: tutti.v1.Details
-	(*Paths)(nil),                      // 33: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 34: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 35: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 36: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 37: tutti.v1.UpdateResponse
-	(*SignalRequest)(nil),              // 38: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 39: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 40: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 41: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 42: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 43: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 44: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 45: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 46: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 47: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 48: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 49: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 50: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 51: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 52: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 53: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 54: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 55: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 56: tutti.v1.SubmitBatchResponse.Result
+	(*Correction)(nil),                 // 15: tutti.v1.Correction
+	(*Forecast)(nil),                   // 16: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 17: tutti.v1.PieceUse
+	(*Job)(nil),                        // 18: tutti.v1.Job
+	(*PieceRun)(nil),                   // 19: tutti.v1.PieceRun
+	(*Event)(nil),                      // 20: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 21: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 22: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 23: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 24: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 25: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 26: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 27: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 28: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 29: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 30: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 31: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 32: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 33: tutti.v1.Details
+	(*Paths)(nil),                      // 34: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 35: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 36: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 37: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 38: tutti.v1.UpdateResponse
+	(*SignalRequest)(nil),              // 39: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 40: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 41: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 42: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 43: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 44: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 45: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 46: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 47: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 48: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 49: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 50: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 51: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 52: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 53: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 54: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 55: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 56: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 57: tutti.v1.SubmitBatchResponse.Result
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	7,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -4791,80 +4878,81 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	3,  // 8: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
 	9,  // 9: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	0,  // 10: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	15, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	16, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
 	1,  // 12: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	12, // 13: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	7,  // 14: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	16, // 15: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	14, // 16: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	13, // 17: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	4,  // 18: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	18, // 19: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	19, // 20: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	7,  // 21: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	4,  // 22: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	13, // 23: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	4,  // 24: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	56, // 25: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	4,  // 26: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 27: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	15, // 28: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	17, // 29: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	13, // 30: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	32, // 31: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	7,  // 32: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	33, // 33: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	5,  // 34: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	6,  // 35: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	13, // 36: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	13, // 37: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	9,  // 38: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	13, // 39: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	13, // 40: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	44, // 41: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	47, // 42: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	44, // 43: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	7,  // 44: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	47, // 45: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	52, // 46: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	7,  // 47: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	55, // 48: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	13, // 49: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	20, // 50: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	22, // 51: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	24, // 52: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	26, // 53: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	28, // 54: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	30, // 55: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	34, // 56: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	50, // 57: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	53, // 58: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	36, // 59: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	38, // 60: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	40, // 61: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	42, // 62: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	45, // 63: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	48, // 64: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	21, // 65: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	23, // 66: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	25, // 67: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	27, // 68: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	29, // 69: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	31, // 70: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	35, // 71: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	51, // 72: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	54, // 73: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	37, // 74: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	39, // 75: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	41, // 76: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	43, // 77: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	46, // 78: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	49, // 79: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	65, // [65:80] is the sub-list for method output_type
-	50, // [50:65] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	15, // 13: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	12, // 14: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	7,  // 15: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	17, // 16: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	14, // 17: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	13, // 18: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	4,  // 19: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	19, // 20: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	20, // 21: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	7,  // 22: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	4,  // 23: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	13, // 24: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	4,  // 25: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	57, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	4,  // 27: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	1,  // 28: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	16, // 29: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	18, // 30: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	13, // 31: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	33, // 32: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	7,  // 33: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	34, // 34: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	5,  // 35: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	6,  // 36: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	13, // 37: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	13, // 38: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	9,  // 39: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	13, // 40: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	13, // 41: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	45, // 42: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	48, // 43: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	45, // 44: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	7,  // 45: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	48, // 46: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	53, // 47: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	7,  // 48: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	56, // 49: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	13, // 50: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	21, // 51: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	23, // 52: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	25, // 53: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	27, // 54: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	29, // 55: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	31, // 56: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	35, // 57: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	51, // 58: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	54, // 59: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	37, // 60: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	39, // 61: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	41, // 62: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	43, // 63: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	46, // 64: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	49, // 65: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	22, // 66: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	24, // 67: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	26, // 68: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	28, // 69: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	30, // 70: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	32, // 71: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	36, // 72: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	52, // 73: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	55, // 74: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	38, // 75: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	40, // 76: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	42, // 77: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	44, // 78: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	47, // 79: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	50, // 80: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	66, // [66:81] is the sub-list for method output_type
+	51, // [51:66] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -4874,15 +4962,15 @@ func file_tutti_v1_api_proto_init() {
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[14].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[32].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   53,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ type historyFlags struct {
 	search       client.Search
 	mine         bool
 	since, until string
+	// end is until as a time, once jobs has read it.
+	end float64
 }
 
 func addHistoryFlags(cmd *cobra.Command, since string) *historyFlags {
@@ -42,7 +44,8 @@ func addHistoryFlags(cmd *cobra.Command, since string) *historyFlags {
 }
 
 func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summary, error) {
-	now, until := time.Now(), core.Never.Seconds()
+	now := time.Now()
+	h.end = core.Never.Seconds()
 	since, err := units.ParsePast(h.since, now)
 	if err != nil {
 		return nil, badInput(fmt.Errorf("--since: %w", err))
@@ -54,7 +57,7 @@ func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summar
 		} else if !end.After(since) {
 			return nil, badInput(errors.New("--until is not after --since, which is " + since.Format(time.DateTime)))
 		}
-		until = float64(end.UnixMilli()) / 1000
+		h.end = float64(end.UnixMilli()) / 1000
 	}
 	h.search.Since, h.search.ByRecorded = float64(since.UnixMilli())/1000, true
 	if h.mine {
@@ -64,7 +67,7 @@ func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summar
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
 	jobs, err := v.History(ctx, h.search)
-	return slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool { return jobspec.Recorded(job) >= until }), err
+	return slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool { return jobspec.Recorded(job) >= h.end }), err
 }
 
 type pastJSON struct {

@@ -28,7 +28,8 @@ func newUsageCommand() *cobra.Command {
 		Use:   "usage",
 		Short: "Add up node-hours by user and account",
 		Long: `Add up the node-hours of finished jobs, largest first. A job counts in full, with
-all its attempts, in the period in which its end was heard of. With --cluster or
+all its attempts, in the period in which its end was heard of. A later correction
+of its charge counts in the period in which that was. With --cluster or
 --by cluster, each cluster counts only its own pieces of a workflow.`,
 		Example: `  tutti usage --me
   tutti usage --by cluster
@@ -42,12 +43,12 @@ all its attempts, in the period in which its end was heard of. With --cluster or
 		if !slices.Contains([]string{"", "user", "account", "cluster"}, *by) {
 			return badInput(fmt.Errorf("--by is user, account or cluster, not %.40q", *by))
 		}
-		wanted.search.Schedulers = (&filter{clusters: *clusters}).schedulers()
+		wanted.search.Schedulers, wanted.search.Corrected = (&filter{clusters: *clusters}).schedulers(), true
 		jobs, err := wanted.jobs(ctx, v)
 		if err != nil {
 			return err
 		}
-		totals := addUp(jobs, *by, *clusters)
+		totals := addUp(jobs, wanted.search.Since, wanted.end, *by, *clusters)
 		if v.json {
 			return v.printJSON(totals)
 		}
@@ -84,18 +85,19 @@ func payerOf(job *tuttiv1.Summary, cluster, by string) payer {
 }
 
 // addUp counts the pieces that are on the given clusters, or all if there are none.
-func addUp(jobs []*tuttiv1.Summary, by string, clusters []string) []usageJSON {
+func addUp(jobs []*tuttiv1.Summary, since, until float64, by string, clusters []string) []usageJSON {
 	totals := map[payer]usageJSON{}
 	var counted []payer
 	for _, job := range jobs {
 		counted = counted[:0]
-		for _, use := range jobspec.UsesByCluster(job) {
+		uses, belongs := jobspec.UsesInPeriod(job, since, until)
+		for _, use := range uses {
 			if len(clusters) > 0 && !slices.Contains(clusters, use.Cluster) {
 				continue
 			}
 			p := payerOf(job, use.Cluster, by)
 			sum := totals[p]
-			if !slices.Contains(counted, p) {
+			if belongs && !slices.Contains(counted, p) {
 				counted = append(counted, p)
 				sum.Jobs++
 			}

@@ -21,7 +21,7 @@ func TestUsageCountsEachClustersOwnPieces(t *testing.T) {
 		{"user", nil, []usageJSON{{User: "bob", Jobs: 1, NodeHours: 8}, {User: "ann", Jobs: 1, NodeHours: 7}}},
 		{"", []string{"a"}, []usageJSON{{User: "ann", Jobs: 1, NodeHours: 5}}},
 	} {
-		if got := addUp(jobs, c.by, c.clusters); !slices.Equal(got, c.want) {
+		if got := addUp(jobs, 0, 1e10, c.by, c.clusters); !slices.Equal(got, c.want) {
 			t.Errorf("by %q on %q: got %v, want %v", c.by, c.clusters, got, c.want)
 		}
 	}
@@ -39,6 +39,21 @@ func TestAWorkflowIsNotRunningWhereItsPieceHasEnded(t *testing.T) {
 	} {
 		if c.filter.drops(job) != c.drops {
 			t.Errorf("%+v is wrong", c)
+		}
+	}
+}
+
+func TestACorrectionCountsInItsOwnPeriod(t *testing.T) {
+	jobs := []*tuttiv1.Summary{{
+		User: "ann", Where: "a:1", Ended: 10, NodeSeconds: 3 * 3600, Corrections: []*tuttiv1.Correction{{At: 25, Cluster: "a", NodeSeconds: 2 * 3600}},
+	}}
+	for period, want := range map[[2]float64]usageJSON{
+		{0, 20}:  {Cluster: "a", Jobs: 1, NodeHours: 1},
+		{20, 30}: {Cluster: "a", NodeHours: 2},
+		{0, 30}:  {Cluster: "a", Jobs: 1, NodeHours: 3},
+	} {
+		if got := addUp(jobs, period[0], period[1], "cluster", nil); !slices.Equal(got, []usageJSON{want}) {
+			t.Errorf("%v has %v, want %v", period, got, want)
 		}
 	}
 }

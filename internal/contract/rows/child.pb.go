@@ -490,7 +490,10 @@ type ChildJob struct {
 	// Recorded is when its end was heard of. Rows that lack it go by ended.
 	Recorded int64 `protobuf:"varint,92,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// Uncounted has, for each false start that is not yet among false_starts, its count of restarts.
-	Uncounted     []uint32 `protobuf:"varint,93,rep,packed,name=uncounted,proto3" json:"uncounted,omitempty"`
+	Uncounted []uint32 `protobuf:"varint,93,rep,packed,name=uncounted,proto3" json:"uncounted,omitempty"`
+	// Charged is its node-seconds when it was last archived, and corrections are as in its summary.
+	Charged       *float64              `protobuf:"fixed64,112,opt,name=charged,proto3,oneof" json:"charged,omitempty"`
+	Corrections   []*tuttiv1.Correction `protobuf:"bytes,113,rep,name=corrections,proto3" json:"corrections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +671,20 @@ func (x *ChildJob) GetRecorded() int64 {
 func (x *ChildJob) GetUncounted() []uint32 {
 	if x != nil {
 		return x.Uncounted
+	}
+	return nil
+}
+
+func (x *ChildJob) GetCharged() float64 {
+	if x != nil && x.Charged != nil {
+		return *x.Charged
+	}
+	return 0
+}
+
+func (x *ChildJob) GetCorrections() []*tuttiv1.Correction {
+	if x != nil {
+		return x.Corrections
 	}
 	return nil
 }
@@ -1141,7 +1158,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xa2\x05\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\x85\x06\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1165,8 +1182,12 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\x12\x19\n" +
 	"\x05began\x18[ \x01(\rH\x00R\x05began\x88\x01\x01\x12\x1a\n" +
 	"\brecorded\x18\\ \x01(\x03R\brecorded\x12\x1c\n" +
-	"\tuncounted\x18] \x03(\rR\tuncountedB\b\n" +
-	"\x06_began\"f\n" +
+	"\tuncounted\x18] \x03(\rR\tuncounted\x12\x1d\n" +
+	"\acharged\x18p \x01(\x01H\x01R\acharged\x88\x01\x01\x126\n" +
+	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrectionsB\b\n" +
+	"\x06_beganB\n" +
+	"\n" +
+	"\b_charged\"f\n" +
 	"\tChildPart\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +
@@ -1241,9 +1262,10 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(tuttiv1.State)(0),         // 14: tutti.v1.State
 	(*tuttiv1.Event)(nil),      // 15: tutti.v1.Event
 	(*Ticket)(nil),             // 16: tutti.rows.Ticket
-	(*wire.Part)(nil),          // 17: tutti.wire.Part
-	(*wire.Task)(nil),          // 18: tutti.wire.Task
-	(*wire.Hope)(nil),          // 19: tutti.wire.Hope
+	(*tuttiv1.Correction)(nil), // 17: tutti.v1.Correction
+	(*wire.Part)(nil),          // 18: tutti.wire.Part
+	(*wire.Task)(nil),          // 19: tutti.wire.Task
+	(*wire.Hope)(nil),          // 20: tutti.wire.Hope
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
@@ -1257,20 +1279,21 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	15, // 8: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
 	16, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	3,  // 10: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	17, // 11: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	8,  // 12: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
-	17, // 13: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	18, // 14: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	11, // 15: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	11, // 16: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 17: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	11, // 18: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	19, // 19: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	17, // 11: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
+	18, // 12: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	8,  // 13: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
+	18, // 14: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	19, // 15: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	11, // 16: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	11, // 17: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 18: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	11, // 19: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	20, // 20: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

@@ -217,7 +217,7 @@ func (c *Child) cancelJob(j *job, reason string) {
 		c.dropStandIn(j)
 		// It has left the listing, so the history must have it already.
 		c.saveJob(j)
-		archive.Put(c.env, j.ID, j.row)
+		c.record(j.row)
 		c.fleet.Kill(j.runID(), wire.Outcome_OUTCOME_CANCELLED)
 		return
 	}
@@ -230,7 +230,7 @@ func (c *Child) cancelJob(j *job, reason string) {
 // archive takes a finished job that has no nodes. It stays live for as long as it is fenced.
 func (c *Child) archive(j *job) {
 	j.row.Late = nil
-	archive.Put(c.env, j.ID, j.row)
+	c.record(j.row)
 	if j.row.Fence != 0 {
 		j.row.Until = j.row.Fence
 		c.occupancy.jobs++
@@ -240,6 +240,16 @@ func (c *Child) archive(j *job) {
 	c.env.Delete(core.NumberKey(tableJobs, j.ID))
 	c.jobs.remove(j)
 	c.lobby.Ended(j.ID, j.forLobby())
+}
+
+// record puts a finished job in the history, or brings it up to date there.
+func (c *Child) record(row *rows.ChildJob) {
+	charged := row.NodeSeconds + jobspec.Used(row.Spec.Pieces[0].Nodes, row.Run)
+	if row.Charged != nil {
+		row.Corrections = jobspec.Correct(row.Corrections, c.env.Now(), c.cluster.Name, charged-*row.Charged)
+	}
+	row.Charged = &charged
+	archive.Put(c.env, row.Id, row)
 }
 
 // findJob returns a job's row, whether or not it has finished, or nil.

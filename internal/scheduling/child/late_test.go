@@ -3,6 +3,7 @@ package child
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
 
@@ -364,5 +366,38 @@ func TestACorrectionThatLowersAChargeLowersUsage(t *testing.T) {
 	r.chargeMore(row.Spec.Account, "u", 4, row.Run, &wire.RunStatus{NodeSeconds: new(12.0)})
 	if usage := call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "u"}).Standings[0].Usage; usage < 11.9 || usage > 12.1 {
 		t.Errorf("its owner's usage is %v", usage)
+	}
+}
+
+func TestAChargeThatIsCorrectedLateIsInTheNextBill(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		r := withTwoAgents(t, halved, nil)
+		bill := func(since, until float64) (nodeSeconds float64) {
+			answer := coretest.Call(r.Child, "u", &tuttiv1.HistoryRequest{Since: since, ByRecorded: true, Corrected: true})
+			r.host.Settle(r.Child)
+			for _, job := range answer.Response.(*tuttiv1.HistoryResponse).Jobs {
+				uses, _ := jobspec.UsesInPeriod(job, since, until)
+				for _, use := range uses {
+					nodeSeconds += use.NodeSeconds
+				}
+			}
+			return nodeSeconds
+		}
+		once := spec("u", 8, 300, 100)
+		once.NoRequeue = true
+		id := r.submit(once)
+		r.until(20)
+		r.Disconnected(agentPeer)
+		if cancelled {
+			coretest.Call(r.Child, "u", &tuttiv1.CancelRequest{Id: id})
+		}
+		r.untilAlone(200)
+		cut, never := r.host.Time.Seconds(), core.Never.Seconds()
+		first := bill(0, cut)
+		r.leadAlone(r.site)
+		r.hearFirstAgent()
+		if again, second, all := bill(0, cut), bill(cut, never), bill(0, never); all < 800 || second == 0 || math.Abs(again-first)+math.Abs(first+second-all) > 1e-6 {
+			t.Errorf("of %g node-seconds, the first bill had %g and now has %g, and the second has %g", all, first, again, second)
+		}
 	}
 }

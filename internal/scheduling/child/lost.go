@@ -55,7 +55,7 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 		row.NodeSeconds += more
 	}
 	if jobspec.Finished(row.State) {
-		archive.Put(c.env, row.Id, row)
+		c.record(row)
 	}
 	j := c.jobs.get(row.Id)
 	if j == nil {

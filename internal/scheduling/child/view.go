@@ -36,9 +36,10 @@ type view struct {
 	// since is the queued entry's Since.
 	since uint64
 	// used is the node-seconds of earlier attempts.
-	used   float64
-	reason string
-	state  tuttiv1.State
+	used        float64
+	corrections []*tuttiv1.Correction
+	reason      string
+	state       tuttiv1.State
 	// silence is set if the state is unknown, and fenced says why a queued job may not start.
 	silence *tuttiv1.Silence
 	fenced  string
@@ -48,6 +49,7 @@ func viewOfRow(row *rows.ChildJob) view {
 	return view{
 		id: row.Id, spec: row.Spec, state: row.State, reason: row.Reason, run: row.Run, ticket: row.Ticket,
 		submitted: core.Time(row.Submitted), ended: core.Time(row.Ended), recorded: core.Time(row.Recorded), used: row.NodeSeconds,
+		corrections: row.Corrections,
 	}
 }
 
@@ -77,6 +79,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	}
 	if jobspec.Finished(v.state) {
 		s.NodeSeconds, s.Recorded = v.used+jobspec.Used(v.spec.Pieces[0].Nodes, v.run), max(v.recorded, v.ended).Seconds()
+		s.Corrections = v.corrections
 	}
 	if jobspec.Finished(v.state) && v.run.GetAllCpus() > 0 {
 		s.Cpus = []int64{v.run.AllCpus}

@@ -9,6 +9,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -127,5 +128,7 @@ func (s *search) visit(key, value []byte) bool {
 }
 
 func (s *search) recent(job *tuttiv1.Summary) bool {
-	return job.Ended >= s.request.Since || s.request.ByRecorded && job.Recorded >= s.request.Since
+	since := s.request.Since
+	return job.Ended >= since || s.request.ByRecorded && job.Recorded >= since ||
+		s.request.Corrected && slices.ContainsFunc(job.Corrections, func(c *tuttiv1.Correction) bool { return c.At >= since })
 }

@@ -37,6 +37,25 @@ func (p *Parent) finished(id uint64) *tuttiv1.Job {
 	return job
 }
 
+// correct saves a stored workflow that has changed, and notes what that does to its charge.
+func (p *Parent) correct(job *tuttiv1.Job) {
+	s := job.Summary
+	was, is := jobspec.UsesByCluster(p.finished(s.Id).Summary), jobspec.UsesByCluster(finalSummary(proto.CloneOf(job)))
+	for _, cluster := range p.site.Clusters {
+		s.Corrections = jobspec.Correct(s.Corrections, p.env.Now(), cluster.Name, usedOn(is, cluster.Name)-usedOn(was, cluster.Name))
+	}
+	archive.Put(p.env, s.Id, job)
+}
+
+func usedOn(uses []*tuttiv1.ClusterUse, cluster string) (nodeSeconds float64) {
+	for _, use := range uses {
+		if use.Cluster == cluster {
+			nodeSeconds += use.NodeSeconds
+		}
+	}
+	return nodeSeconds
+}
+
 // finalSummary adds to a stored summary what the rest of its row says.
 func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s := job.Summary

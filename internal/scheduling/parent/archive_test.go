@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestAWorkflowIsChargedForWhatItsPiecesLasted(t *testing.T) {
@@ -25,6 +27,26 @@ func TestAWorkflowIsChargedForWhatItsPiecesLasted(t *testing.T) {
 		job := r.job()
 		if want := float64(5*job.Spec.Pieces[0].Nodes + 2*job.Spec.Pieces[1].Nodes); job.Summary.NodeSeconds != want {
 			t.Errorf("%v has %v node-seconds, want %v", job.Summary.State, job.Summary.NodeSeconds, want)
+		}
+	}
+}
+
+func TestWhatACancelledWorkflowGoesOnToUseIsInALaterBill(t *testing.T) {
+	r := started(t)
+	r.until(102)
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	billed := jobspec.UsesByCluster(r.job().Summary)
+	r.until(107)
+	r.report(a, over(a, wire.Outcome_OUTCOME_CANCELLED, 107))
+	r.report(b, over(b, wire.Outcome_OUTCOME_CANCELLED, 102))
+	r.report(a, over(a, wire.Outcome_OUTCOME_CANCELLED, 107))
+
+	job, cut := r.job(), core.Time(at(105)).Seconds()
+	before, _ := jobspec.UsesInPeriod(job.Summary, 0, cut)
+	after, _ := jobspec.UsesInPeriod(job.Summary, cut, core.Never.Seconds())
+	for cluster, more := range map[string]float64{"a": 5 * float64(job.Spec.Pieces[0].Nodes), "b": 0} {
+		if usedOn(before, cluster) != usedOn(billed, cluster) || usedOn(after, cluster) != more {
+			t.Errorf("%s was billed %v. That period now has %v, and the next %v", cluster, billed, before, after)
 		}
 	}
 }

@@ -270,7 +270,7 @@ func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 					job.Runs[run.Piece] = chargedRun(piece.Nodes, run, until)
 				}
 			}
-			archive.Put(p.env, report.Job, job)
+			p.correct(job)
 		}
 	}
 	p.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces, until)

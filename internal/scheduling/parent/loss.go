@@ -291,7 +291,7 @@ func (p *Parent) chargeMore(loss *rows.ParentLoss, is *wire.RunStatus) {
 		p.save(w)
 	} else if job := p.stored(id); job != nil && more(job.Spec) != 0 {
 		addUse(job, piece, cluster, more(job.Spec))
-		archive.Put(p.env, id, job)
+		p.correct(job)
 	}
 }
 
