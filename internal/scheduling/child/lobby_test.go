@@ -1,6 +1,7 @@
 package child
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -227,4 +229,69 @@ func TestEndsThatComeTogetherAreCrossedOffTogether(t *testing.T) {
 	if got := r.summary(last); got.State != tuttiv1.State_STATE_RUNNING {
 		t.Errorf("the last is %v", got)
 	}
+}
+
+func TestNoLowerJobPassesDependentsWhileTheyAreLetIn(t *testing.T) {
+	high := func(prep uint64, indices string, nodes int32, priority int32) *tuttiv1.JobSpec {
+		s := after(spec("ann", nodes, 60, 60), prep)
+		if s.Priority = priority; indices != "" {
+			s.Array = &tuttiv1.Array{Indices: indices}
+		}
+		return s
+	}
+	for name, submit := range map[string]func(r *rig, prep uint64) (first uint64){
+		"a large array": func(r *rig, prep uint64) uint64 { return jobspec.TaskID(r.submit(high(prep, "1-257", 16, 5)), 0) },
+		"a large array after a lower one": func(r *rig, prep uint64) uint64 {
+			r.submit(high(prep, "1-2000", 16, 1))
+			return jobspec.TaskID(r.submit(high(prep, "1-257", 16, 5)), 0)
+		},
+		"the last of many jobs": func(r *rig, prep uint64) uint64 {
+			for range 1100 {
+				r.submit(high(prep, "", 16, 1))
+			}
+			return r.submit(high(prep, "", 16, 5))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t)
+			first := submit(r, r.submit(spec("ann", 16, 10, 3)))
+			r.submit(spec("bob", 16, 86400, 86400))
+			r.until(3.1)
+			if got := r.summary(first); got.State != tuttiv1.State_STATE_RUNNING {
+				t.Errorf("the highest is %v", got)
+			}
+		})
+	}
+}
+
+// The stalled disk keeps the array from being let in.
+func TestPassesWaitForDependentsOnlySoLong(t *testing.T) {
+	r := newRig(t)
+	array := after(spec("ann", 16, 60, 60), r.submit(spec("ann", 16, 10, 3)))
+	array.Array = &tuttiv1.Array{Indices: "1-2000"}
+	task := jobspec.TaskID(r.submit(array), 0)
+	r.host.DiskStalled = true
+	r.until(3.5 + letInPatience.Seconds())
+	if !r.lobby.LettingIn() || r.jobs.get(task).queued() {
+		t.Errorf("it is being let in: %v, and its first task is %v", r.lobby.LettingIn(), r.jobs.get(task).row.State)
+	}
+}
+
+// The stalled disk keeps the first array, and so the second, from being let in.
+func TestKnownDependentsThatAreSlowToBeLetInArePassed(t *testing.T) {
+	r := newRig(t)
+	prep := r.submit(spec("ann", 16, 10, 3))
+	var tasks []uint64
+	for priority := range int32(2) {
+		array := after(spec("ann", 16, 60, 60), prep)
+		array.Array, array.Priority = &tuttiv1.Array{Indices: "1-2000"}, priority
+		tasks = append(tasks, jobspec.TaskID(r.submit(array), 0))
+	}
+	r.host.DiskStalled = true
+	r.until(5)
+	var wrong error
+	if r.jobs.get(tasks[0]).row.Until != 0 {
+		wrong = errors.New("the lower array has the cluster")
+	}
+	knownbug.Expect(t, "very many dependents", wrong)
 }

@@ -2,6 +2,7 @@ package lobby
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -50,6 +51,11 @@ func (l *Lobby) passOnEnds() {
 	if len(l.ends) > 0 {
 		l.timers.Set(&l.drain, l.env.Now().Add(endsPause), l.passOnEnds)
 	}
+}
+
+// LettingIn reports whether some jobs whose dependencies have been met may have yet to join the queue.
+func (l *Lobby) LettingIn() bool {
+	return len(l.ends) > 0 || slices.ContainsFunc(l.chores.line, func(a *array) bool { return a.has(rows.Chore_KIND_RESEAT) })
 }
 
 // settle applies the known ends to a job or array, and returns how many jobs' work that was.
