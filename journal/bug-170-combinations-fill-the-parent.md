@@ -11,7 +11,19 @@ and so allowed 200 times that request. Every leader would load them all.
 
 **Cost.** A new limit. A user with 20,000 such jobs must wait for some to finish.
 
-**What stays.** One user can still take about 3 GB, by that rate, and as much with `max_jobs` large scripts. We profiled a task to see what its array could share: the lists of pieces, about 30 kB of 83.
-The rest is the id, session, openings and quote of each of its 126 ways, which differ from task to task once they are in the queue. Making those only on release would spare a held array, and leave the worst case as it is.
-We built neither. The only other bound is a lower limit, which would refuse an array that the last release took.
+**It also cost leaders.** That figure was for held tasks. We later queued 10,000 on real processes, all on three cores. The parent's leader grew to 3.8 GB, took up to 3 s to answer, and two leaders were deposed.
+On cores that were also busy with other work, 2,000 once caused 16 elections in 80 s. A task has 126 ways, each with a question and a part, and counted as one in every slice of work. A batch sent 32,000 questions, and a new leader's more.
+
+A workflow now counts once for every 8 ways in the parent's slices and in its pacing of tasks, and its candidates share their pieces (`TestTasksWithManyCombinationsAreAskedAboutAndRequeuedAFewAtATime`).
+The same 10,000 then took 1.7 GB, or 2.2 GB after a change of leader. The slowest of our answers took 0.16 s, and no leader was lost but the one that we killed. It costs time: those tasks took about 50 s to be queued on their clusters, and other arrays' tasks wait in the same line.
+
+**What stays.** The memory. The largest array has twice as many tasks, and each cluster's leader had 1.3 GB, or 2.4 GB after that change.
+
+| Option | Why not |
+| --- | --- |
+| Share the lists of pieces among an array's tasks | It saves about 30 kB of 83 |
+| Make the ways only on release | It spares a held array, and leaves the worst case |
+| Give only a user's first jobs their alternatives | A later one would wait while a cluster that it names is idle |
+| A lower limit | It would refuse an array that the last release took. And a plain workflow takes 7 to 10 kB, so the default `max_jobs` of a million allows more than this limit does |
+
 `TestKnownATaskWithManyCombinationsTakesMuchMemory` is expected to fail.

@@ -18,4 +18,4 @@ move back by that. They come out late if at all, which is safe for a fence. Usag
 the future decays that part by the true time (`TestAJobThatEndsUnderAFastClockLeavesItsOwnersEarlierUsage`). And the parent re-dated nothing, so its workflows ranked after all that came later. It now dates the waiting ones
 at the correction (`TestAWorkflowFromAFastParentKeepsItsPlace`). That costs another optional field.
 
-**What stays.** Jobs that finished meanwhile keep the wrong times in the history. `TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes` is expected to fail.
+**What stays.** Jobs that finished meanwhile keep the wrong times in the history. Each is still in one period, though a later one. Moving them would need a search of the archive, and would bill twice any that a report with no end had taken, so we did not build it. `TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes` is expected to fail.
