@@ -6,7 +6,8 @@
 
 **Cause.** A larger array joins the queue in slices, from the next batch on, and the pass came first. So it did between slices, and past the 1,000 dependents that one batch takes.
 
-**Fix.** A cluster runs no pass while it is letting in jobs whose dependencies have been met, for up to 1 s at a time.
+**Fix.** A cluster runs no pass while it is letting in jobs whose dependencies have been met, for up to 1 s at a time. At first it also waited while the lobby went through dependents that were in already, which an older test showed.
+Those now count for a sixteenth of a job in a batch.
 
 **Tests.** `TestNoLowerJobPassesDependentsWhileTheyAreLetIn` and `TestPassesWaitForDependentsOnlySoLong`.
 

@@ -13,7 +13,8 @@ import (
 
 // A batch passes ends on to about jobsPerBatch jobs, so that neither a long chain nor a
 // crowd of dependents keeps the scheduler from its other work. The rest follow after
-// endsPause. A row with afterPerJob dependencies counts as one job more.
+// endsPause. A row with afterPerJob dependencies counts as one job more, and so do as many
+// dependents that an earlier end has already settled. Work is counted in those.
 const (
 	jobsPerBatch = 1000
 	afterPerJob  = 16
@@ -35,11 +36,11 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 
 // passOnEnds may stop early, because a new leader finds the same ends in the archives.
 func (l *Lobby) passOnEnds() {
-	for done := 0; len(l.ends) > 0 && done < jobsPerBatch; {
+	for done := 0; len(l.ends) > 0 && done < jobsPerBatch*afterPerJob; {
 		switch w := l.ends[0]; {
 		case len(w.groups) > 0:
 			l.host.Tell(w.groups[0], &wire.JobNews{End: w.end})
-			w.groups, done = w.groups[1:], done+1
+			w.groups, done = w.groups[1:], done+afterPerJob
 		case len(w.dependents) > 0:
 			done += l.settle(w.dependents[0])
 			w.dependents = w.dependents[1:]
@@ -58,16 +59,16 @@ func (l *Lobby) LettingIn() bool {
 	return len(l.ends) > 0 || slices.ContainsFunc(l.chores.line, func(a *array) bool { return a.has(rows.Chore_KIND_RESEAT) })
 }
 
-// settle applies the known ends to a job or array, and returns how many jobs' work that was.
+// settle applies the known ends to a job or array, and returns how much work that was.
 func (l *Lobby) settle(id uint64) (work int) {
 	if a := l.arrays[id]; a != nil {
 		return l.settleArray(a)
 	}
 	job, ok := l.changeable(id)
-	if !ok {
+	after := job.Ticket.GetAfter()
+	if !ok || len(after) == 0 {
 		return 1
 	}
-	after := job.Ticket.GetAfter()
 	switch rest, failure := l.cross(after); {
 	case failure != "":
 		l.host.Cancel(id, failure)
@@ -76,21 +77,21 @@ func (l *Lobby) settle(id uint64) (work int) {
 		t.After = rest
 		l.host.SetTicket(id, t)
 	}
-	return 1 + len(after)/afterPerJob
+	return afterPerJob + len(after)
 }
 
 func (l *Lobby) settleArray(a *array) (work int) {
-	work = 1 + len(a.row.After)/afterPerJob
+	work = afterPerJob + len(a.row.After)
 	switch rest, failure := l.cross(a.row.After); {
 	case failure != "":
 		l.cancelArray(a, failure)
-		return work + int(a.row.Tasks)
+		return work + afterPerJob*int(a.row.Tasks)
 	case len(rest) < len(a.row.After):
 		a.row.After = rest
 		l.save(a)
 		if len(rest) == 0 {
 			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
-			work += int(a.row.Tasks)
+			work += afterPerJob * int(a.row.Tasks)
 		}
 	}
 	return work
