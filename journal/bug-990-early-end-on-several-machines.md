@@ -8,7 +8,7 @@ The last release does the same. An ordinary job in the workflow's place waited t
 **Cause.** Each agent freed its own nodes, and the plan counted the others as busy until the job's limit. So the narrow job looked like backfill.
 Only an ordinary job that might be requeued kept its nodes together.
 
-**Fix.** Any run that has lost no node keeps those that have ended until the rest have, for up to 6 s from its stop. A silent machine ends that, and so does the time up to which the plan has counted on the run.
+**Fix.** Any run keeps those that have ended until the rest have, for up to 6 s from its stop. A silent machine ends that, and so does the time up to which the plan has counted on the run.
 
 **Tests.** `TestANarrowJobDoesNotTakeTheFirstNodesOfAnEarlyEnd`, and `TestASilentMachineDoesNotKeepTheOtherNodesOfAnEarlyEnd` for the bound.
 

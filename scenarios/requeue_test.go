@@ -108,3 +108,25 @@ func TestAFailedWorkflowThatCannotBeRequeuedKeepsNoNodes(t *testing.T) {
 	s.wantAt(45, "low", running)
 	s.wantAt(70, "w", tuttiv1.State_STATE_FAILED)
 }
+
+func TestALostWorkflowThatCannotBeRequeuedFreesItsNodesTogether(t *testing.T) {
+	s := machines(t)
+	w := ranked(10, job("w", "ann", hour, on("a", 4), on("b", 1)))
+	w.NoRequeue = true
+	s.send(0, w)
+	s.send(2, ranked(5, job("wide", "bob", hour, on("a", 4))))
+	s.send(3, job("low", "cy", 600, on("a", 2)))
+	s.send(20, nodeDown("b[1-4]", 60))
+	s.wantAt(40, "wide", running)
+}
+
+func TestALostWorkflowThatCannotBeRequeuedKeepsNoNodes(t *testing.T) {
+	s := machines(t)
+	w := ranked(10, job("w", "ann", hour, on("a", 4), on("b", 4)))
+	w.NoRequeue = true
+	s.send(0, w)
+	s.send(10, job("low", "bob", hour, on("a", 1)))
+	s.At(30, func() { s.silence(trace.Isolate, "b4", 60) })
+	s.send(31, nodeDown("a4", 600))
+	s.wantAt(45, "low", running)
+}

@@ -58,8 +58,9 @@ func (h *hold) mayRetry(outcome wire.Outcome) bool {
 func (h *hold) isLast(now core.Time) bool {
 	part := h.Row.Part
 	for i, run := range h.runs {
-		scripted := i < len(h.Row.Tasks) && jobspec.RunsScript(h.Row.Tasks[i])
-		if part.NoRequeue && (run.Status.GetOutcome() == wire.Outcome_OUTCOME_FAILED || scripted && jobspec.Began(run.Status)) {
+		// A hetjob's other pieces begin before its script does.
+		standsBy := i >= len(h.Row.Tasks) || h.Row.Tasks[i].Script.GetHetjob() && !jobspec.RunsScript(h.Row.Tasks[i])
+		if part.NoRequeue && (run.Status.GetOutcome() == wire.Outcome_OUTCOME_FAILED || !standsBy && jobspec.Began(run.Status)) {
 			return true
 		}
 	}

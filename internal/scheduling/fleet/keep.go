@@ -26,7 +26,7 @@ const (
 	keptPatience = 30 * time.Second
 	// stopPatience is how long they wait for shares that are in touch, and have been told to stop.
 	stopPatience = 2 * core.KillGrace
-	// restPatience is how long after the run has stopped they wait for the rest, if it will not be requeued.
+	// restPatience is how long after the run has stopped they wait for the rest.
 	restPatience = core.KillGrace + time.Second
 )
 
@@ -70,10 +70,10 @@ func (r *Run) countedUntil() core.Time {
 	return limit
 }
 
-// keptForRest has the nodes of a run that has lost none come free together.
+// keptForRest has the nodes of a run come free together, if all are in touch.
 func (r *Run) keptForRest() core.Time {
 	status := r.Status
-	if status.Started == 0 || status.Silence != nil || jobspec.Lost(status.Outcome) || r.size() == len(r.kept) {
+	if status.Started == 0 || status.Silence != nil || r.size() == len(r.kept) {
 		return 0
 	}
 	return min(r.countedUntil(), cmp.Or(core.Time(status.Stopped), r.lastEnd).Add(restPatience))
