@@ -219,6 +219,10 @@ func (l *Lobby) Task(spec *tuttiv1.JobSpec, t *rows.Ticket, piece int) *wire.Tas
 	// A task's limit may have been changed by itself.
 	limit, runtime := jobspec.Times(spec, piece)
 	task.Limit, task.Runtime = int64(limit), int64(runtime)
+	for i := range task.Limits {
+		limit, _ := jobspec.Times(spec, i)
+		task.Limits[i] = int64(limit)
+	}
 	task.ArrayId, task.ArrayIndex = t.Array, t.Index
 	return task
 }
