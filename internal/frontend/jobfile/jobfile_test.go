@@ -76,6 +76,8 @@ func TestLoadRefuses(t *testing.T) {
 		piece + "script = 'latin.sh'":          "is not UTF-8",
 		piece + "script = 'huge.sh'":           "over the limit of 1M",
 		piece + "script = 'a'\ncommand = 'b'":  ":5: a piece has a script or a command",
+		"after = 17000_1\n" + piece:            `:1: after: "17000_1" is not a job id`,
+		piece + "limit = '0s'":                 ":4: a limit must be above 0",
 		piece + "output = 'o'":                 ":4: output needs a script",
 		piece + "command = 'a'\nenv = {N = 4}": ":5: N must be text in quotes",
 	} {

@@ -6,6 +6,7 @@ package jobfile
 import (
 	"math"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -63,6 +64,10 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
 		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"),
 	}
+	// TOML reads an array's task, 17000_1, as the number 170001. A mark of thousands follows at most three digits.
+	if id := top.Spelling("after"); strings.Index(id, "_") > 3 {
+		top.Fail("after", "after: %q is not a job id; give the task's own, which tutti queue shows", id)
+	}
 	if top.Has("runtime") {
 		spec.Runtime = new(top.Duration("runtime").Seconds())
 	}
@@ -106,6 +111,9 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 	refuseKeys(t, jobKeys, "belongs above the first [[piece]], because it applies to the whole job")
 	t.Allow(append(pieceKeys, "limit")...)
 	t.Require("cluster", "nodes")
+	if t.Has("limit") && t.Duration("limit") == 0 {
+		t.Fail("limit", "a limit must be above 0")
+	}
 	return &tuttiv1.Piece{
 		Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
 		MaxNodes: int32(t.Int("max_nodes", 1, math.MaxInt32)), Limit: t.Duration("limit").Seconds(),

@@ -9,9 +9,13 @@ import (
 	"github.com/pelletier/go-toml/v2/unstable"
 )
 
-// lineOf returns the line of the first key that matches most of a path. The
-// decoder keeps no positions, so the text is parsed again, once, for a mistake.
+// lineOf returns the line of the first key that matches most of a path.
 func lineOf(text []byte, want []string) int {
+	return 1 + bytes.Count(text[:find(text, want).offset], []byte("\n"))
+}
+
+// find parses the text again, since the decoder keeps neither positions nor spellings.
+func find(text []byte, want []string) search {
 	search := search{want: want}
 	var parser unstable.Parser
 	parser.Reset(text)
@@ -36,13 +40,15 @@ func lineOf(text []byte, want []string) int {
 			search.see(table, keys.Node())
 		}
 	}
-	return 1 + bytes.Count(text[:search.offset], []byte("\n"))
+	return search
 }
 
 type search struct {
 	want    []string
 	matched int
 	offset  uint32
+	// number is the value at the whole path as it is written, if that is a whole number.
+	number string
 }
 
 func (s *search) see(path []string, key *unstable.Node) {
@@ -65,6 +71,9 @@ func (s *search) pair(table []string, node *unstable.Node) {
 }
 
 func (s *search) value(path []string, node *unstable.Node) {
+	if node.Kind == unstable.Integer && slices.Equal(path, s.want) {
+		s.number = string(node.Data)
+	}
 	for i, children := 0, node.Children(); children.Next(); i++ {
 		if node.Kind == unstable.InlineTable {
 			s.pair(path, children.Node())

@@ -56,6 +56,14 @@ func (t Table) Int(key string, least, most int) int {
 	return int(n)
 }
 
+// Spelling returns a whole number as it is written, or "" for any other value.
+func (t Table) Spelling(key string) string {
+	if !Is[int64](t, key) {
+		return ""
+	}
+	return find(t.file.text, t.at(key)).number
+}
+
 // Float returns a number, whole or not.
 func (t Table) Float(key string) float64 {
 	if n, ok := t.values[key].(int64); ok {
