@@ -5,6 +5,7 @@
 **Cause.** The grace counts from the stop, but the signal waited for a list of every process of the machine.
 
 **Fix.** The processes that the kernel lists as the watchdog's descendants are signalled at once. The full list then serves only for those that were missed. It must not reach any that are newer, or it would end the commands of a handler that saves its work.
+The same trial then gave 3.9 to 5.0 s.
 
 **Test.** `TestASignalDoesNotWaitForTheListOfEveryProcess`.
 

@@ -13,3 +13,10 @@ With twelve agents and 40 busy loops on one core, that build killed one task of 
 
 **The missed T** broke no promise that we can show. A start may come up to 5 s after T, nothing ran, and the job was cancelled as asked. The judge allows for a cancel only up to 1 s after T, which is stricter than the promise.
 We left it so: it fails only when a start is already slow.
+
+## The same plan and seed at 0065e037
+
+On three cores it failed again, mostly on slow answers and late starts. No task was killed late, no charge was too low, and the rules for silent machines held. No job was held in doubt, so the check's release of those did not run.
+
+Two other rules failed once each. A hetjob was charged 19.3 for at most 17.3: its other piece was told 2.4 s after the script's end, and the manual charges for up to 5 s of that.
+A workflow ran again after both scripts had exited with 0. They had started 2 s late and the joint start was never noted, so one of its nine nodes probably missed the deadline. That is inferred.
