@@ -88,14 +88,10 @@ func (a *array) seat(t *rows.Ticket) {
 	}
 }
 
-// reseat seats a task afresh. One that has begun stays inside, and a held one keeps its seat while it may still be running.
+// reseat seats a task afresh. One that has begun stays inside.
 func (l *Lobby) reseat(a *array, id uint64, job Job) {
 	t := revised(job.Ticket)
-	switch {
-	case job.Begun:
-	case job.Fenced && seated(t) && t.Hold != 0:
-		t.Outside = heldInSeat
-	default:
+	if !job.Begun {
 		if seated(t) {
 			a.inside--
 		}

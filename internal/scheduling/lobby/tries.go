@@ -29,17 +29,22 @@ func (l *Lobby) LostTry(id uint64, how string, ran time.Duration) {
 	l.saveTries(id, t)
 }
 
-// saveTries saves the ticket of a job that has been requeued.
+// saveTries saves the ticket of a job that has been requeued. A held task keeps its seat while it may still be
+// running. Only a hold that is asked for meanwhile, when its reason says so, frees that at once.
 func (l *Lobby) saveTries(id uint64, t *rows.Ticket) {
-	a := l.arrays[t.Array]
-	if a == nil || t.Hold == 0 {
-		l.host.SetTicket(id, t)
-		return
-	}
 	job, _ := l.host.Live(id)
-	job.Ticket = t
-	l.reseat(a, id, job)
-	l.fillSoon(a)
+	switch a := l.arrays[t.Array]; {
+	case a == nil || t.Hold == 0:
+		l.host.SetTicket(id, t)
+	case job.Fenced && seated(t):
+		t = revised(t)
+		t.Outside = heldInSeat
+		l.host.SetTicket(id, t)
+	default:
+		job.Ticket = t
+		l.reseat(a, id, job)
+		l.fillSoon(a)
+	}
 }
 
 // Untold holds a job that has been requeued, and may have completed. Only its owner can tell whether to run it again.
