@@ -28,8 +28,10 @@ const counted = "echo ran >> runs-$TUTTI_PIECE\n"
 // Each of these does something to its own Slurm job that is no failure of the site's.
 func TestBridgeRunsOnceWhateverAScriptDoesToItsJob(t *testing.T) {
 	for name, script := range map[string]string{
-		"a new name":         "scontrol update JobId=$SLURM_JOB_ID JobName=' stage 2, of 3 ' && sleep 10",
-		"giving a node back": "scontrol update JobId=$SLURM_JOB_ID NumNodes=1 && sleep 10",
+		"a new name":               "scontrol update JobId=$SLURM_JOB_ID JobName=' stage 2, of 3 ' && sleep 10",
+		"giving a node back":       "scontrol update JobId=$SLURM_JOB_ID NumNodes=1 && sleep 10",
+		"a SIGTERM for all of it":  "trap 'sleep 7; exit 0' TERM; scancel --full --signal=TERM $SLURM_JOB_ID; sleep 60 & wait; exit 1",
+		"a SIGTERM for its script": "trap 'exit 0' TERM; scancel --batch --signal=TERM $SLURM_JOB_ID; sleep 60 & wait; exit 1",
 		// The guards are step 0. The lease that they had ends within the sleep.
 		"scancel of the first step": "scancel $SLURM_JOB_ID.0; sleep 100",
 		"a SIGTERM for the steps":   "srun sh -c 'trap : TERM; touch up; sleep 5; sleep 10' & while [ ! -e up ]; do sleep 0.1; done; sleep 1; scancel --signal=TERM $SLURM_JOB_ID; wait $!",

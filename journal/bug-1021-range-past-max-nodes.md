@@ -6,6 +6,8 @@
 
 **Fix.** Such a quote now says how far each range may grow.
 
-**Test.** `TestARangeGrowsNoFurtherThanAJobMay`.
+**A second form** was new since that release: a range that began below `MinNodes` was refused, by our check of a piece's least size. Such a range is now quoted from `MinNodes`, and the parent gives it no fewer.
 
-**What is left.** A range that begins below `MinNodes` is refused at once, with that reason. The parent sizes a range only after it has a start for the least size, and growth cannot be made a must.
+**Tests.** `TestARangeGrowsNoFurtherThanAJobMay`, `TestARangeBeginsAtTheFewestNodesThatAJobMayHave`.
+
+**Cost.** A field in quotes.

@@ -1522,6 +1522,8 @@ type Quote struct {
 	// Growth is a step function like room, for a part of several pieces that has a range. Without
 	// it, any piece may have the nodes by which the room exceeds the part.
 	Growth []*Growth `protobuf:"bytes,62,rep,name=growth,proto3" json:"growth,omitempty"`
+	// Least, if it is set, is the fewest nodes that a range may be given. The room allows for that.
+	Least int32 `protobuf:"varint,63,opt,name=least,proto3" json:"least,omitempty"`
 	// Hope is set if the turn has come, and absent nodes would let the part start over a horizon sooner.
 	Hope          *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1654,6 +1656,13 @@ func (x *Quote) GetGrowth() []*Growth {
 		return x.Growth
 	}
 	return nil
+}
+
+func (x *Quote) GetLeast() int32 {
+	if x != nil {
+		return x.Least
+	}
+	return 0
 }
 
 func (x *Quote) GetHope() *Hope {
@@ -3247,7 +3256,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\x88\x03\n" +
+	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\x9e\x03\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -3264,7 +3273,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\arefused\x18\x14 \x01(\bR\arefused\x12\x16\n" +
 	"\x06likely\x18< \x01(\x03R\x06likely\x12\x16\n" +
 	"\x06latest\x18= \x01(\x03R\x06latest\x12*\n" +
-	"\x06growth\x18> \x03(\v2\x12.tutti.wire.GrowthR\x06growth\x12$\n" +
+	"\x06growth\x18> \x03(\v2\x12.tutti.wire.GrowthR\x06growth\x12\x14\n" +
+	"\x05least\x18? \x01(\x05R\x05least\x12$\n" +
 	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\"2\n" +
 	"\x04Hope\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +

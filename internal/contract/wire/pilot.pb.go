@@ -37,7 +37,9 @@ type PilotTicket struct {
 	// Name is the one that its job was submitted with.
 	Name string `protobuf:"bytes,8,opt,name=name,proto3" json:"name,omitempty"`
 	// NodeTimeout is how long one of its nodes may be silent before it counts as failed.
-	NodeTimeout   int64 `protobuf:"varint,9,opt,name=node_timeout,json=nodeTimeout,proto3" json:"node_timeout,omitempty"`
+	NodeTimeout int64 `protobuf:"varint,9,opt,name=node_timeout,json=nodeTimeout,proto3" json:"node_timeout,omitempty"`
+	// Gpus is how many its job asked for on each node. Its receipt does too, since a site may take no job without.
+	Gpus          int32 `protobuf:"varint,10,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *PilotTicket) GetName() string {
 func (x *PilotTicket) GetNodeTimeout() int64 {
 	if x != nil {
 		return x.NodeTimeout
+	}
+	return 0
+}
+
+func (x *PilotTicket) GetGpus() int32 {
+	if x != nil {
+		return x.Gpus
 	}
 	return 0
 }
@@ -441,7 +450,7 @@ var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/pilot.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xf9\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x8d\x02\n" +
 	"\vPilotTicket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1d\n" +
@@ -452,7 +461,9 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\tauthority\x18\x06 \x01(\fR\tauthority\x12\x1a\n" +
 	"\bcommands\x18\a \x01(\tR\bcommands\x12\x12\n" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
-	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\"\xe3\x02\n" +
+	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
+	"\x04gpus\x18\n" +
+	" \x01(\x05R\x04gpus\"\xe3\x02\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,7 +25,11 @@ func (c *clerk) errands() []errand {
 	for _, s := range inOrder(c.book.spared) {
 		wanted[jobKey{label: s.label}] = true
 	}
+	crowded := c.book.crowdedOut()
 	for _, p := range c.line.wantedProbes() {
+		if crowded[p.job.User] {
+			continue
+		}
 		wanted[p.job.key()] = true
 		if j := c.view.jobs[p.job.key()]; (j == nil || j.State == Over) && len(c.view.Obstacles) == 0 {
 			making = append(making, submit(p.job, func(err error) { p.failure = err }, refusalPause))
@@ -43,6 +48,19 @@ func (c *clerk) errands() []errand {
 	all = slices.Concat(all, c.removals(wanted), making)
 	all = slices.DeleteFunc(all, func(e errand) bool { return c.env.Now() < c.paused[e.name] })
 	return all[:min(len(all), maxErrands)]
+}
+
+// crowdedOut returns the users who have a pilot that Slurm refuses for the number of their jobs. Their probes give way to it.
+func (b *book) crowdedOut() map[string]bool {
+	users := map[string]bool{}
+	for _, h := range b.inOrder() {
+		for _, p := range h.pieces {
+			if h.row.Phase == launched && p.job() == nil && errors.Is(p.failure, ErrTooManyJobs) {
+				users[h.row.Part.User] = true
+			}
+		}
+	}
+	return users
 }
 
 // pulseEnd returns until when holds are to outlast the bridge. One that has lost the parent will give them

@@ -99,3 +99,19 @@ func TestOnlyALimitThatACrashHasUndoneIsProlongedAgain(t *testing.T) {
 	f.pass(3)
 	f.wantDone(fmt.Sprint("prolong ", f.pilot))
 }
+
+func TestAProbeAsksForTheGPUsOfItsPiece(t *testing.T) {
+	part := partOf(1000, 2)
+	part.Pieces[0].Gpus = 4
+	if probe := probeFor(part); probe.GPUs != 4 || probe.Label == probeFor(partOf(1000, 2)).Label {
+		t.Errorf("the probe is %+v", probe)
+	}
+}
+
+func TestAProbeGivesWayToItsOwnersPilot(t *testing.T) {
+	r := newRig(t)
+	r.slurm.mostJobs = 1
+	r.commit(partOf(1000, 2), 75)
+	r.until(20)
+	r.wantDone("reserve 1000-1-1 n[0-1] from 0, submit 1000-1-1-0")
+}

@@ -68,3 +68,13 @@ func TestAPieceHasNoNodeWithMoreCPUsThanAJobMay(t *testing.T) {
 	r.commit(partOf(1000, 2), 86)
 	r.wantDone("reserve 1000-1-1 n[2-3] from 11, submit 1000-1-1-0")
 }
+
+func TestARangeBeginsAtTheFewestNodesThatAJobMayHave(t *testing.T) {
+	r, part := newRig(t, running(1, 600, 0, 1, 2)), partOf(1000, 1)
+	r.slurm.state.MinNodes, part.Pieces[0].MaxNodes = 2, 3
+	r.until(11)
+	r.wantQuote(part, true, 675)
+	if q := r.quote(part); q.Least != 2 || len(q.Growth) != 1 || q.Growth[0].Nodes[0] != 2 {
+		t.Errorf("the quote is %v", q)
+	}
+}

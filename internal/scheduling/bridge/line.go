@@ -192,7 +192,7 @@ func (l *line) answer(m *wire.Ask) {
 		}
 	}
 	if o.turn && l.view != nil {
-		q.Growth = l.view.growth(m.Part, o.steps)
+		q.Growth, q.Least = l.view.growth(m.Part, o.steps), int32(l.view.MinNodes)
 	}
 	l.link.Advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
 	if pt := l.parts[m.Part.Job]; pt != nil && !m.Dry {

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -155,9 +156,14 @@ func (v *view) needs(spec *wire.Part) []plan.Need {
 	needs := make([]plan.Need, len(spec.Pieces))
 	for i, piece := range spec.Pieces {
 		classes := slices.DeleteFunc(v.cluster.Matching(piece), func(class int32) bool { return !v.givesWhole(class) })
-		needs[i] = plan.Need{Nodes: piece.Nodes, Classes: classes}
+		needs[i] = plan.Need{Nodes: v.least(piece), Classes: classes}
 	}
 	return needs
+}
+
+// least returns the fewest nodes that a piece can run on. A range begins at the partition's MinNodes, if it reaches that.
+func (v *view) least(piece *tuttiv1.Piece) int32 {
+	return max(piece.Nodes, min(piece.MaxNodes, int32(v.MinNodes)))
 }
 
 // admit refuses a part that Slurm would take and never start.
@@ -168,7 +174,7 @@ func (v *view) admit(spec *wire.Part) error {
 	for _, piece := range spec.Pieces {
 		if v.MaxNodes != 0 && int(piece.Nodes) > v.MaxNodes {
 			return Refusal("the partition takes no job of over " + units.Count(v.MaxNodes, "node"))
-		} else if int(piece.Nodes) < v.MinNodes {
+		} else if int(v.least(piece)) < v.MinNodes {
 			return Refusal("the partition takes no job of under " + units.Count(v.MinNodes, "node"))
 		}
 	}
@@ -183,19 +189,22 @@ func (v *view) admit(spec *wire.Part) error {
 	return nil
 }
 
-// growth returns how far a part's ranges may grow at each step, if the partition's MaxNodes is a bound on any.
+// growth returns how far a part's ranges may grow at each step, if the partition bounds any.
 func (v *view) growth(spec *wire.Part, steps []step) (all []*wire.Growth) {
-	if v.MaxNodes == 0 || !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return int(piece.MaxNodes) > v.MaxNodes }) {
+	most := func(piece *tuttiv1.Piece) int32 {
+		return min(piece.MaxNodes, cmp.Or(int32(v.MaxNodes), piece.MaxNodes))
+	}
+	if !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return most(piece) < piece.MaxNodes || v.least(piece) > piece.Nodes }) {
 		return nil
 	}
 	for _, s := range steps {
 		spare, more := s.room, make([]int32, len(spec.Pieces))
 		for _, piece := range spec.Pieces {
-			spare -= piece.Nodes
+			spare -= v.least(piece)
 		}
 		for i, piece := range spec.Pieces {
-			more[i] = max(0, min(spare, min(piece.MaxNodes, int32(v.MaxNodes))-piece.Nodes))
-			spare -= more[i]
+			extra := max(0, min(spare, most(piece)-v.least(piece)))
+			more[i], spare = v.least(piece)-piece.Nodes+extra, spare-extra
 		}
 		all = append(all, &wire.Growth{From: int64(s.from), Nodes: more})
 	}

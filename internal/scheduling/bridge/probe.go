@@ -10,7 +10,7 @@ import (
 
 // A probe is a Slurm job that never starts. Slurm's taking it proves that the owner may run
 // such a job, and its priority gives the rank of all their parts of that limit whose widest
-// piece has that size. Each piece is a job of its own, so Slurm need not take them all as one.
+// piece has that size and those GPUs. Each piece is a job of its own, so Slurm need not take them all as one.
 type probe struct {
 	job Submission
 	// parts counts those in the line that it stands for.
@@ -24,10 +24,12 @@ type probe struct {
 func probeFor(spec *wire.Part) Submission {
 	s := Submission{User: spec.User, Account: spec.Account, Limit: wholeMinutes(time.Duration(spec.Limit))}
 	for _, piece := range spec.Pieces {
-		s.Size = max(s.Size, piece.Nodes)
+		if piece.Nodes > s.Size {
+			s.Size, s.GPUs = piece.Nodes, piece.Gpus
+		}
 	}
 	digest := fnv.New64a()
-	fmt.Fprintln(digest, s.User, s.Account, s.Size, s.Limit)
+	fmt.Fprintln(digest, s.User, s.Account, s.Size, s.GPUs, s.Limit)
 	s.Label = fmt.Sprintf("rank-%016x", digest.Sum64())
 	return s
 }

@@ -31,6 +31,8 @@ type stillSlurm struct {
 	aliveUntil core.Time
 	// away has it answer no scan, and lingers has a job that it cancels stay on its nodes.
 	away, lingers bool
+	// mostJobs, unless it is zero, is how many a user may have.
+	mostJobs int
 	// did lists the changes that it was asked for, but for the pulse and probes.
 	did []string
 }
@@ -69,6 +71,10 @@ func (s *stillSlurm) Unreserve(label string) error {
 const probePriority = 100
 
 func (s *stillSlurm) Submit(job Submission) error {
+	others := slices.DeleteFunc(slices.Clone(s.state.Jobs), func(j Job) bool { return j.User != job.User || j.State == Over })
+	if s.mostJobs != 0 && len(others) >= s.mostJobs {
+		return ErrTooManyJobs
+	}
 	s.state.Jobs = append(s.state.Jobs, Job{ID: uint64(9000 + len(s.state.Jobs)), Label: job.Label, User: job.User, Priority: probePriority})
 	if job.Ticket != nil {
 		s.did = append(s.did, "submit "+job.Label)

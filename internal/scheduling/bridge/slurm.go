@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"errors"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -34,6 +35,9 @@ type Slurm interface {
 
 // Pulse labels the job that KeepAlive keeps.
 const Pulse = "pulse"
+
+// ErrTooManyJobs is in the error of a Submit that may be for a limit on the number of its owner's jobs.
+var ErrTooManyJobs = errors.New("its owner is at a limit")
 
 // A Refusal is Slurm's reason for never taking a job.
 type Refusal string

@@ -225,6 +225,7 @@ func (p *Parent) book(w *workflow, r *round, start core.Time) (changed bool) {
 			if grow {
 				sized.Nodes += more[k]
 			}
+			sized.Nodes = max(sized.Nodes, b.quote.Least)
 			sized.MaxNodes, chosen[piece] = 0, sized
 		}
 	}

@@ -27,6 +27,9 @@ type flight struct {
 	phone    *phone
 	ticket   *wire.PilotTicket
 	scripts  *guardedScripts // nil if the piece has no script
+	dir      string
+	// deafUntil is when a SIGTERM next counts. One can come twice, from Slurm and from the batch script.
+	deafUntil core.Time
 	// events carries work for the loop from other goroutines.
 	events chan func()
 }
@@ -38,7 +41,7 @@ func fly(dir string) (int, error) {
 	if err == nil {
 		err = proto.Unmarshal(data, ticket)
 	}
-	f := &flight{ticket: ticket, events: make(chan func(), 64)}
+	f := &flight{ticket: ticket, dir: dir, events: make(chan func(), 64)}
 	if err == nil {
 		f.phone, err = newPhone(ticket)
 	}
@@ -91,9 +94,27 @@ func (f *flight) run() int {
 		case event := <-f.events:
 			event()
 		case <-ending:
-			f.pilot.Terminate()
+			f.terminate()
 		case <-time.After(due.Sub(watchdog.Now())):
 		}
+	}
+}
+
+// terminate heeds SIGTERM. If Slurm says that the job runs on, it was the owner's, and is for the script.
+// A machine that shuts down signals the watchdog too, which then blames the node.
+func (f *flight) terminate() {
+	switch {
+	case f.scripts == nil || !f.scripts.state.GetRan():
+		f.pilot.Terminate()
+	case watchdog.Now() >= f.deafUntil:
+		f.deafUntil = core.Never
+		f.scripts.askSlurm(func(job standing) {
+			if f.deafUntil = watchdog.Now().Add(toldTime); job.nodes == nil || job.preempted {
+				f.pilot.Terminate()
+			} else {
+				go watchdog.SignalScripts(f.dir, syscall.SIGTERM)
+			}
+		})
 	}
 }
 

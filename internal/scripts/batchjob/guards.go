@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -85,6 +86,8 @@ func startGuards(dir, commands string, roll *roll, post func(func()), fail func(
 		program, Word, guardWord, dir)
 	var complaint strings.Builder
 	srun.Stderr, srun.Env = &complaint, append(os.Environ(), commandsName+"="+commands)
+	// A signal for the whole job goes to the batch script's group, and srun would kill the guards for it.
+	srun.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := srun.StdinPipe()
 	if err != nil {
 		return nil, err

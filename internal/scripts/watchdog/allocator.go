@@ -99,6 +99,9 @@ func (a *allocator) awaitLayout() *wire.Layout {
 	roster := &wire.Roster{
 		Nodes: setting.Nodes, Cpus: setting.Cpus, NodeGpus: setting.NodeGpus, Endpoint: make([]int32, len(order.Nodes)), Endpoints: []*wire.Endpoint{{}},
 	}
+	if setting.BatchEnv != nil {
+		return &wire.Layout{Refusal: "on a Slurm cluster only Slurm starts tasks: use srun"}
+	}
 	if len(setting.Cpus) == 0 {
 		return &wire.Layout{Refusal: "this cluster's scheduler is too old to run commands on a job's nodes"}
 	}

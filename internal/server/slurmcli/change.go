@@ -67,27 +67,37 @@ func (c *Client) Submit(s bridge.Submission) error {
 	} else if err != nil {
 		return err
 	}
+	config, err := c.readConfig()
+	if err != nil {
+		return err
+	}
 	memory, err := c.memoryFor(s.Names, s.Memory)
 	if err != nil {
 		return err
+	}
+	if s.Ticket == nil {
+		s.Size = max(s.Size, int32(config.MinNodes)) // A range may begin lower.
 	}
 	cmd := c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", int64(s.Limit/time.Minute)), "--exclusive", memory)
 	cmd.as = owner
 	if s.Account != "" {
 		cmd.args = append(cmd.args, "--account="+s.Account)
 	}
+	if s.GPUs > 0 {
+		cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
+	}
 	if s.Ticket == nil {
+		if err := c.checkAdmission(config, cmd); err != nil {
+			return err
+		}
 		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
 	} else {
 		cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+slurmList(s.Names), "--comment="+s.Comment)
 		// The job gets its nodes' limits, and not the bridge's own.
 		cmd.args = append(cmd.args, "--propagate=NONE")
-		if s.GPUs > 0 {
-			cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
-		}
 		ticket := proto.CloneOf(c.ticket)
 		proto.Merge(ticket, s.Ticket)
-		ticket.Name = c.prefix + s.Label
+		ticket.Name, ticket.Gpus = c.prefix+s.Label, s.GPUs
 		data, err := proto.Marshal(ticket)
 		if err != nil {
 			return err
@@ -95,10 +105,25 @@ func (c *Client) Submit(s bridge.Submission) error {
 		cmd.input = batchjob.Script(c.Program, base64.StdEncoding.EncodeToString(data))
 	}
 	_, err = c.submit(cmd)
-	if err != nil && isFinal(err) {
+	switch {
+	case err != nil && isFinal(err):
 		return bridge.Refusal(err.Error())
+	case err != nil && strings.Contains(err.Error(), "job submit limit"):
+		return fmt.Errorf("%w: %w", bridge.ErrTooManyJobs, err)
 	}
 	return err
+}
+
+// checkAdmission returns a refusal if the partition is closed to a job's account or QOS. Slurm would take it, and leave it pending.
+func (c *Client) checkAdmission(config *config, job command) error {
+	if !config.selective {
+		return nil
+	}
+	job.args = append(slices.Clone(job.args), "--test-only")
+	if _, err := c.run(job); err != nil && isFinal(err) {
+		return bridge.Refusal(err.Error())
+	}
+	return nil
 }
 
 // memoryFor returns the option that gives a job all the memory that it may have on the nodes of a host list.

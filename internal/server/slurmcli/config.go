@@ -48,6 +48,8 @@ type config struct {
 	// hasTree is set if Slurm keeps each job below one switch, and trees then has the host lists of the topmost.
 	hasTree bool
 	trees   []string
+	// selective is set if the partition takes only some accounts or QOSes, and killsForMemory if Slurm kills a step that uses too much.
+	selective, killsForMemory bool
 	// excluded has the nodes that pending jobs rule out, by their numbers. The scan's form of squeue has no field for them.
 	excluded record
 }
@@ -133,6 +135,10 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 		read.MaxCPUs = int(partition.number("MaxCPUsPerNode"))
 	}
 	read.hasTree = all["TopologyPlugin"] == "topology/tree" && !strings.Contains(strings.ToLower(all["TopologyParam"]), "topooptional")
+	read.selective = slices.ContainsFunc([]string{"AllowAccounts", "DenyAccounts", "AllowQos", "DenyQos"}, func(name string) bool {
+		return partition.text(name) != "" && partition[name] != "ALL"
+	})
+	read.killsForMemory = strings.Contains(strings.ToLower(all["JobAcctGatherParams"]), "overmemorykill")
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")

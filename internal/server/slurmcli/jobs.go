@@ -128,13 +128,22 @@ func readPending(r record, j *bridge.Job, places map[string]int32) {
 	}
 }
 
-// exitCode returns a job's as a shell would. Newer versions print "status:signal", and older ones what wait gave.
-func (r record) exitCode() int32 {
+// status returns how a job's script ended. Newer versions print "status:signal", and older ones what wait gave.
+func (r record) status() syscall.WaitStatus {
 	status := syscall.WaitStatus(r.number("exit_code"))
 	if _, signal, both := strings.Cut(r["exit_code"], ":"); both {
 		number, _ := strconv.Atoi(signal)
 		status = status<<8 | syscall.WaitStatus(number)
 	}
+	return status
+}
+
+// killed reports whether the batch script itself died of SIGKILL. One whose pilot did exits with a code.
+func (r record) killed() bool { return r.status().Signal() == syscall.SIGKILL }
+
+// exitCode returns a job's as a shell would.
+func (r record) exitCode() int32 {
+	status := r.status()
 	if status.Exited() {
 		return int32(status.ExitStatus())
 	}

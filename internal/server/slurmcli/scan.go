@@ -66,6 +66,9 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	s.Islands = home.islands(config.trees)
 	for _, r := range jobs {
 		r["ExcNodes"] = config.excluded[r["JobID"]]
+		if config.killsForMemory && r["State"] == "FAILED" && r.killed() {
+			r["State"] = "OUT_OF_MEMORY" // Slurm records only the signal.
+		}
 		if j, matters := readJob(c.identify(r, known), r, home); matters {
 			if n, here := places[j.First]; here {
 				j.Address = nodes[n]["NodeAddr"]

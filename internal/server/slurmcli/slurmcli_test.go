@@ -1,6 +1,7 @@
 package slurmcli
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -324,5 +325,32 @@ func TestAPilotThatSlurmHoldsForItsReservationIsNotRunning(t *testing.T) {
 	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦0¦", "").findLeftovers(map[uint64]bool{})
 	if err != nil || found.jobs[0].State == bridge.Running {
 		t.Errorf("the reaper would leave %+v: %v", found, err)
+	}
+}
+
+func TestABatchScriptThatSlurmKillsForItsMemoryHasFailed(t *testing.T) {
+	for _, test := range []struct {
+		settings, code string
+		want           wire.Outcome
+	}{{"JobAcctGatherParams = NoShared,OverMemoryKill", "9", wire.Outcome_OUTCOME_FAILED}, {"JobAcctGatherParams = OverMemoryKill", "35072", 0}, {"", "9", 0}} {
+		c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦"+test.code+"¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦", "")
+		c.config = parse(c, test.settings, usualPartition)
+		if s, err := c.Scan(nil); err != nil || s.Jobs[0].Verdict != test.want {
+			t.Errorf("with %v the scan is %+v: %v", test, s, err)
+		}
+	}
+}
+
+func TestAProbeIsRefusedIfThePartitionWouldLeaveItPending(t *testing.T) {
+	c := canned(t, "", "", "")
+	const sbatch = "#!/bin/sh\ncase $* in *--test-only*) echo 'allocation failure: Invalid account or account/partition combination specified' >&2; exit 1; esac; echo 7\n"
+	if err := os.WriteFile(filepath.Join(c.Commands, "sbatch"), []byte(sbatch), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	for setting, refused := range map[string]bool{"AllowAccounts=ALL AllowQos=ALL ": false, "AllowAccounts=chem ": true, "DenyQos=low ": true} {
+		err := c.checkAdmission(parse(c, "", setting+usualPartition), c.sbatch("rank"))
+		if _, is := errors.AsType[bridge.Refusal](err); is != refused {
+			t.Errorf("with %s it is told %v", setting, err)
+		}
 	}
 }
