@@ -258,3 +258,11 @@ func TestBridgeGivesTasksTheirGraceAndTheOwnersTMPDIR(t *testing.T) {
 		}
 	}
 }
+
+func TestBridgeSaysWhyTuttiRunIsRefused(t *testing.T) {
+	s := newBridgedSite(t, true)
+	s.finish(s.submit(s.workflow("/proc/$PPID/exe run true 2>&1 | head -n 1 > said", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	if said := s.read("said"); !strings.Contains(said, "use srun") {
+		t.Errorf("it said %q", said)
+	}
+}

@@ -13,13 +13,14 @@
 
 **What remains.** `srun` is a Go program, and needs 1.2 GB of address space to start at all. Linked dynamically, its first threads each take
 64 MB more from the C library before any of our code runs. Of 100 starts under a soft limit, 100 failed at 1.3 GB, 92 at 1.45, 2 at 1.5, 85 at 1.52 and 4 at 1.6:
-it depends on whether the last such block just fits. Such a start fails at once. Only a first stage that is not Go could help.
+it depends on whether the last such block just fits. Such a start fails at once. Only a first stage that is not 64-bit Go could help.
 The failures at 1.5 GB itself were [another bug](bug-536-crash-between-limit-and-exec.md), and the case that uses that limit has since passed 30 times in a row.
 
 | first stage | result | against it |
 | --- | --- | --- |
 | `env MALLOC_ARENA_MAX=1` | 2 of 240 steps failed from 1.35 to 1.6 GB, against 63. All failed at 1.3. | It gains 0.3 GB, and nothing for the static release. `srun` would be a script, which a `noexec` folder cannot run. |
 | a shell script that lifts the soft limit | It starts under 0.5 GB. | A plain `ulimit -v` sets the hard limit too. Dash drops exported functions, and `bash -p` drops `PS1` and changes `SHELLOPTS`, in every step. |
+| a 32-bit build | An empty Go program starts under 0.3 GB, against 0.9 for 64 bits, which at 0.5 cannot reserve its page tables. So no 64-bit Go program can pass the test. | It is a second program to ship, for kernels that run 32-bit code. `tutti` itself does not compile so, and with that mended it needed a 32-bit loader, and was not run. |
 | a C constructor | not tried | The system is written in Go. |
 
 Lifting the limit in `srun`'s own code was too late, as other packages had taken memory by then. A package that imports nothing else now does it.

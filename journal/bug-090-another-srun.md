@@ -15,6 +15,9 @@ The script's [first line](bug-026-srun-lost-from-path.md) now does that work.
 | give `srun` an option that only ours takes, in `plm_slurm_args` | It would break `mpirun` in every job that a script hands to a real Slurm. |
 | mount Tutti's `srun` over the other | It needs root, and a guess at which files those are. |
 
+**Why no setting can fix it.** Open MPI 4.1's Slurm launcher has the name `srun` built in, and looks for it and for `orted` on one `PATH`, with its own folder in front. With stand-ins for both in such a folder, the default ran the other `srun`.
+`OPAL_BINDIR` had it run ours, with a `PATH` on which that folder's `orted` was not found. Finding `orted` is what a full path is for, so whatever hides one hides the other. That leaves another launcher for every job, or a mount. Neither was built.
+
 **The harm is fixed for Slurm scripts.** A real `srun` ran its command in Slurm's job of the same number, if that was the same user's. Such a script now has a
 `SLURM_WORKING_CLUSTER` that is no address. Of Slurm's commands only `srun` reads it, and it exits before it calls its controller, quoting the value, which says what to do.
 Slurm 22.05 replaces the variable in a job that it is handed. By its changelog, 23.11 does not. So other scripts, which keep the real `sbatch` on purpose, do not get it.

@@ -87,7 +87,7 @@ func (c *Client) Submit(s bridge.Submission) error {
 		cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
 	}
 	if s.Ticket == nil {
-		if err := c.checkAdmission(config, cmd); err != nil {
+		if err := c.checkAdmission(config, s.Label, cmd); err != nil {
 			return err
 		}
 		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
@@ -114,16 +114,23 @@ func (c *Client) Submit(s bridge.Submission) error {
 	return err
 }
 
-// checkAdmission returns a refusal if the partition is closed to a job's account or QOS. Slurm would take it, and leave it pending.
-func (c *Client) checkAdmission(config *config, job command) error {
+// checkAdmission returns a refusal if the partition is closed to a job's account or QOS. Slurm takes such a job, and
+// keeps that reason on show only if it is held. One that is left behind has a label that nobody wants.
+func (c *Client) checkAdmission(config *config, label string, job command) error {
 	if !config.selective {
 		return nil
 	}
-	job.args = append(slices.Clone(job.args), "--test-only")
-	if _, err := c.run(job); err != nil && isFinal(err) {
-		return bridge.Refusal(err.Error())
+	job.args = slices.Concat(job.args, []string{"--hold", "--job-name=" + c.prefix + label + "-trial"})
+	id, err := c.submit(job)
+	if err != nil {
+		return nil //nolint:nilerr // The job itself will be told the same.
 	}
-	return nil
+	reason, err := c.ask("squeue", "--noheader", "--all", fmt.Sprint("--jobs=", id), "--format=%r")
+	_ = c.tell("scancel", "--name="+c.prefix+label+"-trial", fmt.Sprint(id)) // The next scan would find it.
+	if strings.Contains(reason, "not permitted to use this partition") {
+		return bridge.Refusal("Slurm says: " + strings.ToValidUTF8(strings.TrimSpace(reason), "?"))
+	}
+	return err
 }
 
 // memoryFor returns the option that gives a job all the memory that it may have on the nodes of a host list.

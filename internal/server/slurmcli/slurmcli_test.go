@@ -342,13 +342,12 @@ func TestABatchScriptThatSlurmKillsForItsMemoryHasFailed(t *testing.T) {
 }
 
 func TestAProbeIsRefusedIfThePartitionWouldLeaveItPending(t *testing.T) {
-	c := canned(t, "", "", "")
-	const sbatch = "#!/bin/sh\ncase $* in *--test-only*) echo 'allocation failure: Invalid account or account/partition combination specified' >&2; exit 1; esac; echo 7\n"
-	if err := os.WriteFile(filepath.Join(c.Commands, "sbatch"), []byte(sbatch), 0o700); err != nil {
+	c := canned(t, "", "Job's account not permitted to use this partition (batch allows chem not physics)", "")
+	if err := os.WriteFile(filepath.Join(c.Commands, "sbatch"), []byte("#!/bin/sh\necho 7\n"), 0o700); err != nil {
 		t.Fatal(err)
 	}
 	for setting, refused := range map[string]bool{"AllowAccounts=ALL AllowQos=ALL ": false, "AllowAccounts=chem ": true, "DenyQos=low ": true} {
-		err := c.checkAdmission(parse(c, "", setting+usualPartition), c.sbatch("rank"))
+		err := c.checkAdmission(parse(c, "", setting+usualPartition), "rank", c.sbatch("rank"))
 		if _, is := errors.AsType[bridge.Refusal](err); is != refused {
 			t.Errorf("with %s it is told %v", setting, err)
 		}
