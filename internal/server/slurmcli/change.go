@@ -56,7 +56,8 @@ func (c *Client) Unreserve(label string) error {
 	if c.tell("scontrol", "update", "ReservationName="+name, "EndTime=now") == nil {
 		return nil
 	}
-	return c.tell("scontrol", "update", "ReservationName="+name, "StartTime=now", "EndTime=now+1", "Flags+=IGNORE_JOBS")
+	// It must begin before it can end. Its user loses it for that second, in which the job would start.
+	return c.tell("scontrol", "update", "ReservationName="+name, "Users="+root, "StartTime=now", "EndTime=now+1", "Flags+=IGNORE_JOBS")
 }
 
 // Submit implements bridge.Slurm.
