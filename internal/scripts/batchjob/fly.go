@@ -104,7 +104,7 @@ func (f *flight) run() int {
 // A machine that shuts down signals the watchdog too, which then blames the node.
 func (f *flight) terminate() {
 	switch {
-	case f.scripts == nil || !f.scripts.state.GetRan():
+	case f.scripts == nil || f.scripts.order == nil:
 		f.pilot.Terminate()
 	case watchdog.Now() >= f.deafUntil:
 		f.deafUntil = core.Never
