@@ -727,7 +727,9 @@ type Part struct {
 	// until that time has passed, it is withdrawn, or a Watched comes in a session that has not mentioned it.
 	Booked bool `protobuf:"varint,90,opt,name=booked,proto3" json:"booked,omitempty"`
 	// NoRequeue says that no attempt follows one that has run.
-	NoRequeue     bool `protobuf:"varint,110,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	NoRequeue bool `protobuf:"varint,110,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	// Had is the nodes of each class that a booking's lost hold took. Only the child sets it, in the part that it saves.
+	Had           []int32 `protobuf:"varint,111,rep,packed,name=had,proto3" json:"had,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +867,13 @@ func (x *Part) GetNoRequeue() bool {
 		return x.NoRequeue
 	}
 	return false
+}
+
+func (x *Part) GetHad() []int32 {
+	if x != nil {
+		return x.Had
+	}
+	return nil
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -3189,7 +3198,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x93\x03\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xa5\x03\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -3207,7 +3216,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06limits\x18S \x03(\x03R\x06limits\x12\x16\n" +
 	"\x06booked\x18Z \x01(\bR\x06booked\x12\x1d\n" +
 	"\n" +
-	"no_requeue\x18n \x01(\bR\tnoRequeue\"-\n" +
+	"no_requeue\x18n \x01(\bR\tnoRequeue\x12\x10\n" +
+	"\x03had\x18o \x03(\x05R\x03had\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"4\n" +

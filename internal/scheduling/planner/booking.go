@@ -45,12 +45,39 @@ func (p *Planner) WithdrawUnmentionedBookings() {
 }
 
 // asRequeued returns the part that waits once its hold is lost. Nothing may pass a booking then.
-func asRequeued(spec *wire.Part) *wire.Part {
+func (p *Planner) asRequeued(h *Hold) *wire.Part {
+	spec := h.Row.Part
 	if spec.Booked {
 		spec = proto.CloneOf(spec)
 		spec.Priority = core.KeptPriority
+		if take := h.Row.Committed.GetTake(); len(take) == len(p.capacity) {
+			spec.Had = slices.Clone(p.lots.ByClass(take))
+		}
 	}
 	return spec
+}
+
+// needsAsHeld returns the kinds of node that a booking's lost hold took, or nil if those are not known to suit it.
+func (p *Planner) needsAsHeld(pt *part) []plan.Need {
+	had := pt.spec.Had
+	if len(had) != len(p.cluster.Classes) || !pt.Possible(had) {
+		return nil
+	}
+	return exactly(had)
+}
+
+// reserveAsHeld reserves a booking on the kinds of node that it held, if they are free, beside the spans that it has.
+// The lost holds all fitted together, but one that now chose afresh could take the only kind that suits another.
+func (s *sweep) reserveAsHeld(e *Entry, own ...Span) (asHeld Span, more []Span) {
+	if e.part == nil || e.part.asHeld == nil {
+		return Span{}, nil
+	}
+	return s.reserveAlso(e, func() (int64, []plan.Need) {
+		if from := max(s.now, e.NotBefore); s.line.Fits(e.part.asHeld, from, e.Length) {
+			return from, e.part.asHeld
+		}
+		return NoRoom, nil
+	}, own...)
 }
 
 // quoteBookingLater answers an ask of which no pass is sure from a plan in the background. To put it off would refuse it.

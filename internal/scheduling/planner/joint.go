@@ -68,6 +68,9 @@ func (s *sweep) reserveWaiter(w waiter) (reserved Span, more []Span) {
 	if w.from == plan.Never {
 		return Span{}, nil
 	}
+	if reserved, _ = s.reserveAsHeld(w.Entry); reserved.Take != nil {
+		return reserved, nil
+	}
 	reserved, _ = s.jointOverLower(w)
 	switch {
 	case reserved.Take != nil:

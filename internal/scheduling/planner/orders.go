@@ -21,7 +21,7 @@ func (p *Planner) Watch(spec *wire.Part) {
 func (p *Planner) Requeue(h *Hold) {
 	pt := p.parts.byJob[h.Row.Part.Job]
 	if pt == nil {
-		pt = p.partFor(asRequeued(h.Row.Part))
+		pt = p.partFor(p.asRequeued(h))
 		pt.presumed = true
 	}
 	if pt.hold == nil && h.Row.Committed != nil && !pt.spec.AtOnce {

@@ -79,6 +79,8 @@ type part struct {
 	timer timers.Timer
 	// lapse takes a booked part out of the queue once its start has passed.
 	lapse *timers.Timer
+	// asHeld is what it held, if it has lost a hold. It never changes.
+	asHeld []plan.Need
 	// session is the parent's session that last mentioned the part.
 	session uint64
 	mention *list.Element
@@ -118,6 +120,7 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 	pt.part, pt.ID, pt.Priority, pt.Submitted = pt, spec.Job, spec.Priority, core.Time(spec.Submitted)
 	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin-pt.Lead()), limit, slackOf(spec)+core.HoldLength(limit))
 	p.Own(&pt.Entry, spec.Account, spec.User)
+	pt.asHeld = p.needsAsHeld(pt)
 	var fraction float64
 	for _, need := range pt.Needs {
 		eligible := 0

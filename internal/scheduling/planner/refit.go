@@ -40,8 +40,11 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	p.Replan()
 }
 
-func sameNodes(_ *Hold, b *Claim) (needs []plan.Need) {
-	for lot, n := range b.Take {
+func sameNodes(_ *Hold, b *Claim) []plan.Need { return exactly(b.Take) }
+
+// exactly returns the needs that only so many nodes of each lot, or class, can fill.
+func exactly(take []int32) (needs []plan.Need) {
+	for lot, n := range take {
 		if n > 0 {
 			needs = append(needs, plan.Need{Nodes: n, Classes: []int32{int32(lot)}})
 		}

@@ -133,7 +133,10 @@ func (p *pass) visitPart(pt *part) visit {
 	if p.lineUp.park(w) {
 		return v
 	}
+	asHeld, more := p.reserveAsHeld(w.Entry, own...)
+	p.keep(more)
 	switch shared := p.keptByAlternative(pt); {
+	case asHeld.Take != nil:
 	case own != nil && p.keepOverLower(w, own...), own == nil && p.keepOverLower(w, shared...):
 	case own != nil && w.from <= own[0].From:
 	case own != nil:
