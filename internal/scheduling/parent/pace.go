@@ -35,8 +35,18 @@ func (p *Parent) mayAsk(w *workflow) bool {
 	if w.slot == noSlot {
 		w.slot, p.pacer.line = inLine, append(p.pacer.line, w)
 		p.giveSlots()
+		p.queueMeanwhile(w)
 	}
 	return w.slot == hasSlot
+}
+
+// queueMeanwhile gives a task that must wait for a slot its place in its clusters' queues, as its ask would have.
+func (p *Parent) queueMeanwhile(w *workflow) {
+	if w.slot == inLine && w.phase != idle && !w.decided() && (w.menu == nil || w.row.Chosen != nil) {
+		for _, pt := range w.parts {
+			p.sendWatch(pt)
+		}
+	}
 }
 
 func (p *Parent) giveSlots() {

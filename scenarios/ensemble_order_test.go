@@ -1,0 +1,43 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// behindAnEnsemble returns the state of a lower job that came as soon as an ensemble was acknowledged. Only 256 tasks ask at a time.
+func behindAnEnsemble(t *testing.T, pieces ...trace.Piece) tuttiv1.State {
+	text := "name = 'stage'\n"
+	for _, name := range []string{"a", "b"} {
+		text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 500\n[[cluster.nodes]]\nnames = '%[1]s[1-1500]'\ncpus = 1\nmemory = '1G'\n", name)
+	}
+	config, err := site.Parse("stage.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{Full: true})
+	ensemble := ranked(5, job("ensemble", "ann", hour, pieces...))
+	ensemble.Tasks = 1500
+	s.RunUntil(1)
+	ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: ensemble.Spec(s.Zero())})
+	s.send(s.Now()+0.002, job("low", "bob", day, on("a", 100)))
+	s.RunUntil(5)
+	return s.get("low").Summary.State
+}
+
+func TestTheTasksOfALargeEnsembleKeepTheirPlacesUntilTheyAsk(t *testing.T) {
+	if state := behindAnEnsemble(t, on("a", 1), on("b", 1)); state != pending {
+		t.Errorf("the lower job is %v", state)
+	}
+}
+
+func TestKnownAJobPassesTheTasksOfANewArrayWithAlternatives(t *testing.T) {
+	state := behindAnEnsemble(t, either(on("a", 1), on("a", 2)), on("b", 1))
+	knownbug.Expect(t, "a new array with alternatives", errorIf(state == running, "100 tasks wait for the lower job"))
+}
