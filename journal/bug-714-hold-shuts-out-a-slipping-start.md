@@ -12,7 +12,8 @@ room for whatever is before it to slip. Bookings, and jobs that start at once or
 
 **Tests.** `TestAHoldLeavesAHigherJobsStartRoomToSlip`, `TestAHoldLeavesAHigherWorkflowsStartRoomToSlip` and `TestAStartThatSlipsByAMomentKeepsItsPlaceBeforeALaterWorkflow`.
 
-**Cost.** A T that waits for nodes is 2 s later, and a workflow needs a gap that is 2 s longer.
+**Cost.** A T that waits for nodes is 2 s later, and a workflow needs a gap that is 2 s longer. Over one simulated day of Harrowgate, on seeds 1101 and 1102, workflows waited 0.96 and 0.91 times as long as uncoupled before.
+With this fix and that of [990](bug-990-early-end-on-several-machines.md) it was 0.90 and 0.89, and with those of 126, 901, 1005 and 1100 as well, 0.92 and 0.94. Those are single runs, so the differences may be noise.
 
 **What failed.** We first began a quote's openings 4 s after the end of any reserved start. That slack was in quotes but not in the plan, so it
 [cost a workflow its gap](bug-900-slack-costs-a-gap.md) and [shut other jobs out](bug-903-slacks-add-up.md).

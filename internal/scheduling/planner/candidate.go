@@ -131,7 +131,8 @@ func (p *pass) standsBack(pt *part, at int64) bool {
 		return false
 	}
 	ownAt := p.find(&own.Entry, 0)
-	return ownAt <= at && p.worthANudge(own, ownAt)
+	// One that a crowded pass has put off will nudge in a moment.
+	return ownAt <= at && (p.worthANudge(own, ownAt) || own.state == deferred && p.turnHasCome(own, ownAt))
 }
 
 // extras is how many more nodes than it needs each piece would take.

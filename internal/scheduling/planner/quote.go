@@ -18,7 +18,8 @@ func (p *Planner) Ask(m *wire.Ask) {
 		return
 	case m.Dry:
 		pt = p.newPart(m.Part)
-		pt.ID, pt.Cost, pt.From = math.MaxUint64-m.Id, 1, plan.Never
+		// Earlier asks rank first, so a pass that ends between two ways of a job has answered for the one that it prefers.
+		pt.ID, pt.Cost, pt.From = math.MaxInt64+m.Id, 1, plan.Never
 		p.Add(&pt.Entry)
 	case slices.ContainsFunc(p.holds.armed, func(h *Hold) bool { return h.Row.Part.Job == m.Part.Job }),
 		known != nil && known.hold != nil && known.hold.Row.Tentative != nil:
