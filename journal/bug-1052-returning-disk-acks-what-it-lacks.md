@@ -14,4 +14,4 @@ so the leader counted them for its own. It could never replace them either.
 
 **Test.** `TestADiskThatReturnsAfterItsGroupWentOnIsFilledAfresh`, for a stopped and a cut replica, and with the new log both shorter and longer than the old.
 
-**Cost.** A number in each acknowledgement. The jobs that the group gave up are dropped from their last disk.
+**Cost.** A number in each acknowledgement. At first the jobs that the group gave up were [erased from their last disk](bug-1243-trusted-empty-disks-pass-a-survivor.md).

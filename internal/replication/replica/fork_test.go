@@ -2,6 +2,8 @@ package replica_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,7 +30,7 @@ func forked(t *testing.T, stops bool) (_ *group, away *machine) {
 	g.ledger.highest = 0
 	lost.start()
 	behind.start()
-	g.await(10*time.Second, "a leader", func() bool { return g.leader() != nil && lost.replica.Recovered() })
+	g.await(40*time.Second, "a leader", func() bool { return g.leader() != nil && lost.replica.Recovered() })
 	lost.trustDisk, behind.trustDisk = false, false
 	return g, away
 }
@@ -43,6 +45,9 @@ func TestADiskThatReturnsAfterItsGroupWentOnIsFilledAfresh(t *testing.T) {
 				away.start()
 				g.run(3 * time.Second)
 				leader := g.settle(10 * time.Second)
+				if names, _ := away.disk.List(dataDir); !slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, "given-up-") }) {
+					t.Errorf("its folder has only %q", names)
+				}
 
 				// These jobs are on the leader's disk, and on the one that has returned.
 				for _, m := range g.followers() {
@@ -58,4 +63,25 @@ func TestADiskThatReturnsAfterItsGroupWentOnIsFilledAfresh(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestEmptyDisksThatAreTrustedWaitForASurvivorThatStalls(t *testing.T) {
+	g := running(t, 5)
+	good, behind, lost := g.followers()[0], g.followers()[1], append(g.followers()[2:], g.leader())
+	g.isolate(behind)
+	g.submit(10)
+	g.run(time.Second)
+	for _, m := range lost {
+		m.crash()
+	}
+	clear(g.cut)
+	g.run(3 * time.Second)
+	good.pause(5 * time.Second)
+	for _, m := range lost {
+		m.disk, m.trustDisk = vfs.NewCrashableMem(), true
+		m.start()
+	}
+	g.run(6 * time.Second)
+	g.settle(10 * time.Second)
+	g.checkNothingLost()
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,7 +34,11 @@ func (n *Node) dropFork(leader, term uint64) {
 	if !n.follows(leader, term) || n.disk.writing {
 		return
 	}
-	n.config.Log.Warn("the group has gone on without some of this replica's data: dropping it, to be filled by the others")
+	kept := n.store.KeepCopy(fmt.Sprintf("given-up-%d", n.world.Wall()))
+	if n.store.Err() != nil {
+		return
+	}
+	n.config.Log.Warn("the group has gone on without some of this replica's data: setting it aside, to be filled by the others", "folder", kept)
 	n.raft, n.download, n.fragments, n.disk.waiting = nil, nil, nil, nil
 	n.store.Forget(false)
 	n.recovery = n.newRecovery()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,9 @@ const (
 	firstComplaint    = 3 * time.Second
 	complaintInterval = time.Minute
 	termsPerSecond    = 1000
+	// survivorsWait is how long an empty disk that is trusted waits for the replicas that have not reported.
+	// Its vote may give up all that only they have.
+	survivorsWait = 30 * time.Second
 )
 
 // recovery follows every start, because a replica cannot tell that its disk is
@@ -47,8 +51,8 @@ type recovery struct {
 	// reports is indexed by replica number.
 	reports []*wire.RecoveryReport
 	// reportedAt has when each one's log was that long.
-	reportedAt               []core.Time
-	nextProbe, nextComplaint core.Time
+	reportedAt                      []core.Time
+	began, nextProbe, nextComplaint core.Time
 }
 
 func (n *Node) newRecovery() *recovery {
@@ -60,6 +64,7 @@ func (n *Node) newRecovery() *recovery {
 		descents:      make([]descendant, n.config.Replicas+1),
 		reportedAt:    make([]core.Time, n.config.Replicas+1),
 		reports:       make([]*wire.RecoveryReport, n.config.Replicas+1),
+		began:         n.now(),
 		nextProbe:     n.now(),
 		nextComplaint: n.now().Add(firstComplaint),
 	}
@@ -116,7 +121,12 @@ func (n *Node) recover() core.Time {
 // heardEnough reports whether this replica may join Raft.
 func (n *Node) heardEnough() bool {
 	missing := len(n.unreported())
-	return (missing == 0 || n.config.TrustDisk && n.config.Replicas-missing >= n.majority()) && !n.recovery.superseded
+	return (missing == 0 || n.config.TrustDisk && n.config.Replicas-missing >= n.majority() && !n.awaitsSurvivors()) && !n.recovery.superseded
+}
+
+func (n *Node) awaitsSurvivors() bool {
+	led := slices.ContainsFunc(n.recovery.reports, (*wire.RecoveryReport).GetLeading)
+	return n.config.TrustDisk && n.store.Empty() && !led && n.now().Sub(n.recovery.began) < survivorsWait
 }
 
 // caughtUp reports whether the disk again has all that another's recovery could need.
@@ -235,6 +245,9 @@ func (n *Node) complain() {
 		log.Error("this replica takes no part", "error", ErrSuperseded)
 	case n.Leader() != 0:
 		log.Info("catching up with the leader", "leader", n.Leader())
+	case n.raft == nil && n.awaitsSurvivors():
+		log.Warn("this replica will soon go on without those that have not answered, and jobs that only they have will be lost",
+			"missing", n.unreported(), "wait", survivorsWait)
 	case n.raft == nil:
 		log.Warn("this replica cannot tell whether its disk is old until every other replica answers. "+
 			"Start the missing ones, on an empty disk if need be. If you cannot, and this disk was "+

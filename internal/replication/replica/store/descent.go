@@ -1,6 +1,10 @@
 package store
 
-import "tutti/internal/contract/wire"
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"tutti/internal/contract/wire"
+)
 
 // Restore returns the mark of the restore that the data comes from, or 0.
 func (s *Store) Restore() uint64 { return s.state.Restore }
@@ -16,6 +20,13 @@ func (s *Store) Vouch() {
 	if s.state.Inherited {
 		s.state.Inherited, s.urgent = false, true
 	}
+}
+
+// KeepCopy makes a folder of what is saved, inside the store's own, and returns its path. A failure sets Err.
+func (s *Store) KeepCopy(name string) string {
+	path := s.fs.PathJoin(s.dir, name)
+	s.Fail(s.db.Checkpoint(path, pebble.WithFlushedWAL()))
+	return path
 }
 
 // Forget drops the rows, the log and the vote, as if the disk had been lost. The store is then
