@@ -223,8 +223,24 @@ func TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped(t *testing.T) {
 		s.terminate(fmt.Sprint("birch-replica-", n))
 	}
 	sh.shows(sh.run(1, "restart"), "birch does not answer")
+	for n := 1; n <= 3; n++ {
+		s.terminate(fmt.Sprint("ash-replica-", n))
+	}
 	sh.run(0, "up")
 	sh.shows(sh.run(0, "nodes"), `ash +drained .* bad disk.* ash4`)
+}
+
+func TestUpCarriesNoDrainOfAMoveThatIsOver(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.run(0, "drain", "ash4")
+	growByHand(sh, s, smallSite)
+	s.terminate("ash-replica-1")
+	s.terminate("birch-replica-1")
+	sh.run(0, "up")
+	if nodes := sh.run(0, "nodes"); strings.Contains(nodes, "drained") {
+		t.Errorf("after up:\n%s", nodes)
+	}
 }
 
 func TestAnAdminsDrainIsNotTakenForOneThatEndsByItself(t *testing.T) {

@@ -4,8 +4,11 @@
 
 **Cause.** A silent old cluster was read as one that no longer listed the node, so the move counted as over. `restart` then had it forget the drain.
 
-**Fix.** Silence leaves a move unfinished, so that `restart` is refused. `up` carries the drain whenever it starts a replica of either cluster, since that gives it the new file.
+**Fix.** Silence leaves a move unfinished, so that `restart` is refused. `up` carries the drain if it starts a replica of the new cluster, and that did not list the node before.
 
-**Cost.** After a move that was finished by hand in the same folder, such an `up` drains the node once more, and says so.
+**What failed** (1240). At first `up` carried it whenever it started a replica of either cluster. A second tester showed that any later crash then brought back the drain of a move that had been finished by hand.
+`TestUpCarriesNoDrainOfAMoveThatIsOver` shows that.
+
+**Cost.** After a move that was finished by hand in the same folder, an `up` that finds the new cluster wholly down drains the node once more, and says so.
 
 **Test.** `TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped`.

@@ -108,9 +108,9 @@ func (s *Site) finishMoves(ctx context.Context, old *site.Cluster, arriving map[
 	if s.options.Restart != nil {
 		maps.Copy(awaited, regained)
 	} else {
-		// Only a restart finishes those moves. But a replica that has been started has the file, so the drain cannot wait.
+		// Only a restart finishes those moves. But the drain cannot wait if a replica that has been started brings the new cluster the file.
 		for name, agent := range regained {
-			if s.startsAReplica(old.Group) || s.startsAReplica(agent.Group) {
+			if _, news := s.unlisted[name]; news && s.startsAReplica(agent.Group) {
 				unheard[name] = agent
 			} else {
 				delete(moved, name)
@@ -193,6 +193,14 @@ func (s *Site) drainAhead(ctx context.Context, caller admin.Caller) error {
 		}
 	}
 	return nil
+}
+
+// noteUnlisted is for an up, before it starts anything.
+func (s *Site) noteUnlisted(ctx context.Context, caller admin.Caller) {
+	s.unlisted = map[string]core.Addr{}
+	for _, old := range s.Config.Clusters {
+		maps.Copy(s.unlisted, s.notYetListed(ctx, caller, s.regained(old)))
+	}
 }
 
 // notYetListed returns those of some moved nodes that their new clusters do not say that they have.

@@ -67,6 +67,8 @@ type Site struct {
 	// hosts has the processes that agents share, by the first agent of each.
 	hosts  map[core.Addr]*host
 	probes *probes
+	// unlisted has the nodes that go back to a running agent, and that its cluster did not list as Up began.
+	unlisted map[string]core.Addr
 	// held is the folder's lock and the reservation of its ports.
 	held []io.Closer
 	// turn is held until Up returns.
@@ -173,6 +175,8 @@ func (s *Site) reopen(ctx context.Context, text []byte) error {
 	}
 	if err == nil && s.options.Restart != nil {
 		err = s.drainAhead(ctx, caller)
+	} else if err == nil {
+		s.noteUnlisted(ctx, caller)
 	}
 	if err == nil {
 		err = revision.Save()
