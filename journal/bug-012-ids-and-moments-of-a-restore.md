@@ -29,11 +29,11 @@ exist. Otherwise it starts again with twice as long.
 | Hold messages until the command releases them | A command that dies would need a timeout all the same |
 | Begin the silence when the rows are read | Our first plan. Rows reach the disk after their messages have left, so it must begin with the question |
 
-**A slower site.** Sessions bear only 0.8 s. At first we took a slower site's backup as it was, rather than have none. Now the command compares such copies. If one has an unfinished job that no longer waits
+**A slower site.** Sessions bear only 0.8 s. At first we took a slower site's backup as it was, rather than have none. Now the command compares such copies. If one has a job that no longer waits
 for a job that another has as unfinished, it starts again, up to 10 times. A pair that shows twice in a row cannot come from the moments, since the second copy of the awaited job is later than the first of its dependent. It is the site's true state, and is kept.
 We looked at making the dependent wait again at the restore. That closes the ticket of a job that has begun, which the child, the parent and the arrays' throttles all rule out. A longer silence for news of ends alone would not survive a change of leader.
 `TestASlowSiteIsCopiedAgainIfAJobIsAheadOfOneThatItWaitedFor` shows it, on rows that it makes up. It costs a second reading of a slow site's rows, and its backup can now fail.
-A dependent that finished between the copies is not looked for: it runs beside nothing. [A running workflow's charge](bug-920-old-backup-drops-a-workflows-charge.md) is still lost.
+At first we passed over a dependent that had finished between the copies, since it runs beside nothing. A tester showed on real processes that its own dependent does (1241), so it now counts too. [A running workflow's charge](bug-920-old-backup-drops-a-workflows-charge.md) is still lost.
 
 **Test.** `TestNoCopyInABackupHasNewsThatIsLaterThanAnother`.
 

@@ -69,12 +69,13 @@ func WorkflowOf(key core.Key, value []byte) (job uint64, err error) {
 
 // WaitsOf reads a row of a backup.
 func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
-	if key.Table() != tableJobs {
+	if key.Table() != tableJobs && key.Table() != tableArchive {
 		return lobby.WaitsOf(key, value)
 	}
 	row := &rows.ChildJob{}
 	err := proto.Unmarshal(value, row)
-	return lobby.Waits{Job: row.Id, Asked: row.Spec.GetAfter(), Unfinished: !jobspec.Finished(row.State), Unmet: row.Ticket.GetAfter()}, err
+	over := jobspec.Finished(row.State)
+	return lobby.Waits{Job: row.Id, Asked: row.Spec.GetAfter(), Unfinished: !over, Unmet: row.Ticket.GetAfter(), Ran: over && row.Run != nil}, err
 }
 
 // Checkpoint implements core.Checkpointer.

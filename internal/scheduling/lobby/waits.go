@@ -17,6 +17,8 @@ type Waits struct {
 	// Unfinished is set if the row shows that. Unmet then has those that it still waits for.
 	Unfinished bool
 	Unmet      []*tuttiv1.Dependency
+	// Ran is set if it has started and finished, and so had met them all.
+	Ran bool
 }
 
 // WaitsOf reads a row, if it is one of the lobby's.
@@ -26,6 +28,10 @@ func WaitsOf(key core.Key, value []byte) (Waits, error) {
 		row := &rows.LobbyArray{}
 		err := proto.Unmarshal(value, row)
 		return Waits{Job: key.Number(), Unfinished: true, Unmet: row.After}, err
+	case finishedTable:
+		row := &rows.LobbyArray{}
+		err := proto.Unmarshal(value, row)
+		return Waits{Job: key.Number(), Ran: row.Over.GetStarted() != 0}, err
 	case specTable:
 		spec := &tuttiv1.JobSpec{}
 		err := proto.Unmarshal(value, spec)

@@ -72,6 +72,10 @@ func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
 		row := &rows.ParentProgress{}
 		err := proto.Unmarshal(value, row)
 		return lobby.Waits{Job: row.Job, Unfinished: true, Unmet: row.Ticket.GetAfter()}, err
+	case finishedTable:
+		job := &tuttiv1.Job{}
+		err := proto.Unmarshal(value, job)
+		return lobby.Waits{Job: key.Number(), Asked: job.Spec.GetAfter(), Ran: job.Summary.GetStart() != 0}, err
 	}
 	return lobby.WaitsOf(key, value)
 }

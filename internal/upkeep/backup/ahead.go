@@ -13,12 +13,13 @@ import (
 )
 
 // An early is a job that no longer waits for another, though that one's copy shows it unfinished.
-// A restore would run the two side by side. Only copies of different moments make one.
+// A restore would run that one again, beside it or after it. Only copies of different moments make one.
 type early struct{ job, awaited uint64 }
 
 // earlyJobs compares the schedulers' copies.
 func earlyJobs(s *site.Site, copies []copied) (map[early]bool, error) {
 	asked, unmet := map[uint64][]*tuttiv1.Dependency{}, map[uint64][]*tuttiv1.Dependency{}
+	ran := map[uint64]bool{}
 	for group := range copies {
 		read := child.WaitsOf
 		if group == core.ParentGroup {
@@ -35,6 +36,9 @@ func earlyJobs(s *site.Site, copies []copied) (map[early]bool, error) {
 				if row.Unfinished {
 					unmet[row.Job] = row.Unmet
 				}
+				if row.Ran {
+					ran[row.Job] = true
+				}
 			}
 			return err
 		})
@@ -43,8 +47,12 @@ func earlyJobs(s *site.Site, copies []copied) (map[early]bool, error) {
 		}
 	}
 	found := map[early]bool{}
-	for job, waiting := range unmet {
-		for _, d := range asked[job] {
+	for job, all := range asked {
+		waiting, live := unmet[job]
+		if !live && !ran[job] {
+			continue
+		}
+		for _, d := range all {
 			_, unfinished := unmet[d.Job]
 			if unfinished && !slices.ContainsFunc(waiting, func(w *tuttiv1.Dependency) bool { return w.Job == d.Job }) {
 				found[early{job, d.Job}] = true

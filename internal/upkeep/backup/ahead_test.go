@@ -76,7 +76,7 @@ func TestASlowSiteIsCopiedAgainIfAJobIsAheadOfOneThatItWaitedFor(t *testing.T) {
 	array := func(id uint64, asked, unmet []*tuttiv1.Dependency) []*wire.RowChange {
 		return []*wire.RowChange{row(t, 'B', id, &tuttiv1.JobSpec{After: asked}), row(t, 'a', id, &rows.LobbyArray{Id: id, After: unmet})}
 	}
-	const running, cancelled = tuttiv1.State_STATE_RUNNING, tuttiv1.State_STATE_CANCELLED
+	const completed, running, cancelled = tuttiv1.State_STATE_COMPLETED, tuttiv1.State_STATE_RUNNING, tuttiv1.State_STATE_CANCELLED
 	agreed := [2][]*wire.RowChange{workflow(2000, afterOK(1001), afterOK(1001)), job(1001, running, nil, nil)}
 	for name, test := range map[string]struct {
 		first [2][]*wire.RowChange
@@ -86,7 +86,14 @@ func TestASlowSiteIsCopiedAgainIfAJobIsAheadOfOneThatItWaitedFor(t *testing.T) {
 		"after a job that has ended": {[2][]*wire.RowChange{workflow(2000, afterOK(1001), nil), job(1001, cancelled, nil, nil)}, 1},
 		"a workflow after a job":     {[2][]*wire.RowChange{workflow(2000, afterOK(1001), nil), job(1001, running, nil, nil)}, 2},
 		"a job after a workflow":     {[2][]*wire.RowChange{workflow(1000, nil, nil), job(2001, running, afterOK(1000), nil)}, 2},
-		"an array after an array":    {[2][]*wire.RowChange{array(1000, nil, nil), array(9001, afterOK(1000), nil)}, 2},
+		"a finished job after a workflow": {[2][]*wire.RowChange{workflow(1000, nil, nil), {
+			row(t, 'J', 2001, &rows.ChildJob{Id: 2001, State: completed, Spec: &tuttiv1.JobSpec{After: afterOK(1000)}, Run: &wire.RunStatus{}}),
+		}}, 2},
+		"a finished workflow after a job": {[2][]*wire.RowChange{{
+			row(t, 'W', 2000, &tuttiv1.Job{Summary: &tuttiv1.Summary{Start: 1}, Spec: &tuttiv1.JobSpec{After: afterOK(1001)}}),
+		}, job(1001, running, nil, nil)}, 2},
+		"one that was cancelled as it waited": {[2][]*wire.RowChange{workflow(1000, nil, nil), job(2001, cancelled, afterOK(1000), afterOK(1000))}, 1},
+		"an array after an array":             {[2][]*wire.RowChange{array(1000, nil, nil), array(9001, afterOK(1000), nil)}, 2},
 	} {
 		tries, err := triesAt(t, func(try int) [2][]*wire.RowChange {
 			if try == 1 {
