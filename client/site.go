@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 )
 
 // A Report holds one scheduler's status, or the reason why there is none.
@@ -60,6 +61,16 @@ func (c *Client) Status(ctx context.Context, name string) (*tuttiv1.StatusRespon
 		return nil, err
 	}
 	return call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{})
+}
+
+// LacksAccount asks the parent whether the site file has no account of a name.
+func (c *Client) LacksAccount(ctx context.Context, account string) (bool, error) {
+	s, err := c.named(ctx, site.ParentName)
+	if err != nil {
+		return false, err
+	}
+	status, err := call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{Account: account})
+	return status.GetLacksAccount(), err
 }
 
 // Share returns the fair-share standings on one cluster, of one user or, if user

@@ -72,3 +72,12 @@ func TestACancelledJobThatIsStillStoppingIsNotCountedForMaxJobs(t *testing.T) {
 		must(s.client.Cancel(s.ctx, id))(t)
 	}
 }
+
+func TestTheParentSaysWhichAccountsTheSiteLacks(t *testing.T) {
+	_, s := newOperatedSite(t, bookingSite)
+	for name, want := range map[string]bool{"beam": false, "Beam": true} {
+		if lacks := must(s.client.LacksAccount(s.ctx, name))(t); lacks != want {
+			t.Errorf("for %s it says %v", name, lacks)
+		}
+	}
+}

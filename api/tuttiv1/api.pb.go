@@ -3909,7 +3909,9 @@ func (x *MaintainResponse) GetOverlapping() []uint64 {
 }
 
 type StatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Account asks whether the site file has one of that name.
+	Account       string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3944,17 +3946,26 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
+func (x *StatusRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
 type StatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Name is "parent" or the cluster's name.
-	Name    string       `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Now     float64      `protobuf:"fixed64,2,opt,name=now,proto3" json:"now,omitempty"`
-	Leader  int32        `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term    uint64       `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Queued  int32        `protobuf:"varint,5,opt,name=queued,proto3" json:"queued,omitempty"`
-	Running int32        `protobuf:"varint,6,opt,name=running,proto3" json:"running,omitempty"`
-	Held    int32        `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
-	Classes []*NodeClass `protobuf:"bytes,8,rep,name=classes,proto3" json:"classes,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// LacksAccount is set if the request names one that the site file does not have.
+	LacksAccount bool         `protobuf:"varint,30,opt,name=lacks_account,json=lacksAccount,proto3" json:"lacks_account,omitempty"`
+	Now          float64      `protobuf:"fixed64,2,opt,name=now,proto3" json:"now,omitempty"`
+	Leader       int32        `protobuf:"varint,3,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term         uint64       `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Queued       int32        `protobuf:"varint,5,opt,name=queued,proto3" json:"queued,omitempty"`
+	Running      int32        `protobuf:"varint,6,opt,name=running,proto3" json:"running,omitempty"`
+	Held         int32        `protobuf:"varint,7,opt,name=held,proto3" json:"held,omitempty"`
+	Classes      []*NodeClass `protobuf:"bytes,8,rep,name=classes,proto3" json:"classes,omitempty"`
 	// Warnings name replicas that are down, wrong clocks and lost links.
 	Warnings []string `protobuf:"bytes,9,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// MaxLimit is the longest time limit that a cluster takes.
@@ -4000,6 +4011,13 @@ func (x *StatusResponse) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetLacksAccount() bool {
+	if x != nil {
+		return x.LacksAccount
+	}
+	return false
 }
 
 func (x *StatusResponse) GetNow() float64 {
@@ -4716,10 +4734,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"4\n" +
 	"\x10MaintainResponse\x12 \n" +
-	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\x0f\n" +
-	"\rStatusRequest\"\xb1\x02\n" +
+	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\")\n" +
+	"\rStatusRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xd6\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
+	"\rlacks_account\x18\x1e \x01(\bR\flacksAccount\x12\x10\n" +
 	"\x03now\x18\x02 \x01(\x01R\x03now\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\x05R\x06leader\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +

@@ -51,7 +51,10 @@ func TestAccountsThatDifferOnlyInCaseAreKeptApart(t *testing.T) {
 	r.prints("squeue -h -o %i -A Bio", "1001")
 	r.cancels("-A Bio", 1001)
 	r.cancels("-A Bio,bio", 1001, 2001)
-	r.fails("scancel -A BIO", 1, `some have "bio"`)
+	r.cancels("-A BIO", 2001)
+	r = newRig(t, lower)
+	r.prints("squeue -h -o %i -A Bio")
+	r.cancels("-A Bio")
 }
 
 func TestEachPartitionHasItsOwnTimeLimit(t *testing.T) {

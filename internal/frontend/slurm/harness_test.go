@@ -86,7 +86,7 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 	case *tuttiv1.SubmitRequest:
 		return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: core.JobID(1, uint64(slices.Index(r.keys, request.Spec.Key)+1))}}, nil
 	case *tuttiv1.StatusRequest:
-		return &tuttiv1.StatusResponse{MaxLimit: cmp.Or(r.maxLimits[call.Group], 7*24*3600)}, nil
+		return &tuttiv1.StatusResponse{MaxLimit: cmp.Or(r.maxLimits[call.Group], 7*24*3600), LacksAccount: request.Account != "Bio"}, nil
 	case *tuttiv1.ShareRequest:
 		return &tuttiv1.ShareResponse{Standings: []*tuttiv1.Standing{{Account: "lab", User: "ann"}, {Account: "other", User: "bob"}}}, nil
 	case *tuttiv1.NodesRequest:

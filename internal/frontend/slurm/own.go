@@ -26,7 +26,6 @@ func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv
 			return job.Id == own && !jobspec.Finished(job.State) && (&row{Summary: job}).started() == 0
 		})
 		if !early || time.Now().After(until) {
-			s.weighGuesses(jobs)
 			return jobs, err
 		}
 		c.now = time.Now()

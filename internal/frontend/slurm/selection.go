@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
@@ -28,24 +27,6 @@ type selection struct {
 	references map[uint64][]reference
 	states     []state
 	hosts      map[string]bool
-	// guesses has the accounts whose names in lower case have been added.
-	guesses list
-}
-
-// weighGuesses takes each of those names out again, unless it is the only form that some job has. Unlike
-// Slurm's, a site's accounts may differ only in case.
-func (s *selection) weighGuesses(jobs []*tuttiv1.Summary) {
-	has := func(account string) bool {
-		return slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Account == account })
-	}
-	s.guesses = slices.DeleteFunc(s.guesses, func(name string) bool {
-		lower := strings.ToLower(name)
-		needless := has(name) || !has(lower)
-		if needless {
-			s.accounts = slices.DeleteFunc(s.accounts, func(other string) bool { return other == lower })
-		}
-		return needless
-	})
 }
 
 // A reference is one of 7, 7_3, 7_[3-5] and 7+1, less the 7.
@@ -66,10 +47,14 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 	if s.users, err = c.owners(s.users); err != nil {
 		return err
 	}
-	// Slurm reads an account's name in lower case.
+	// Slurm reads an account's name in lower case. A site's accounts may differ only in case.
 	for _, name := range s.accounts {
-		if lower := strings.ToLower(name); !slices.Contains(s.accounts, lower) {
-			s.accounts, s.guesses = append(s.accounts, lower), append(s.guesses, name)
+		if lower := strings.ToLower(name); lower != name {
+			if lacks, err := c.LacksAccount(ctx, name); err != nil {
+				return err
+			} else if lacks {
+				s.accounts = append(s.accounts, lower)
+			}
 		}
 	}
 	s.references = map[uint64][]reference{}

@@ -22,9 +22,6 @@ func (c *command) targets(ctx context.Context, s *selection) ([]uint64, []*tutti
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(s.guesses) > 0 {
-		return nil, nil, fmt.Errorf("no job has the account %q, though some have %q; nothing was changed", s.guesses[0], strings.ToLower(s.guesses[0]))
-	}
 	unfiltered := !s.narrowed() && s.everywhere()
 	if len(s.jobs) > 0 && len(s.named) > 0 {
 		jobs = s.onNamedClusters(c, jobs)

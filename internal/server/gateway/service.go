@@ -74,7 +74,11 @@ func (s service) Get(ctx context.Context, r *tuttiv1.GetRequest) (*tuttiv1.GetRe
 }
 
 func (s service) Status(ctx context.Context, r *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error) {
-	return one[*tuttiv1.StatusResponse](ctx, s.Gateway, &s.lanes.lookups, "", r)
+	status, err := one[*tuttiv1.StatusResponse](ctx, s.Gateway, &s.lanes.lookups, "", r)
+	if err == nil && r.Account != "" {
+		status.LacksAccount = s.site.Account(r.Account) == nil
+	}
+	return status, err
 }
 
 func (s service) Plan(ctx context.Context, r *tuttiv1.PlanRequest) (*tuttiv1.PlanResponse, error) {
