@@ -5,6 +5,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -265,4 +266,14 @@ func TestBridgeSaysWhyTuttiRunIsRefused(t *testing.T) {
 	if said := s.read("said"); !strings.Contains(said, "use srun") {
 		t.Errorf("it said %q", said)
 	}
+}
+
+func TestBridgeRunsOnceAScriptThatRemovesTheTMPDIRThatItsSiteGaveIt(t *testing.T) {
+	prolog := filepath.Join(must(os.MkdirTemp("", "prolog"))(t), "prolog") //nolint:usetesting // The job's owner must reach it.
+	t.Cleanup(func() { _ = os.RemoveAll(filepath.Dir(prolog)) })
+	check(t, os.Chmod(filepath.Dir(prolog), 0o777))
+	check(t, os.WriteFile(prolog, []byte("#!/bin/sh\nmkdir -p $0-$SLURM_JOB_ID\necho export TMPDIR=$0-$SLURM_JOB_ID\n"), 0o755))
+	s := newBridgedSite(t, true, "TaskProlog="+prolog)
+	s.finish(s.submit(s.workflow(counted+"[ $TUTTI_ATTEMPT != 1 ] || { rm -r "+prolog+"-$SLURM_JOB_ID && sleep 3; }", counted)).Id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
 }

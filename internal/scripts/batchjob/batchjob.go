@@ -38,7 +38,8 @@ func Script(program, ticket string) string {
 # Tutti made this job. It waits for its workflow's other pieces, and then runs your script.
 tutti='%[1]s'
 trap : TERM INT HUP USR1 USR2
-dir=$(mktemp -d) || exit %[2]d
+# A site's TMPDIR is the script's to empty.
+dir=$(mktemp -d /tmp/.tutti.XXXXXXXXXX || mktemp -d -t .tutti.XXXXXXXXXX) || exit %[2]d
 "$tutti" %[3]s %[4]s "$dir" <<END &
 %[6]s
 END
