@@ -14,5 +14,5 @@ No workflow stands behind one of another priority.
 
 **Cost.** Two optional fields in a survey. A circle whose ranks keep changing is found and broken each time.
 
-**What stays.** While a circle lasts, a job that ranks between the two passes the younger. No order suits both clusters then: see [the stale joint start](bug-034-stale-joint-start.md).
+**What stays.** While a circle lasts, [a job that ranks between the two passes the younger](bug-1012-job-passes-the-loser-of-a-circle.md).
 A push that came of another circle's order, and not of ranks, is not watched.

@@ -5,6 +5,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
@@ -62,4 +63,33 @@ func TestKnownAPromisedWorkflowMovesAheadOfItsOwnersEarlierJob(t *testing.T) {
 	s.send(2, job("w", "ann", 2*hour, on("a", 4), on("b", 4)))
 	s.RunUntil(10)
 	knownbug.Expect(t, "a promised workflow passes its owner's earlier jobs", errorIf(s.get("w").Summary.State == running, "the job begins 90 minutes late"))
+}
+
+// On a the order is Bob, Cy, Ann, and on b it is Ann, Bob.
+func TestKnownAJobPassesTheYoungerWorkflowOfACircle(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("ann-a", "ann", 20, on("a", 4)))
+	s.send(0, job("bob-b", "bob", 5, on("b", 4)))
+	s.send(22, job("cy-a", "cy", 10, on("a", 4)))
+	s.send(35, job("busy", "zed", 1000, on("b", 4)))
+	s.send(36, ranked(9, job("next", "zed", 1000, on("b", 4))))
+	older := job("older", "ann", 3000, on("a", 4), on("b", 4))
+	older.Held = new(true)
+	s.send(37, older)
+	s.send(38, job("w", "bob", 3000, on("a", 4), on("b", 4)))
+	s.RunUntil(40)
+	ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: s.get("older").Summary.Id, Held: new(false)})
+	s.send(45, job("low", "cy", day, on("a", 1)))
+	s.RunUntil(50)
+	knownbug.Expect(t, "the younger workflow of a circle", errorIf(s.get("low").Summary.State == running, "it waits a day for the lower job"))
+}
+
+func TestKnownABookingIsRefusedForAnotherThatIsRefusedToo(t *testing.T) {
+	s := bookingStage(t, sim.Options{})
+	s.send(0, job("busy", "nick", day, on("b", 8)))
+	s.send(5, booking("both", "bea", hour, 600, on("a", 8), on("b", 8)))
+	s.send(5, booking("alone", "bo", hour, 600, on("a", 8)))
+	s.RunUntil(10)
+	listed := ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs
+	knownbug.Expect(t, "bookings that are made at one moment", errorIf(len(listed) == 0, "both were refused, though a is empty"))
 }
