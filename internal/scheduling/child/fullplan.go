@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/forecast"
 	"tutti/internal/scheduling/planner"
 )
@@ -23,7 +24,7 @@ const (
 	// planLooks keeps a plan to a second or two. Only a long queue of jobs that span many kinds needs more.
 	planLooks = 4 << 20
 	// settlePatience is how long after a leader starts questions wait for its agents.
-	settlePatience = 400 * time.Millisecond
+	settlePatience = fleet.NewsPatience
 )
 
 // A fullPlan is a plan of the whole queue. It is made in the background, and

@@ -88,6 +88,8 @@ type Fleet struct {
 	newlyUnfit bool
 	unfitTimer timers.Timer
 
+	ledSince core.Time
+
 	timers                                  timers.Queue
 	settleTimer, refreshTimer, hearingTimer timers.Timer
 }
@@ -130,6 +132,7 @@ func (f *Fleet) Start() {
 	for i := range f.agents {
 		f.agents[i].silentSince = now
 	}
+	f.ledSince = now
 	f.redate()
 	f.startHearing()
 	for _, r := range f.loaded {

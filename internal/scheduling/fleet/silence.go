@@ -160,6 +160,9 @@ func (f *Fleet) noteSilence(r *Run) core.Time {
 	switch now := f.env.Now(); {
 	case silence != nil:
 		r.unknownUntil, silence.Since = 0, r.doubtSince(silence.Since)
+		if silence.Awaited {
+			next = f.limitWait(silence)
+		}
 	case was != nil && r.decided() && (r.unknownUntil == 0 || now < r.unknownUntil):
 		// It may have been over for long, and must not be shown as running while the rest of it stops.
 		r.unknownUntil = cmp.Or(r.unknownUntil, now.Add(stopPatience))
@@ -171,6 +174,24 @@ func (f *Fleet) noteSilence(r *Run) core.Time {
 		f.notify(r)
 	}
 	return next
+}
+
+// NewsPatience is how long a small cluster's new leader has questions wait for agents that were heard just before.
+// A question may already have waited for a launch on the old leader, and for the election.
+const NewsPatience = 400 * time.Millisecond
+
+// limitWait ends that wait when it is due, and returns when to look again. Once the silence is long
+// enough to make a state unknown, the agents are worth waiting for until the fleet has settled.
+func (f *Fleet) limitWait(silence *wire.Silence) core.Time {
+	now, due := f.env.Now(), f.ledSince.Add(NewsPatience)
+	switch stale := core.Time(silence.Since).Add(core.SilenceShown - core.MaxClockError); {
+	case len(f.agents) > usualSlice || f.env.Guessing() || max(now, due) >= stale:
+		return core.Never
+	case now < due:
+		return due
+	}
+	silence.Awaited = false
+	return core.Never
 }
 
 // doubtSince dates a silence. A run that may have been over for long stays unknown, whichever
