@@ -48,6 +48,7 @@ type Scripts struct {
 	listening  bool
 	checks     singleflight.Group
 	lookAt     core.Time // when News next looks for stalled watchdogs
+	damage     error     // names the records that cannot be read, and have no watchdog
 
 	mu     sync.Mutex
 	news   []*wire.ShareState
@@ -58,6 +59,15 @@ type Scripts struct {
 // Open takes charge of the scripts that are recorded in dir, which it creates.
 // Background is the agent's core.World.Background.
 func Open(dir string, background func(work, done func())) (*Scripts, error) {
+	s, err := openReadable(dir, background)
+	if err == nil && s.damage != nil {
+		return nil, errors.Join(s.damage, s.Close())
+	}
+	return s, err
+}
+
+// openReadable is Open, but passes over the records that it notes in damage.
+func openReadable(dir string, background func(work, done func())) (*Scripts, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
@@ -112,6 +122,7 @@ func (s *Scripts) awaitDead() {
 func (s *Scripts) adoptAll() error {
 	entries, err := os.ReadDir(s.dir)
 	known := map[folder]bool{}
+	s.damage = nil
 	for _, w := range s.handles {
 		known[w.folder] = true
 	}
@@ -134,7 +145,8 @@ func (s *Scripts) adopt(f folder) error {
 		// It was being made or removed, or is as good as lost. A watchdog that finds it gone stops its script.
 		return f.remove()
 	case damaged:
-		return fmt.Errorf("%w, and its watchdog is gone: see that nothing of its job runs here, and then remove %s", err, f)
+		s.damage = errors.Join(s.damage, fmt.Errorf("%w, and its watchdog is gone: see that nothing of its job runs here, and then remove %s", err, f))
+		return nil
 	case err != nil:
 		return err
 	}

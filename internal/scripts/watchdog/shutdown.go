@@ -103,7 +103,7 @@ func StopAllBut(dir string, spared []string) error {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	s, err := Open(dir, nil)
+	s, err := openReadable(dir, nil)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func StopAllBut(dir string, spared []string) error {
 	for len(left) > 0 {
 		select {
 		case <-timeout:
-			return fmt.Errorf("the script of job %d could not be stopped; see %s", left[0].Job, dir)
+			return errors.Join(s.damage, fmt.Errorf("the script of job %d could not be stopped; see %s", left[0].Job, dir))
 		case <-s.posted:
 		}
 		for _, state := range s.takeNews() {
@@ -130,5 +130,5 @@ func StopAllBut(dir string, spared []string) error {
 			})
 		}
 	}
-	return nil
+	return s.damage
 }

@@ -233,6 +233,23 @@ func TestADamagedRecordWithNoWatchdogKeepsTheAgentFromStarting(t *testing.T) {
 	}
 }
 
+func TestADamagedRecordWithNoWatchdogSparesNoOtherScript(t *testing.T) {
+	r := newRig(t, "echo $$ > pids; sleep 600")
+	r.scripts.Start(r.order)
+	pids, f := r.pids(1), folder(filepath.Join(r.dir, "0"))
+	r.scripts.Close()
+	if err := errors.Join(os.Mkdir(string(f), 0o700), os.WriteFile(f.path(specFile), []byte("\xff\xff"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if refusal := StopAll(r.dir); !errors.Is(refusal, errDamaged) {
+		t.Errorf("StopAll returned %v", refusal)
+	}
+	if err := f.remove(); err != nil {
+		t.Fatal(err)
+	}
+	r.wantGone(pids)
+}
+
 func TestARecordOfANewerFormatIsKept(t *testing.T) {
 	f := folder(filepath.Join(t.TempDir(), "7"))
 	if err := f.create(&rows.WatchdogSpec{Version: formatVersion + 1}); err != nil {
