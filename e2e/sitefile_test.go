@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
@@ -58,4 +59,24 @@ func TestALostSiteFileIsNotTakenForHarrowgate(t *testing.T) {
 	}
 	sh.shows(sh.run(2, "replica", "parent", "1"), "site.toml: no such file")
 	sh.shows(sh.run(2, "backup", "site.zip", "--dir", t.TempDir(), "--credential", filepath.Join(dir, "credential.pem")), "site.toml: no such file")
+}
+
+func TestABackupFromAnOldFolderHasTheSiteFileInForce(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	login := machine{s, t.TempDir(), nil}
+	login.copyFiles("site.toml", "roster.toml", "credential.pem")
+	edited := smallSite + "\n[[account]]\nname = \"late\"\nopen = true\n"
+	sh.run(0, "restart", "--site", writeFile(t, "edited.toml", edited))
+	restored := func(name, want string, args ...string) {
+		t.Helper()
+		sh.run(0, append([]string{"backup", name + ".zip"}, args...)...)
+		sh.run(0, "restore", name+".zip", "--dir", name)
+		if got := string(must(os.ReadFile(filepath.Join(sh.home, name, "site.toml")))(t)); got != want {
+			t.Errorf("the backup from the %s folder has:\n%s", name, got)
+		}
+	}
+	restored("old", edited, "--dir", login.dir)
+	// The parent's file no longer suits the roster.
+	sh.run(0, "grow", "--site", writeFile(t, "grown.toml", strings.Replace(edited, "ash[1-4]", "ash[1-5]", 1)))
+	restored("grown", strings.Replace(edited, "ash[1-4]", "ash[1-5]", 1))
 }

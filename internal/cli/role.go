@@ -35,11 +35,17 @@ func runAsRole(cmd *cobra.Command, members role, config *daemon.Config) {
 	cmd.Args = cobra.ExactArgs(2)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		daemon.Tune(cmd.Name() == "agent")
-		if config.Folder, config.Site, err = flags.readNumbered(); err != nil {
+		if config.Folder, config.Site, config.SiteText, err = flags.read(); err != nil {
+			return err
+		}
+		if err := config.Folder.Number(config.Site); err != nil {
 			return err
 		}
 		if config.Addr, err = findMember(config.Site, cmd.Name(), members, args[0], args[1]); err != nil {
 			return badInput(err)
+		}
+		if config.Addr.Agent != 0 {
+			config.SiteText = nil
 		}
 		if *hooks {
 			config.Hooks = struct {

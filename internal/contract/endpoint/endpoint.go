@@ -56,6 +56,8 @@ const RevokedReplicasPath = "/revoked-replicas"
 const (
 	RevocationsPath = "/revocations"
 	BackupPath      = "/backup"
+	// SiteFilePath answers a GET with the site file that the replica started from. It is new in format 5.
+	SiteFilePath = "/site-file"
 	// HushParameter of that GET is how long the leader is to send other schedulers nothing, as "100ms".
 	HushParameter = "hush"
 	// OnlyTell is the query with which that POST gives nothing, and asks for no promise of a disk.

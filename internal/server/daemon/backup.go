@@ -51,3 +51,8 @@ func (d *daemon) serveBackup(w http.ResponseWriter, r *http.Request) error {
 	}
 	panic(http.ErrAbortHandler)
 }
+
+func (d *daemon) serveSiteFile(w http.ResponseWriter, _ *http.Request) error {
+	_, err := w.Write(d.SiteText)
+	return err
+}

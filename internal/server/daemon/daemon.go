@@ -28,6 +28,8 @@ type Config struct {
 	Site   *site.Site
 	Folder folder.Folder
 	Addr   core.Addr
+	// SiteText is the file that a replica's Site was read from.
+	SiteText []byte
 	// Listen overrides the address on which a replica listens.
 	Listen string
 	// TrustDisk is replica.Config's.

@@ -47,6 +47,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	d.monitor = d.newMonitor(api)
 	api.Admin("POST "+endpoint.RevocationsPath, d.serveRevocations)
 	api.Admin("GET "+endpoint.BackupPath, d.serveBackup)
+	api.Admin("GET "+endpoint.SiteFilePath, d.serveSiteFile)
 	server := d.newServer(api)
 	d.admitPilots(server)
 	defer server.Close()

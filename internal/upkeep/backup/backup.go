@@ -85,6 +85,9 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 	for _, c := range copies {
 		count, m.Format = count+c.rows, max(m.Format, c.format)
 	}
+	if inForce := copies[core.ParentGroup].siteFile; suits(inForce, s) {
+		m.SiteFile = string(inForce)
+	}
 	m.Revocations = caller.Revoked.Encode()
 	return count, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
 }
@@ -129,6 +132,8 @@ type copied struct {
 	rows, format int
 	// leader is the place of the replica to try first.
 	leader int
+	// siteFile is the one that the parent's leader runs on, unless that is of an earlier format.
+	siteFile []byte
 }
 
 func (c *copied) reader() io.Reader { return io.NewSectionReader(c.file, 0, 1<<62) }
@@ -148,6 +153,9 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 		}
 		if err == nil {
 			err = caller.Learn(ctx, from)
+		}
+		if err == nil && group == core.ParentGroup && c.format >= siteFileFormat {
+			c.siteFile, err = fetchSiteFile(ctx, caller, from)
 		}
 		if err == nil {
 			return nil
