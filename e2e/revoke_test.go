@@ -148,3 +148,27 @@ func TestAJobDoesNotRunAgainBesideItsAttemptOnAMachineThatIsReplaced(t *testing.
 		t.Errorf("job = %v", got)
 	}
 }
+
+func TestAScriptDoesNotRunAgainBesideItsAttemptUnderACopyOfItsAgent(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.running(s.spec(4, time.Hour, "echo $TUTTI_ATTEMPT >>attempts; sleep 600"))
+	s.read("attempts")
+	sh.run(0, "backup", "site.zip")
+	m := machine{s, t.TempDir(), nil}
+	s.terminate("ash-agent-1")
+	check(t, os.MkdirAll(filepath.Join(m.dir, "processes", "ash-agent-1"), 0o700))
+	m.copyFiles("site.toml", "roster.toml", "processes/ash-agent-1/credential.pem")
+	process := sh.command("agent", "ash", "1", "--dir", m.dir)
+	check(t, process.Start())
+	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	if got := s.await(job.Summary.Id, "the requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 }); !strings.Contains(got.Summary.Reason, "may be running") {
+		t.Fatalf("job = %v", got)
+	}
+	// A restore is the admin's word that the scripts are gone, wherever the site then runs.
+	sh.run(0, "down", "--dir", m.dir)
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip", "--dir", "moved")
+	t.Cleanup(func() { sh.run(0, "down", "--dir", "moved") })
+	sh.run(0, "up", "--dir", "moved")
+	s.eventually("the second attempt", func() bool { return s.read("attempts") == "1\n2" })
+}

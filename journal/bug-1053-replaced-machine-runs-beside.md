@@ -14,4 +14,4 @@ To have the old agent stop its scripts when it is refused would not help if it i
 **Tests.** `TestWorkOnAMachineThatIsReplacedKeepsItsFence`, and on real processes `TestAJobDoesNotRunAgainBesideItsAttemptOnAMachineThatIsReplaced`.
 
 **Cost.** Such a job waits up to 12 minutes, unless the old machine was declared dead first. A greeting and a window each have one more optional field.
-A credential that is copied to a second machine is still two agents for one node, which the promise rules out.
+For a credential that is copied to a second machine, see [bug 140](bug-140-up-beside-a-running-site.md).

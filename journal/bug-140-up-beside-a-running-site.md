@@ -13,8 +13,12 @@ agent that has never run from this folder and whose nodes are up.
 The scheduler had a part too. When the real agent returned, its scripts were taken for ones that the scheduler had forgotten, so they were left to run and their fences
 were renewed. Such a script is now killed with no grace as soon as its job has a run on that cluster (`TestAnAttemptThatASecondAgentDeniedIsKilledOnceItsJobRunsAgain`).
 
-**Left.** An agent that is started by hand in two places with one credential is not caught, and both attempts run until the real one is heard. An empty inventory from another machine looks like one after a reboot.
+An agent that was started by hand in a second place, with the same credential, still passed for one after a reboot, and both attempts ran. It now greets with a digest of its host's name and its folder's path.
+A script that was given to another place keeps its fence, as [on a machine that is replaced](bug-1053-replaced-machine-runs-beside.md). A restore forgets the places, since it may move the site.
+We turned down `/etc/machine-id`, which a node with no disk draws afresh at each boot.
 
-**Test.** `TestUpStartsNothingThatRunsFromAnotherFolder`.
+**Left.** A clone with the same name and path cannot be told from a reboot. That is two agents for one node, which the promise rules out.
 
-**Cost.** One refused connection for each stopped replica.
+**Tests.** `TestUpStartsNothingThatRunsFromAnotherFolder` and `TestAScriptDoesNotRunAgainBesideItsAttemptUnderACopyOfItsAgent`.
+
+**Cost.** One refused connection for each stopped replica. A job waits for its fence if its machine returns with both another name and an empty disk. A greeting and a window each have one more optional field.

@@ -399,8 +399,9 @@ type Window struct {
 	// Opens is the run's start time on that clock, at the latest.
 	Opens  int64 `protobuf:"varint,2,opt,name=opens,proto3" json:"opens,omitempty"`
 	Closes int64 `protobuf:"varint,3,opt,name=closes,proto3" json:"closes,omitempty"`
-	// Machine is as in that process's greeting.
+	// Machine and place are as in that process's greeting. Place is zero if it is not known.
 	Machine       uint64 `protobuf:"varint,4,opt,name=machine,proto3" json:"machine,omitempty"`
+	Place         uint64 `protobuf:"fixed64,5,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +460,13 @@ func (x *Window) GetCloses() int64 {
 func (x *Window) GetMachine() uint64 {
 	if x != nil {
 		return x.Machine
+	}
+	return 0
+}
+
+func (x *Window) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
 	}
 	return 0
 }
@@ -1434,7 +1442,9 @@ type Greeting struct {
 	// Layout is a digest of the nodes that the agent's site file gives it.
 	Layout uint64 `protobuf:"fixed64,2,opt,name=layout,proto3" json:"layout,omitempty"`
 	// Machine tells the agent's machine from one that it has replaced.
-	Machine       uint64 `protobuf:"varint,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine uint64 `protobuf:"varint,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	// Place is a digest of its host's name and its folder's path, which tells it from a copy with the same credential.
+	Place         uint64 `protobuf:"fixed64,4,opt,name=place,proto3" json:"place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1486,6 +1496,13 @@ func (x *Greeting) GetLayout() uint64 {
 func (x *Greeting) GetMachine() uint64 {
 	if x != nil {
 		return x.Machine
+	}
+	return 0
+}
+
+func (x *Greeting) GetPlace() uint64 {
+	if x != nil {
+		return x.Place
 	}
 	return 0
 }
@@ -1806,12 +1823,13 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"wants_port\x18\x05 \x01(\bR\twantsPort\x12\x1d\n" +
 	"\n" +
-	"keeps_port\x18\x06 \x01(\bR\tkeepsPort\"r\n" +
+	"keeps_port\x18\x06 \x01(\bR\tkeepsPort\"\x88\x01\n" +
 	"\x06Window\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
-	"\amachine\x18\x04 \x01(\x04R\amachine\"\x91\x02\n" +
+	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\x91\x02\n" +
 	"\n" +
 	"StartShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -1878,11 +1896,12 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\"R\n" +
 	"\vSignalShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
-	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"^\n" +
+	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"t\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\x04R\amachine\"\x84\a\n" +
+	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
+	"\x05place\x18\x04 \x01(\x06R\x05place\"\x84\a\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +

@@ -74,6 +74,9 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 // SetMachine gives the number that tells this machine from one that it has replaced. It comes before any session.
 func (a *Agent) SetMachine(number uint64) { a.greeting.Machine = number }
 
+// SetPlace gives the number that tells this agent from a copy of it that runs elsewhere. It comes before any session.
+func (a *Agent) SetPlace(number uint64) { a.greeting.Place = number }
+
 // Layout returns a digest of an agent's nodes. A scheduler and an agent that
 // agree on it mean the same nodes by the same numbers.
 func Layout(cluster *site.Cluster, number int) uint64 {

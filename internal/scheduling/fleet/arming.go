@@ -24,7 +24,8 @@ const (
 func (f *Fleet) openWindow(s *share) {
 	opens := core.Time(s.run.row.Start).Add(s.agent.offset)
 	s.row.Window = &wire.Window{
-		Incarnation: s.agent.incarnation, Machine: s.agent.machine, Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline)),
+		Incarnation: s.agent.incarnation, Machine: s.agent.machine, Place: s.agent.place,
+		Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline)),
 	}
 	f.saveShare(s)
 }

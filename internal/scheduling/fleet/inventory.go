@@ -28,7 +28,8 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	}
 	returned := p.state == silent
 	f.welcome(p)
-	p.incarnation, p.machine, p.strays = inventory.Greeting.Incarnation, inventory.Greeting.Machine, nil
+	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
+	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
 	for _, n := range f.cluster.Agents[p.number-1].Nodes {
 		f.pool.nodes[n].down, f.pool.nodes[n].stray = false, false
 		f.pool.update(int32(n))
@@ -98,8 +99,12 @@ func (s *share) neverOrdered() bool {
 	return !s.mayStart() || !s.started && s.row.Window.Incarnation == s.agent.incarnation
 }
 
-// leftBehind reports whether a share was given to a machine that its agent's has replaced. The agent knows nothing of what runs there.
-func (s *share) leftBehind() bool { return s.mayStart() && s.row.Window.Machine != s.agent.machine }
+// leftBehind reports whether a share was given to a machine that its agent's has replaced, or a script's
+// share to a copy of its agent elsewhere. The agent knows nothing of what runs there.
+func (s *share) leftBehind() bool {
+	w, p := s.row.Window, s.agent
+	return s.mayStart() && (w.Machine != p.machine || s.run.row.Scripted && w.Place != 0 && w.Place != p.place)
+}
 
 // restore deals with a share that its agent does not have.
 func (f *Fleet) restore(s *share) {

@@ -35,6 +35,7 @@ type peer struct {
 	misplaced   bool
 	incarnation uint64
 	machine     uint64
+	place       uint64
 	// offset is the least by which its clock was ahead of site time, when it was last heard.
 	offset time.Duration
 	heard  core.Time

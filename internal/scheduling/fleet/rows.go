@@ -154,3 +154,16 @@ func JobOf(key core.Key, value []byte) (uint64, error) {
 	}
 	return 0, nil
 }
+
+// Unplace returns a row of a backup with no word of where its agent ran, since a restore may move the site.
+func Unplace(key core.Key, value []byte) ([]byte, error) {
+	if key.Table() != shareTable {
+		return value, nil
+	}
+	row := &rows.FleetShare{}
+	if err := proto.Unmarshal(value, row); err != nil || row.Window == nil {
+		return value, err
+	}
+	row.Window.Place = 0
+	return proto.Marshal(row)
+}

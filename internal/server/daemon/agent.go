@@ -2,6 +2,9 @@ package daemon
 
 import (
 	"context"
+	"hash/fnv"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"tutti/internal/contract/core"
@@ -33,10 +36,15 @@ func (d *daemon) runAgent(ctx context.Context) error {
 }
 
 func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts) error {
+	place, err := d.place()
+	if err != nil {
+		return err
+	}
 	var stateMachine *agent.Agent
 	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.StateMachine {
 		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
 		stateMachine.SetMachine(d.credential.Generation)
+		stateMachine.SetPlace(place)
 		return stateMachine
 	})
 	w.mayOversleep = stateMachine.Empty
@@ -58,6 +66,21 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		}()
 	}
 	return w.drive(ctx, process)
+}
+
+// place digests where the agent runs. It outlasts a reboot and a new disk.
+func (d *daemon) place() (uint64, error) {
+	host, err := os.Hostname()
+	if err != nil {
+		return 0, err
+	}
+	path, err := filepath.Abs(string(d.home))
+	if err == nil {
+		path, err = filepath.EvalSymlinks(path)
+	}
+	digest := fnv.New64a()
+	digest.Write([]byte(host + path))
+	return digest.Sum64(), err
 }
 
 func without(names, unwanted []string) []string {

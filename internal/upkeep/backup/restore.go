@@ -18,6 +18,7 @@ import (
 	"tutti/internal/replication/replica/store"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
+	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/parent"
 )
 
@@ -86,6 +87,10 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 }
 
 func (b *Backup) restoreChild(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, _ error) {
+	value, err := fleet.Unplace(key, value)
+	if err != nil {
+		return nil, false, err
+	}
 	if job, err := child.WorkflowOf(key, value); err != nil || b.underway[job] {
 		return value, true, err
 	}
