@@ -55,26 +55,39 @@ func TestAnInterruptedCancelLeavesNoArrayHeldInSilence(t *testing.T) {
 	}
 }
 
-// The calls for earlier jobs take longer to arrive.
-func TestKnownAReleaseOfManyJobsSwapsNeighbours(t *testing.T) {
-	var ids, arrived []uint64
+// arrivals changes twelve queued jobs in some order, of which the calls for some take longer to arrive.
+func arrivals(t *testing.T, order func(*client.Client, context.Context, time.Duration, []uint64, []*tuttiv1.Summary) client.Order, delay func(id uint64) time.Duration) (ids, arrived []uint64) {
 	var jobs []*tuttiv1.Summary
 	for id := uint64(1001); len(ids) < 12; id += 1000 {
 		ids, jobs = append(ids, id), append(jobs, &tuttiv1.Summary{Id: id, State: tuttiv1.State_STATE_PENDING})
 	}
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
-		release := func(_ context.Context, id uint64) (uint64, error) {
-			time.Sleep(time.Millisecond - time.Duration(id))
+		change := func(_ context.Context, id uint64) (uint64, error) {
+			time.Sleep(delay(id))
 			mu.Lock()
 			defer mu.Unlock()
 			arrived = append(arrived, id)
 			return id, nil
 		}
-		if _, err := client.ChangeInOrder(t.Context(), 0, release, new(client.Client).ReleaseOrder(t.Context(), 0, ids, jobs)); err != nil {
+		if _, err := client.ChangeInOrder(t.Context(), 0, change, order(new(client.Client), t.Context(), 0, ids, jobs)); err != nil {
 			t.Fatal(err)
 		}
 	})
+	return ids, arrived
+}
+
+func TestKnownACancelOfManyJobsSwapsNeighbours(t *testing.T) {
+	ids, arrived := arrivals(t, (*client.Client).CancelOrder, func(id uint64) time.Duration { return time.Duration(id) })
+	var wrong error
+	if slices.Reverse(ids); !slices.Equal(arrived, ids) {
+		wrong = fmt.Errorf("they were cancelled as %v", arrived)
+	}
+	knownbug.Expect(t, "a cancel or hold of many jobs", wrong)
+}
+
+func TestKnownAReleaseOfManyJobsSwapsNeighbours(t *testing.T) {
+	ids, arrived := arrivals(t, (*client.Client).ReleaseOrder, func(id uint64) time.Duration { return time.Millisecond - time.Duration(id) })
 	var wrong error
 	if !slices.Equal(arrived, ids) {
 		wrong = fmt.Errorf("they were released as %v", arrived)

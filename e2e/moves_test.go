@@ -206,6 +206,23 @@ func TestADrainReachesEveryClusterThatListsANode(t *testing.T) {
 	sh.shows(sh.run(1, "resume", "ash4"), "both ash and birch")
 }
 
+func TestKnownAResumeMissesASilentClusterThatListsTheNode(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
+	sh.run(0, "drain", "ash4")
+	sh.run(0, "grow", "--site", writeFile(t, "back.toml", smallSite))
+	restartByHand(s, "ash")
+	sh.shows(sh.run(0, "drain", "ash4"), `(?s)on ash.*on birch`)
+	for n := 1; n <= 3; n++ {
+		s.terminate(fmt.Sprint("ash-replica-", n))
+	}
+	var wrong error
+	if sh.command("resume", "ash4").Run() == nil {
+		wrong = errors.New("birch may use a node that ash lists too")
+	}
+	knownbug.Expect(t, "a drain or resume in the middle of a move", wrong)
+}
+
 func TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))

@@ -24,3 +24,4 @@ No clock of another machine is read. A command that was stopped for that long ha
 
 **What cannot be fixed.** A command with another name is another job: tools submit jobs that differ in nothing else on purpose, and `sbatch` has no
 option for a key. `tutti submit --key` is the way to say that two commands are one.
+That breaks no promise, which is only for an equal command.

@@ -12,6 +12,7 @@ there, and every row that the log changes must be as the log left it. A lost wri
 raises the format is then flushed. Later damage to what came before takes that write too, so the folder is old again, and is checked again.
 
 **Left.** A gap that took only the staged rows of a snapshot leaves no trace in the log, and format 1 kept nothing else to compare with.
+That is a known issue, which `TestKnownAFolderOfTheFirstFormatLosesARowThatItsLogLacks` shows.
 
 **Test.** `TestAFolderOfTheFirstFormatWithAGapIsRefused`. The stored fixtures show that sound folders of every format pass.
 

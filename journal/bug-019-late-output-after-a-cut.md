@@ -25,6 +25,7 @@ Our first design had acknowledgements above TLS. It needed a window of its own f
 On real processes, with the newer kernels' setting refused and a cut of 30 s, a step ended 25 s after the heal before, and 1.3 s after it now.
 
 **What is left.** A caller that is killed in a cut can dial nothing, so its tasks hear of that at TCP's pace.
+That breaks no promise: the manual has always stated this delay on older kernels, and the end of the job still stops those tasks.
 
 **Tests.** `TestOutputThatWasBackedUpInACutComesSoonAfterTheHeal`, `TestAnOlderKernelTriesAgainSoonAfterACut`, `TestAStreamLosesAndRepeatsNothingHoweverOftenItMoves`,
 `TestALaneThatIsTurnedAwayCostsNothing`, `TestAResetStillEndsAStream`.

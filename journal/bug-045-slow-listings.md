@@ -17,3 +17,4 @@ leader paused for 1.5 s, six times in a row, the slowest of 185 took 0.33 s. So 
 
 **What is left.** A call that meets two changes of leader waits for both, since only a leader can give a right answer. An answer from a follower's copy could be wrong, and a
 refusal at 2 s would only turn a late answer into none. A second try, with 20 waiting workflows and two rolling restarts in a row, gave 0.12 s for the slowest of 183 listings. That kernel could not delay packets.
+That breaks no promise, since the 2 s are for one lost replica, and the answer is right.

@@ -12,5 +12,6 @@ job, so it is neither renewed nor cancelled. Every change to a job checks its ow
 **What is left.** A job that someone gives the name of a pilot or a probe, with this site's own word in it, is still cancelled as a stray. Those
 belong to any user, and a bridge that has forgotten a hold cannot know whose its pilots were. Putting the owner into the name would not help,
 since anyone can copy that too. Only the job of the one who chose the name is affected.
+That breaks no promise, since the manual gives such names to the bridge, and nobody else's job is touched.
 
 **Test.** `TestAnotherAccountsJobIsNeverThePulse`. `TestBridgeModelAnswersAsSlurmDoes` shows on real Slurm that a cancel with the wrong owner does nothing.

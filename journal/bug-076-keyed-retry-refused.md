@@ -24,3 +24,4 @@ no longer has a place for the script, the command asks for the key before it say
 **What is left.** Without an origin, as from an older client, an offset must still match within 30 s, and a default that the client took from the site must be the
 same. The refusal then names the job.
 An older client also dropped a user's own `SLURM_*` variables. With one of those set, a newer client's repeat can be refused as differing in its environment, which it does.
+Neither breaks a promise, since a key is refused for a job that differs, and no second job is made.

@@ -16,3 +16,4 @@
 **What is left.** A job that ended before this release, or ran on a Slurm cluster, has no count, so a node of it that is gone counts as the cluster's smallest. An earlier run ends
 when the job was requeued, which after an outage is later than its processes did. A history keeps only its latest events. A workflow that is on basalt and on corvid still fails
 basalt's listing, since its state is not known.
+The guessed count and the missing runs are a known issue, which `TestKnownTheCPUsOfAnOldJobAreCountedOnTodaysNodes` shows for the count. The failed listing is a refusal, and so a right answer.

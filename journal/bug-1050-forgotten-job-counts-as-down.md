@@ -9,5 +9,6 @@
 **Fix.** A node that is up, and runs a job that the scheduler does not know of, is busy. The warning about it stays.
 
 **What stays.** The script runs to its limit, and no `cancel` finds it. That is meant: the scheduler is the one that has forgotten, and the work is sound. `tutti down` on its machine ends it.
+That breaks no promise, since `--trust-disk` is the admin giving such jobs up, and the node goes to no other.
 
 **Test.** `TestAJobThatOnlyLostDisksKnewOfLeavesItsNodeBusyAndNotDown`.

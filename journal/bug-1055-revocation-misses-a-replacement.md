@@ -7,5 +7,6 @@
 **Fix.** A revocation goes one further.
 
 **What stays.** It rests on the authority's clock not having been set back between the two.
+That is a known issue, which `TestKnownARevocationByASlowClockMissesAReplacement` shows.
 
 **Test.** `TestARevocationEndsAReplacementOfTheSameSecond`.

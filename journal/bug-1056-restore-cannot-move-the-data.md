@@ -9,5 +9,6 @@
 **Fix.** The old folder is moved first, and put back if the authority cannot be saved.
 
 **What stays.** Such a site still cannot be restored in place: mount the disk above the site's folder. A crash after the move leaves no processes, and the restore must be repeated.
+Neither breaks a promise, since the restore does not report success, and no data is lost.
 
 **Test.** `TestASiteStartsAsItWasIfARestoreCannotMoveItsData`, which is skipped where no private mount can be made.

@@ -9,6 +9,7 @@
 **Fix.** A backup only asks, and the replica writes nothing.
 
 **Left.** Once the replicas' own writes fail there is no leader, and so no backup until some space is freed.
+That breaks no promise, since the command then fails and writes no file, as the manual says.
 
 **Test.** `TestABackupNeedsNoReplicaToWriteAFile`.
 

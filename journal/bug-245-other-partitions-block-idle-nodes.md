@@ -7,5 +7,6 @@
 **Fix.** Such a job counts only if Slurm shows a start for it, and is guessed only onto the shared nodes themselves.
 
 **What is left.** A job of another partition that has no start yet can be passed, as in the last release. Arrays were [a bug of their own](bug-315-jobs-guessed-onto-nodes-they-cannot-use.md).
+The first is a case of the known issue of order on a Slurm cluster, where a hold delays a higher job that has no plan yet: see `TestHoldNeverDelaysAHigherJobThatHasNoPlanYet`.
 
 **Tests.** `TestJobOfAnotherPartitionIsGuessedOnlyOntoTheNodesThatItShares`, `TestScanHasPendingJobsOfPartitionsThatShareNodes`.

@@ -7,5 +7,6 @@
 **Fix.** A note also goes by the enclosing job's id, which a requeue keeps.
 
 **What stays.** Outside a job, an equal command that comes while the first one's job is still queued or running gets that job and a warning, however late. It cannot be told from a repeat, and a repeat must make no second job.
+That is what the manual promises of an equal command after a lost answer, so it is not a known issue.
 
 **Test.** `TestAJobDoesNotTakeTheNoteOfTheJobThatSubmittedIt`.

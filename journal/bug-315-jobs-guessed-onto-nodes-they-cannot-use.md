@@ -14,5 +14,6 @@ If Slurm's own plan disagrees, or no node passes, the tests are dropped. A job i
 `TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob` had misled the bridge with `--nodelist`, and now found no hold to take back. It misleads it with a counted constraint instead, and asserts the same.
 
 **What is left.** Counts and types of GPUs, other generic resources, licences and constraints with counts are not read. Such a job is guessed too widely, as before.
+That is a known issue, which `TestKnownAJobThatWaitsForALicenceKeepsIdleNodes` shows.
 
 **Tests.** `TestScanSaysWhichNodesAPendingJobCanUse`, `TestArrayKeepsOnlyTheNodesThatItCanUse`, `TestJobThatIsPlannedPartlyOutsideIsNotGuessedSooner`.

@@ -9,5 +9,6 @@ a renamed job to end, or call for another reaper at that end, which a piece that
 or that a receipt names. It cancels none of those, since they may be the owner's other jobs. It remembers them, because a job that is ending loses the name of a reservation that is deleted.
 
 **What is left.** A pilot of the last release writes no number, so it is still paired by name.
+That is a case of the known issue of an end that Slurm has forgotten: an `scancel` that no reaper saw.
 
 **Tests.** `TestReaperWatchesJobsThatMayBeRenamedPilots`, and on real Slurm `TestBridgeLearnsOfAScancelThatSlurmHasForgotten/renamed`.

@@ -10,6 +10,7 @@
 The saved term is in the same batch as the new number, so a leader that dies first leaves the skip to the next.
 
 **Left.** A group of one takes its term from the date at every start, and cannot tell an old disk from a good one, so it skips nothing. The numbers rest on the clock, as after a restore.
+The first breaks no promise, since only a group of three or five promises to outlast an old disk, and the second is the known issue of a restore by a slow clock.
 
 **Cost.** Ids have 15 digits afterwards, on every cluster if it was the parent. That also follows when one empty replica has `--trust-disk` while its group has no leader, though nothing may have been lost. Each leader of a restored group writes one more row.
 

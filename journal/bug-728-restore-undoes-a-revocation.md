@@ -9,5 +9,6 @@
 **Fix.** It merges those too. Each entry is signed, and a list that cannot be read is passed over.
 
 **Left.** It cannot read the lists on other machines.
+That breaks no promise, since a restore keeps only what came before its backup, and the manual says how to fetch later revocations first.
 
 **Test.** `TestARestoreKeepsARevocationThatOnlyTheReplicasHaveHeard`.

@@ -10,6 +10,7 @@
 must then last until the replicas have restarted.
 
 **Left.** A node that is in no cluster between two edits keeps its drain, as any removed node does. The roster does not say where it was last, and a drain for a real fault must not be lost.
+That breaks no promise, since a drain is meant to last until an admin ends it, and `nodes` shows it.
 
 **Cost.** Such a `grow` needs both clusters to answer.
 

@@ -9,3 +9,4 @@
 **Test.** `TestASiteStartsAsItWasAfterARestoreThatFailed`.
 
 **What is left.** A crash between the authority's save and the renaming of the folders leaves the restore decided. The replicas refuse their old data and say why, and the restore must be repeated.
+That breaks no promise, since the restore had not reported success, and the backup and the old data are whole.

@@ -9,5 +9,6 @@
 **Fix.** `restart` carries a drain to a running agent's node only if its new cluster does not list it yet.
 
 **Left.** If `down` and `up` come first, nothing tells a move that was finished by hand from one that was not. The drain then follows the node, which is the safe side, and `up` says so.
+That breaks no promise, since the manual has a node's drain follow it, and the drain is shown.
 
 **Test.** `TestARestartCarriesNoDrainOfAMoveThatIsOver`.

@@ -3,9 +3,11 @@ package pki_test
 import (
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 )
 
@@ -57,4 +59,20 @@ func TestARevocationEndsAReplacementOfTheSameSecond(t *testing.T) {
 			t.Errorf("the replacement gave %v", err)
 		}
 	}
+}
+
+func TestKnownARevocationByASlowClockMissesAReplacement(t *testing.T) {
+	a, addr := must(pki.NewAuthority(directory)), core.Addr{Replica: 1}
+	replacement := must(pki.Parse(must(a.IssueReplacement(addr))))
+	// The clock in there shows the year 2000.
+	synctest.Test(t, func(t *testing.T) {
+		if err := a.Revoke(pki.Identity{Addr: addr}); err != nil {
+			t.Fatal(err)
+		}
+	})
+	var wrong error
+	if a.Revoked.Check(replacement.Identity) == nil {
+		wrong = errors.New("the replacement is still good")
+	}
+	knownbug.Expect(t, "a revocation by a slow clock", wrong)
 }

@@ -13,6 +13,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
@@ -206,6 +207,28 @@ func TestAFolderOfTheFirstFormatWithAGapIsRefused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownAFolderOfTheFirstFormatLosesARowThatItsLogLacks(t *testing.T) {
+	g := running(t, 1)
+	g.restore(restoredAt, false)
+	m := g.leader()
+	m.crash()
+	m.downgrade(1)
+	m.rewrite(func(db *pebble.DB) {
+		key := []byte("1" + core.NumberKey('j', restoredAt))
+		_, found, err := db.Get(key)
+		g.check(err)
+		g.check(errors.Join(found.Close(), db.Delete(key, pebble.Sync)))
+	})
+	config := m.config()
+	config.World = &process{machine: m}
+	var wrong error
+	if r, err := replica.Open(config); err == nil {
+		g.check(r.Close())
+		wrong = errors.New("it opened")
+	}
+	knownbug.Expect(t, "a damaged folder of the first version", wrong)
 }
 
 func TestAnUpgradeWithALaggingFollowerSurvivesALostDisk(t *testing.T) {

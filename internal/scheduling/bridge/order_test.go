@@ -131,3 +131,13 @@ func TestKnownAnArrayDeepInTheQueueKeepsNodesThatItCannotUse(t *testing.T) {
 	}
 	knownbug.Expect(t, "an array that is deep in Slurm's queue", wrong)
 }
+
+func TestKnownAJobThatWaitsForALicenceKeepsIdleNodes(t *testing.T) {
+	// The scan does not say why Slurm has it start only when the running job ends.
+	r := newRig(t, running(1, 2*86400, 3), pending(2, 1, 4*3600, 2*86400, 3))
+	var wrong error
+	if q := r.quote(partOf(1000, 3)); !q.Turn || q.Estimate > int64(at(600)) {
+		wrong = fmt.Errorf("on idle nodes it waits: %v", q)
+	}
+	knownbug.Expect(t, "a Slurm job that waits for a licence", wrong)
+}

@@ -152,6 +152,20 @@ func TestABatchKeepsItsOrderWhileADependencyIsLookedFor(t *testing.T) {
 	}
 }
 
+func TestKnownAJobIsPassedThoughItsDependencyEndedLongAgo(t *testing.T) {
+	r := newRig(t)
+	news := func(n *wire.JobNews) { r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: n}}) }
+	news(&wire.JobNews{Probe: &wire.JobNews_Probe{From: 1, Job: 5000, Answered: true, Last: 5000}})
+	first := r.submit(after(spec("ann", 16, 60, 60), 5000))
+	r.submit(spec("ann", 16, 60, 60))
+	news(&wire.JobNews{End: &wire.JobNews_End{Job: 5000, State: tuttiv1.State_STATE_COMPLETED}})
+	var wrong error
+	if call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: first}).Job.Summary.State != tuttiv1.State_STATE_RUNNING {
+		wrong = errors.New("the later job took its nodes")
+	}
+	knownbug.Expect(t, "a dependency on another scheduler", wrong)
+}
+
 func TestKnownAKeyOfFormat3IgnoresTheBeginTime(t *testing.T) {
 	r, later := newRig(t), keyedSpec()
 	first := r.sendSpec(keyedSpec())
