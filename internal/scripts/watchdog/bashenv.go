@@ -3,6 +3,7 @@ package watchdog
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 )
 
@@ -18,10 +19,15 @@ if [[ ! -e $__tutti ]]; then :; elif [[ $- != *r* ]]; then ! builtin . "$__tutti
 unset __tutti
 `
 
+// homePrefix is left out of quotes, so that bash expands it.
+var homePrefix = regexp.MustCompile(`^~[\w.+-]*/`)
+
 func (h bashHook) write(commands string) error {
-	name := bourne.quote(h.users)
-	if strings.ContainsAny(h.users, "$`") {
-		name = `"` + h.users + `"` // Bash expands it so.
+	home := homePrefix.FindString(h.users)
+	rest := h.users[len(home):]
+	name := home + bourne.quote(rest)
+	if strings.ContainsAny(rest, "$`") {
+		name = home + `"` + rest + `"` // Bash expands it so.
 	}
 	text := fmt.Sprintf(mendPath, bourne.quote(commands)) + "\n" + h.restore() + "\n" + fmt.Sprintf(readAsBash, name)
 	return os.WriteFile(h.file, []byte(text), 0o600)

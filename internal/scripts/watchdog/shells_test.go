@@ -91,7 +91,7 @@ func shellCases(line string, full bool) (cases []shellCase) {
 			cases = append(cases, shellCase{line, profile, "$HOME/hook", file})
 		}
 	}
-	for _, name := range []string{"hook", "~/hook", "${HOME}/none", "$UNSET", "/", "true", "$(echo hook)", `it's "odd"`} {
+	for _, name := range []string{"hook", "~/hook", "~+/hook", "~nobody-here/hook", "${HOME}/none", "$UNSET", "/", "true", "$(echo hook)", `it's "odd"`} {
 		cases = append(cases, shellCase{line, ":", name, ":"}, shellCase{line, "set -e", name, failingLast})
 	}
 	return cases
