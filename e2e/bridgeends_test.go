@@ -171,15 +171,17 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 }
 
 func TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace(t *testing.T) {
+	const untilPreempted = "echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 0.2; done"
 	for name, test := range map[string]struct {
 		script string
 		again  bool
 		known  string
 	}{
-		"its step is killed":      {onSecondNode, true, ""},
-		"and the script goes on":  {onSecondNode + "; true", true, ""},
-		"after a step has failed": {"srun false\n" + onSecondNode + "; true", true, "a preempted piece that goes on"},
-		"it finishes in its own":  {"srun true; echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 0.2; done", false, ""},
+		"its step is killed":        {onSecondNode, true, ""},
+		"and the script goes on":    {onSecondNode + "; true", true, ""},
+		"after a step has failed":   {"srun false\n" + onSecondNode + "; true", true, "a preempted piece that goes on"},
+		"it finishes in its own":    {"srun true; " + untilPreempted, false, ""},
+		"after it has ended a step": {"srun -N1 -n1 sh -c 'kill $$'; " + untilPreempted, false, "a preempted piece that once ended a step"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")

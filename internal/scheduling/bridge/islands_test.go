@@ -78,3 +78,12 @@ func TestARangeBeginsAtTheFewestNodesThatAJobMayHave(t *testing.T) {
 		t.Errorf("the quote is %v", q)
 	}
 }
+
+func TestARangeBesideAnotherPieceGrowsPastNoIsland(t *testing.T) {
+	r, part := onIslands(t, [][]int32{{0, 1}, {2, 3}}), partOf(1000, 1)
+	part.Pieces[0].MaxNodes = 4
+	part.Pieces = append(part.Pieces, &tuttiv1.Piece{Cluster: "a", Nodes: 1})
+	if growth := r.quote(part).Growth; len(growth) == 0 || growth[0].Nodes[0] > 1 {
+		t.Errorf("it may grow by %v", growth)
+	}
+}

@@ -192,6 +192,9 @@ func (v *view) admit(spec *wire.Part) error {
 // growth returns how far a part's ranges may grow at each step, if the partition bounds any.
 func (v *view) growth(spec *wire.Part, steps []step) (all []*wire.Growth) {
 	most := func(piece *tuttiv1.Piece) int32 {
+		if v.Islands != nil && len(spec.Pieces) > 1 {
+			return min(piece.MaxNodes, v.least(piece)) // A step's room is that of all the pieces, and may be on any island.
+		}
 		return min(piece.MaxNodes, cmp.Or(int32(v.MaxNodes), piece.MaxNodes))
 	}
 	if !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return most(piece) < piece.MaxNodes || v.least(piece) > piece.Nodes }) {

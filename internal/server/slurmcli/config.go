@@ -131,7 +131,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	if !read.ByArrival {
 		read.AgeWeight, read.MaxAge, read.AgePeriod = all.number("PriorityWeightAge"), all.limit("PriorityMaxAge"), all.limit("PriorityCalcPeriod")
 	}
-	if all["SelectType"] == "select/cons_tres" {
+	if strings.HasPrefix(all["SelectType"], "select/cons_") {
 		read.MaxCPUs = int(partition.number("MaxCPUsPerNode"))
 	}
 	read.hasTree = all["TopologyPlugin"] == "topology/tree" && !strings.Contains(strings.ToLower(all["TopologyParam"]), "topooptional")

@@ -66,9 +66,11 @@ func TestEachObstacleIsNamed(t *testing.T) {
 func TestACapOnCPUsIsNamedIfItLeavesNoWholeNode(t *testing.T) {
 	const nodes = "NodeName=a CPUEfctv=6 CPUTot=8 Partitions=debug,batch\nNodeName=b CPUTot=16 Partitions=batch\nNodeName=c CPUTot=2 Partitions=debug\n"
 	for most, want := range map[string]int{"4": 1, "6": 0, "UNLIMITED": 0} {
-		read := parse(&Client{}, "SelectType = select/cons_tres", "MaxCPUsPerNode="+most+" "+usualPartition)
-		if read.checkCPUs(nodes); len(read.unusable) != want || len(read.Obstacles) != want {
-			t.Errorf("under %s the obstacles are %q", most, read.Obstacles)
+		for _, plugin := range []string{"cons_tres", "cons_res"} {
+			read := parse(&Client{}, "SelectType = select/"+plugin, "MaxCPUsPerNode="+most+" "+usualPartition)
+			if read.checkCPUs(nodes); len(read.unusable) != want || len(read.Obstacles) != want {
+				t.Errorf("under %s and %s the obstacles are %q", most, plugin, read.Obstacles)
+			}
 		}
 	}
 }

@@ -1,0 +1,10 @@
+# A piece that once ended a step with SIGTERM runs again after a preemption's notice
+
+**Found by** a tester, which is a model, on real processes, in reading the fix to bug 742, which caused it. The last release lets it complete.
+
+**Cause.** Slurm keeps only the worst status of all a job's steps, and not when it came. So an earlier SIGTERM of the script's own looks like the notice's.
+
+**Why it stays.** A reading from before the notice would tell them apart, but the notice comes unannounced, so every running piece would have to poll the controller. Undoing that fix would again call
+`srun work; date` completed when its tasks were killed, which takes far less to meet and lets dependents run on half a result. No code was tried.
+
+**Test.** A case of `TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace` is expected to fail.
