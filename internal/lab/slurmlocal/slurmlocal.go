@@ -35,8 +35,8 @@ const Controller = "slurmctld"
 const (
 	startTimeout = 90 * time.Second
 	poll         = 50 * time.Millisecond
-	// Its ports lie between those that sites take and those that jobs do.
-	firstPort, lastPort = 16000, 19000
+	// Its ports lie above those that sites, jobs and, by default, outgoing connections take.
+	firstPort, lastPort = 61000, 65000
 )
 
 // A Cluster has nodes named after it, from 1. It is for one goroutine, but for Run.
