@@ -149,10 +149,12 @@ func (x *ParentCounter) GetRestored() uint64 {
 
 // ParentSubmission is the part of an unfinished workflow that never changes.
 type ParentSubmission struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Spec          *tuttiv1.JobSpec       `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
-	Submitted     int64                  `protobuf:"varint,3,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Job       uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Spec      *tuttiv1.JobSpec       `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Submitted int64                  `protobuf:"varint,3,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	// HasSlack is unset if the row is from before format 5. Such a workflow may have been promised a gap with no room for slack.
+	HasSlack      bool `protobuf:"varint,4,opt,name=has_slack,json=hasSlack,proto3" json:"has_slack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -206,6 +208,13 @@ func (x *ParentSubmission) GetSubmitted() int64 {
 		return x.Submitted
 	}
 	return 0
+}
+
+func (x *ParentSubmission) GetHasSlack() bool {
+	if x != nil {
+		return x.HasSlack
+	}
+	return false
 }
 
 // ParentProgress is what the parent has decided about an unfinished workflow.
@@ -787,11 +796,12 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x01R\astretch\x12\x1a\n" +
-	"\brestored\x18< \x01(\x04R\brestored\"i\n" +
+	"\brestored\x18< \x01(\x04R\brestored\"\x86\x01\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
-	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\"\xcd\t\n" +
+	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
+	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xcd\t\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +

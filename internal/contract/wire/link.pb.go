@@ -722,6 +722,8 @@ type Part struct {
 	AtOnce bool `protobuf:"varint,82,opt,name=at_once,json=atOnce,proto3" json:"at_once,omitempty"`
 	// Limits has each piece's, if some are shorter than limit. A child may keep all for the longest.
 	Limits []int64 `protobuf:"varint,83,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	// Slack is how long before its hold would begin a part needs its nodes free, to be promised a start.
+	Slack int64 `protobuf:"varint,84,opt,name=slack,proto3" json:"slack,omitempty"`
 	// Booked marks a part that starts at begin or never, however far ahead. Its turn has come if it fits
 	// then, and its hold never yields. Without a hold it stays reserved from then, through any outage,
 	// until that time has passed, it is withdrawn, or a Watched comes in a session that has not mentioned it.
@@ -853,6 +855,13 @@ func (x *Part) GetLimits() []int64 {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Part) GetSlack() int64 {
+	if x != nil {
+		return x.Slack
+	}
+	return 0
 }
 
 func (x *Part) GetBooked() bool {
@@ -3198,7 +3207,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xa5\x03\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xbb\x03\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -3213,7 +3222,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\fcandidate_of\x18P \x01(\x04R\vcandidateOf\x12\x10\n" +
 	"\x03way\x18Q \x01(\rR\x03way\x12\x17\n" +
 	"\aat_once\x18R \x01(\bR\x06atOnce\x12\x16\n" +
-	"\x06limits\x18S \x03(\x03R\x06limits\x12\x16\n" +
+	"\x06limits\x18S \x03(\x03R\x06limits\x12\x14\n" +
+	"\x05slack\x18T \x01(\x03R\x05slack\x12\x16\n" +
 	"\x06booked\x18Z \x01(\bR\x06booked\x12\x1d\n" +
 	"\n" +
 	"no_requeue\x18n \x01(\bR\tnoRequeue\x12\x10\n" +

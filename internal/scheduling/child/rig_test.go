@@ -146,7 +146,7 @@ func (r *rig) want(id uint64, state string, start float64) {
 
 func (r *rig) partOf(job uint64, user string, nodes int32, limit time.Duration) *wire.Part {
 	return &wire.Part{
-		Job: job, User: user, Submitted: int64(r.host.Time), Limit: int64(limit),
+		Job: job, User: user, Submitted: int64(r.host.Time), Limit: int64(limit), Slack: int64(core.Slack),
 		Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: nodes}},
 	}
 }

@@ -64,6 +64,14 @@ func (b *bid) holdLength() time.Duration {
 	return b.part.link.holdLength(time.Duration(b.part.wire.Limit))
 }
 
+// slack is zero on a child with traits, which plans with none.
+func (b *bid) slack() time.Duration {
+	if b.part.link.traits != nil {
+		return 0
+	}
+	return time.Duration(b.part.wire.Slack)
+}
+
 // A change alters the room in one bid, for starts from a given time on.
 type change struct {
 	at   core.Time
@@ -88,7 +96,7 @@ func (b *bid) appendChanges(changes []change, index int, priority int32) []chang
 		if last == nil || last.start != hold.start || last.length != hold.length {
 			changes = append(changes,
 				change{hold.start.Add(-b.holdLength()) + 1, index, 0},
-				change{hold.start.Add(hold.length), index, 0})
+				change{hold.start.Add(hold.length + b.slack()), index, 0})
 		}
 		changes[len(changes)-2].room -= hold.nodes
 		changes[len(changes)-1].room += hold.nodes

@@ -18,7 +18,7 @@ func roomAt(b bid, start core.Time) (room int32) {
 		}
 	}
 	for hold := b.seen.next; hold != nil; hold = hold.next {
-		overlaps := hold.start < start.Add(b.holdLength()) && start < hold.start.Add(hold.length)
+		overlaps := hold.start < start.Add(b.holdLength()) && start.Add(-time.Duration(b.part.wire.Slack)) < hold.start.Add(hold.length)
 		if leftOut := hold.kept && hold.keptAs < b.quote.Serial; overlaps && !leftOut {
 			room -= hold.nodes
 		}
@@ -29,7 +29,7 @@ func roomAt(b bid, start core.Time) (room int32) {
 func randomBid(random *rand.Rand) bid {
 	seconds := func(n int) time.Duration { return time.Duration(random.IntN(n)) * time.Second }
 	b := bid{
-		part:  &part{link: &link{}, wire: &wire.Part{Limit: int64(seconds(20)), Pieces: []*tuttiv1.Piece{{Nodes: 1 + random.Int32N(4)}}}},
+		part:  &part{link: &link{}, wire: &wire.Part{Limit: int64(seconds(20)), Slack: int64(seconds(3)), Pieces: []*tuttiv1.Piece{{Nodes: 1 + random.Int32N(4)}}}},
 		quote: &wire.Quote{Serial: 5},
 		seen:  &sentHold{},
 	}

@@ -23,7 +23,7 @@ func (p host) NewID() uint64 {
 func (p host) LastID() uint64 { return core.JobID(core.ParentGroup, p.counter.Last) }
 
 func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time) {
-	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(submitted)}
+	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(submitted), HasSlack: true}
 	p.env.Put(core.NumberKey(submissionTable, id), submission)
 	w := p.admit(submission)
 	w.row = &rows.ParentProgress{Job: id, Attempt: jobspec.FirstAttempt(id, p.counter.Restored), Reserved: 1, Ticket: ticket}

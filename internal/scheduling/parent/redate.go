@@ -26,7 +26,7 @@ func (p *Parent) redate() {
 
 func (p *Parent) redateWorkflow(w *workflow, now core.Time) {
 	w.submitted = now
-	p.env.Put(core.NumberKey(submissionTable, w.id), &rows.ParentSubmission{Job: w.id, Spec: w.asked, Submitted: int64(now)})
+	p.env.Put(core.NumberKey(submissionTable, w.id), &rows.ParentSubmission{Job: w.id, Spec: w.asked, Submitted: int64(now), HasSlack: w.hasSlack})
 	for _, pt := range w.ways() {
 		pt.wire = proto.CloneOf(pt.wire)
 		pt.wire.Submitted = int64(now)

@@ -21,6 +21,7 @@ type workflow struct {
 	asked, spec *tuttiv1.JobSpec
 	menu        *menu
 	submitted   core.Time
+	hasSlack    bool
 	parts       []*part
 	// row changes only in a batch that calls save.
 	row *rows.ParentProgress
@@ -103,6 +104,10 @@ type partState struct {
 // splitParts groups a workflow's pieces by cluster.
 func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.Piece, submitted core.Time) []*part {
 	var parts []*part
+	slack := core.Slack
+	if len(pieces) == 1 || spec.Book {
+		slack = 0 // It cannot choose its start.
+	}
 	for index, piece := range pieces {
 		l := p.link(p.site.Cluster(piece.Cluster).Group)
 		i := slices.IndexFunc(parts, func(pt *part) bool { return pt.link == l })
@@ -117,6 +122,7 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.
 				Begin:      int64(core.TimeOf(spec.Begin)),
 				AtOnce:     len(pieces) == 1 && !spec.Book,
 				Booked:     spec.Book,
+				Slack:      int64(slack),
 				FixedStart: spec.FixedStart,
 				NoRequeue:  spec.NoRequeue,
 			}})
@@ -135,7 +141,7 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.
 
 // admit adds a workflow to the indexes. The caller gives it a row and shows it.
 func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
-	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted)}
+	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted), hasSlack: s.HasSlack}
 	w.menu = p.newMenu(w.id, w.asked, w.submitted)
 	if w.menu == nil {
 		w.parts = p.splitParts(w.id, w.asked, w.asked.Pieces, w.submitted)
@@ -156,6 +162,9 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	for _, pt := range w.ways() {
 		pt.link.workflows.add(w.id)
 		pt.session = pt.link.session
+		if !w.hasSlack {
+			pt.wire.Slack = 0
+		}
 		if w.menu != nil {
 			pt.link.ways[w.id] = append(pt.link.ways[w.id], pt)
 		}
