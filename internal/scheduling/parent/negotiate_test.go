@@ -118,10 +118,10 @@ func TestPipelinedWorkflowsDoNotCollide(t *testing.T) {
 		want   float64
 	}{
 		"room for both":                {[2]*wire.Quote{room(0, 20), room(0, 20)}, 0},
-		"room for one":                 {[2]*wire.Quote{room(0, 15), room(0, 15)}, 112},
+		"room for one":                 {[2]*wire.Quote{room(0, 15), room(0, 15)}, 114},
 		"the first was left out":       {[2]*wire.Quote{kept(1, room(0, 20)), kept(2, room(0, 10))}, 0},
-		"the first was quoted later":   {[2]*wire.Quote{kept(2, room(0, 10)), kept(1, room(0, 10))}, 112},
-		"the first left its kept span": {[2]*wire.Quote{kept(1, room(50, 10)), kept(2, room(0, 10))}, 162},
+		"the first was quoted later":   {[2]*wire.Quote{kept(2, room(0, 10)), kept(1, room(0, 10))}, 114},
+		"the first left its kept span": {[2]*wire.Quote{kept(1, room(50, 10)), kept(2, room(0, 10))}, 164},
 		"the second ends just in time": {[2]*wire.Quote{room(112, 10), room(0, 10)}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {

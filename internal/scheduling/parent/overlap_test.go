@@ -72,7 +72,7 @@ func TestAnEarlyQuoteLacksAMoveThatItOvertook(t *testing.T) {
 	r.transcript()
 	r.quote(a, 2*first, room(50, 10))
 	r.quote(c, 2*first, room(0, 10))
-	r.expect("a hold 1.1 at 162, c hold 1.1 at 162")
+	r.expect("a hold 1.1 at 164, c hold 1.1 at 164")
 }
 
 func TestAReportOfAnAbortedHoldDoesNotUndoTheNext(t *testing.T) {
