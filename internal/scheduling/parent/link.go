@@ -39,6 +39,8 @@ type link struct {
 	workflows idSet
 	// lastHold ends the chain of holds sent to this child. All up to lastGone have left the parent.
 	lastHold, lastGone *sentHold
+	// offers are in the order of their quotes.
+	offers []offer
 	// lastSerial is that of the latest quote that had one.
 	lastSerial uint64
 	// stalled holds the jobs that wait for this child's clock to be in step.

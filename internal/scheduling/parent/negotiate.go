@@ -13,6 +13,7 @@ import (
 // that already has a start, it is a move.
 type round struct {
 	*poll
+	precedence
 	// fallsBack is set if the round asks for the start from before a move, with no quotes.
 	fallsBack bool
 	// The rest is set once the holds are sent.
@@ -73,6 +74,7 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
 		b.part.hadTurn = b.part.hadTurn || b.quote.Turn
+		p.noteOffer(w, b)
 		p.weighSoon(w, r)
 	}
 	w.round = r
@@ -120,8 +122,12 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	} else if why != "" {
 		o.firm, o.reason = false, why
 	}
-	if o.firm && w.asked.FixedStart && w.rounds%maxRounds != 0 && soonerAsQuoted(r.bids, now, o.start) {
+	if o.firm && p.awaitsEarlier(w, r) {
+		return
+	}
+	if o.firm && w.rounds%maxRounds != 0 && (r.again || w.asked.FixedStart && soonerAsQuoted(r.bids, now, o.start)) {
 		// The holds that were sent since may be on other nodes, and no move would put that right. New quotes have them.
+		w.repeatLater()
 		p.endRound(w, false)
 		w.phase = due
 		return
@@ -145,7 +151,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 }
 
 func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
-	p.closePoll(r.poll)
+	p.closeQuotes(w, r)
 	// By now all that was saved or sent about w before the asks has been
 	// saved and heard, and any later change that bears on a hold drops the round. So a
 	// hold need wait for the disk only to reserve its revision. Nobody waits for a move.
@@ -288,7 +294,7 @@ func (p *Parent) witnessPromise(w *workflow) {
 func (p *Parent) endRound(w *workflow, apart bool) {
 	r := w.round
 	w.phase, w.round = idle, nil
-	p.closePoll(r.poll)
+	p.closeQuotes(w, r)
 	for i, b := range r.bids {
 		switch {
 		case r.holds != nil:

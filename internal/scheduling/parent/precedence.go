@@ -1,0 +1,91 @@
+package parent
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// A child quotes in order of rank, but keeps only each part's own earliest start. So the quotes of workflows that ask
+// together may all show the same room further on. They take it in the order of their quotes on the clusters that they share.
+
+// offerPatience is how long a round that lacks a quote keeps later ones waiting. A child keeps a quoted start for twice as long.
+const offerPatience = 500 * time.Millisecond
+
+// An offer is a quote whose turn has come, in a round for a first start that has yet to send holds.
+type offer struct {
+	w     *workflow
+	until core.Time
+}
+
+// precedence is a round's standing among those with offers.
+type precedence struct {
+	// awaited is the round that it last waited for, and followers have waited for it.
+	awaited   *round
+	followers []*workflow
+	// again is set if an earlier one is asking afresh, and so must this.
+	again bool
+}
+
+func (p *Parent) noteOffer(w *workflow, b *bid) {
+	if l := b.part.link; b.quote.Turn && !w.decided() && l.offerOf(w) < 0 {
+		l.offers = append(l.offers, offer{w, p.env.Now().Add(offerPatience)})
+	}
+}
+
+func (l *link) offerOf(w *workflow) int {
+	return slices.IndexFunc(l.offers, func(o offer) bool { return o.w == w })
+}
+
+// awaitsEarlier reports whether w must leave the first choice to another. If so, it is woken when that may have changed.
+func (p *Parent) awaitsEarlier(w *workflow, r *round) bool {
+	r.awaited = nil
+	for _, b := range r.bids {
+		l := b.part.link
+		for _, o := range slices.Backward(l.offers[:max(0, l.offerOf(w))]) {
+			if o.w.spec.Priority >= w.spec.Priority && !o.w.round.awaits(r) && !p.reached(w, o.until) {
+				r.awaited = o.w.round
+				r.awaited.followers = append(r.awaited.followers, w)
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// awaits follows a chain of waits. Two clusters may quote in opposite orders.
+func (r *round) awaits(other *round) bool {
+	for r != nil && r != other {
+		r = r.awaited
+	}
+	return r != nil
+}
+
+// repeatLater has the rounds that were quoted after w's ask again behind it.
+func (w *workflow) repeatLater() {
+	for _, b := range w.round.bids {
+		if l := b.part.link; l.offerOf(w) >= 0 {
+			for _, o := range l.offers[l.offerOf(w)+1:] {
+				o.w.round.again = o.w.round.again || o.w.spec.Priority <= w.spec.Priority
+			}
+		}
+	}
+}
+
+// closeQuotes follows the last use of a round's quotes.
+func (p *Parent) closeQuotes(w *workflow, r *round) {
+	p.closePoll(r.poll)
+	for _, b := range r.bids {
+		l := b.part.link
+		if i := l.offerOf(w); i >= 0 {
+			l.offers = slices.Delete(l.offers, i, i+1)
+		}
+	}
+	for _, follower := range r.followers {
+		if p.live[follower.id] == follower {
+			p.wake(follower)
+		}
+	}
+	r.precedence = precedence{}
+}
