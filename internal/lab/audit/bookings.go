@@ -3,6 +3,7 @@ package audit
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"tutti/internal/lab/record"
 )
@@ -22,14 +23,27 @@ func (h *history) granted(j *job) bool {
 			!h.drainedBeforeRefusal(j)
 }
 
-// drainedBeforeRefusal reports whether a booking was refused, and a drain or window that bears on it may have
-// taken effect while its owner waited for that answer.
+// drainedBeforeRefusal reports whether a booking was refused, and lost a hold to a drain or window that
+// was asked for while its owner waited for that answer.
 func (h *history) drainedBeforeRefusal(j *job) bool {
 	start := *j.submit.Begin
 	return j.submit.Answer == record.Refused && slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
-		meanwhile := u.Sent <= j.submit.Replied && (u.Answer == record.Unknown || u.Replied >= j.sent())
-		return meanwhile && slices.Contains(j.groups(), u.Cluster) && h.takesNodes(u, j.sent(), start+window+j.submit.Limit+cleanUp)
+		doneBy := u.Replied
+		if u.Answer == record.Unknown {
+			doneBy += lag
+		}
+		return u.Sent <= j.submit.Replied && doneBy >= j.sent() && h.takesNodes(u, j.sent(), start+window+j.submit.Limit+cleanUp) &&
+			slices.ContainsFunc(j.holds, func(hold *record.Hold) bool { return releasedFor(hold, u, doneBy) })
 	})
+}
+
+// releasedFor reports whether a hold was given up for a drain or window, while that may have been taking effect.
+func releasedFor(hold *record.Hold, u record.Upkeep, doneBy float64) bool {
+	cause, at := "drained", or(hold.Released, never)
+	if u.Drain == "" {
+		cause = "maintenance window"
+	}
+	return hold.Cluster == u.Cluster && u.Sent-blur <= at && at <= doneBy+blur && strings.Contains(hold.Reason, cause)
 }
 
 // onlyRefused reports whether all that is left of a booking is its refusal, which the history keeps for retries.
