@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -129,6 +130,16 @@ func TestAFailureExplainsOnlyTheKillsAfterIt(t *testing.T) {
 	r = newRig()
 	r.share(1, 10, 30.5, wire.Outcome_OUTCOME_KILLED_ALONE)
 	r.share(2, 10, 30.25, wire.Outcome_OUTCOME_FAILED)
+	expect(t, r.finish(), "run", "id:w,attempt:1,cluster:basalt,nodes:basalt[0001-0002],start:10,end:30.5,outcome:failed,piece:0,count:2")
+}
+
+func TestAFailureThatIsSlowToClearStillExplainsAKill(t *testing.T) {
+	r := newRig()
+	r.share(1, 10, 30.25, wire.Outcome_OUTCOME_KILLED_ALONE)
+	r.share(2, 10, 0, 0)
+	r.see(wire.Witness_KIND_RUN_ENDED, 30.5, &wire.Witness{
+		Group: basalt, Agent: 2, Nodes: "basalt0002", Outcome: wire.Outcome_OUTCOME_FAILED, Clearing: int64(time.Second / 2),
+	})
 	expect(t, r.finish(), "run", "id:w,attempt:1,cluster:basalt,nodes:basalt[0001-0002],start:10,end:30.5,outcome:failed,piece:0,count:2")
 }
 

@@ -23,8 +23,10 @@ type share struct {
 	nodes        string
 	// end is Never while it runs.
 	start, end core.Time
-	outcome    string
-	frozen     []Freeze
+	// stopped is when its outcome was settled, if it has ended by itself or on an order.
+	stopped core.Time
+	outcome string
+	frozen  []Freeze
 	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
 	freeFrom, freeUntil float64
 }
@@ -33,7 +35,7 @@ func (s *share) isFrozen() bool { return len(s.frozen) > 0 && s.frozen[len(s.fro
 
 // killedBefore reports whether s was killed before another share failed, which therefore does not explain it.
 func (s *share) killedBefore(other *share) bool {
-	return s.outcome == KilledAlone && other.outcome == Failed && s.end < other.end
+	return s.outcome == KilledAlone && other.outcome == Failed && s.stopped < other.stopped
 }
 
 // outcomes lists each word before those that it explains: when one agent loses a
@@ -60,7 +62,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
 			if s := latest[key]; s == nil || s.end < at {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1)}
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, core.Never, Running, nil, math.Inf(-1), math.Inf(1)}
 				shares = append(shares, latest[key])
 			}
 		case wire.Witness_KIND_RUN_FROZEN:
@@ -73,7 +75,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 			}
 		case wire.Witness_KIND_RUN_ENDED:
 			if s := latest[key]; s != nil && s.end == core.Never {
-				s.end, s.outcome = at, cmp.Or(outcomeWords[w.Outcome], KilledAlone)
+				s.end, s.stopped, s.outcome = at, at-core.Time(w.Clearing), cmp.Or(outcomeWords[w.Outcome], KilledAlone)
 			}
 		}
 	}
