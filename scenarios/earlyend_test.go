@@ -3,6 +3,7 @@ package scenarios
 import (
 	"testing"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/lab/trace"
 )
 
@@ -21,6 +22,9 @@ func TestANarrowJobDoesNotTakeTheFirstNodesOfAnEarlyEnd(t *testing.T) {
 					s.send(3, job("low", "cy", hour, on("a", 2)))
 					if runtime == hour {
 						s.send(20, &trace.Line{Cancel: "first"})
+					}
+					if len(wide) > 1 {
+						s.wantAt(10, "wide", tuttiv1.State_STATE_PROMISED)
 					}
 					s.wantAt(23, "wide", running)
 					s.wantAt(40, "low", pending)
