@@ -153,6 +153,8 @@ func (r *ranking) check(after string) (lost int) {
 			fail("a hold delays a higher priority")
 		case s.State == tuttiv1.State_STATE_PROMISED && was == nil && s.Start > start+1:
 			fail("a new workflow was promised a start behind a lower priority")
+		case s.State == tuttiv1.State_STATE_PROMISED && was == nil && s.Start < start-1 && start > now:
+			fail("a new workflow was promised a start with no slack")
 		case s.State == tuttiv1.State_STATE_PROMISED && r.rested && !job.Spec.FixedStart && s.Start-start > (s.Start-now)/10+6:
 			fail("a promise has not moved")
 		case s.State == tuttiv1.State_STATE_PROMISED:
