@@ -258,3 +258,13 @@ func TestAnAlternativeDoesNotPutItsWorkflowBehindALaterJob(t *testing.T) {
 	}
 	s.finish(30)
 }
+
+func TestAChoiceThatIsMadeInAnOutageIsMadeAgainSoonAfterIt(t *testing.T) {
+	s := replicated(t)
+	s.send(0, job("short", "zed", 600, on("a", 4)))
+	s.send(0, job("long", "zed", 10*day, on("b", 8)))
+	s.send(5, fault(trace.Kill, "a", trace.AllReplicas, 3))
+	s.send(6, ranked(5, job("high", "ann", 600, either(on("a", 8), on("b", 8)))))
+	s.send(18, job("low", "bob", day, on("a", 4)))
+	s.wantAt(22, "low", pending)
+}

@@ -67,7 +67,7 @@ func (p *Parent) reconsider(w *workflow) {
 	start, known := p.startOf(m.present)
 	if first, at := p.earliest(m.combinations); first != nil && first != best && known && worthMoving(p.env.Now(), start, at) {
 		rest := settleFor
-		if start == core.Never {
+		if start == core.Never || first.passedUnseen {
 			rest = retryPause
 		}
 		if p.reached(w, m.changed.Add(rest)) {
@@ -78,7 +78,7 @@ func (p *Parent) reconsider(w *workflow) {
 	if best == m.present && slices.EqualFunc(w.row.Chosen, best.pieces, sameRange) {
 		return
 	}
-	m.changed = p.env.Now()
+	p.noteChoice(m)
 	before := w.parts
 	p.take(w, best.pieces)
 	for _, pt := range w.parts {
@@ -89,6 +89,15 @@ func (p *Parent) reconsider(w *workflow) {
 		}
 	}
 	p.aim(w)
+}
+
+// noteChoice goes with taking a combination for the reserved start.
+func (p *Parent) noteChoice(m *menu) {
+	m.changed = p.env.Now()
+	for _, c := range m.combinations {
+		start, known := p.startOf(c)
+		c.passedUnseen = !known || start == core.Never || closedLink(c.parts) != nil
+	}
 }
 
 // partsToAsk returns the parts for which a round is called for, or nil.
@@ -117,7 +126,7 @@ func (p *Parent) partsToAsk(w *workflow) []*part {
 	}
 	if w.row.Chosen == nil {
 		best, _ := p.earliest(m.combinations)
-		m.changed = p.env.Now()
+		p.noteChoice(m)
 		p.take(w, cmp.Or(best, m.present).pieces)
 	}
 	if ready == nil || w.phase == due && p.reachable(w, w.parts) {

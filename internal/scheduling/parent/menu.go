@@ -37,6 +37,8 @@ type combination struct {
 	expires core.Time
 	// refusal says why it can never run, if a child has said so.
 	refusal string
+	// passedUnseen is set if it had no known start when the present one was taken, as in an outage.
+	passedUnseen bool
 }
 
 // candidacy is what a part has to do with a menu.
