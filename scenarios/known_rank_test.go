@@ -93,3 +93,17 @@ func TestKnownABookingIsRefusedForAnotherThatIsRefusedToo(t *testing.T) {
 	listed := ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs
 	knownbug.Expect(t, "bookings that are made at one moment", errorIf(len(listed) == 0, "both were refused, though a is empty"))
 }
+
+// The first workflow's turn has not come on b. Its joint start is known only after the next survey.
+func TestKnownAWorkflowPassesOneThatWasLetInWithIt(t *testing.T) {
+	s := replicated(t)
+	s.send(0, job("busy", "zed", 10*hour, on("b", 8)))
+	s.send(0, job("gate", "zed", 20, on("a", 1)))
+	s.send(0.5, job("other", "zed", 9*hour, on("c", 8)))
+	s.send(1, ranked(5, job("ahead", "zed", 2*hour, on("b", 8))))
+	after := trace.Gates{AfterOK: []string{"gate"}}
+	s.send(2, gated(job("first", "ann", hour, on("a", 8), on("b", 8)), after))
+	s.send(3, gated(job("later", "ann", day, on("a", 8), on("c", 8)), after))
+	s.RunUntil(40)
+	knownbug.Expect(t, "a joint start that is not known yet", errorIf(s.get("later").Summary.Start < s.get("first").Summary.Start, "the later one has taken its start"))
+}
