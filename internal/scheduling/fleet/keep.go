@@ -72,11 +72,16 @@ func (r *Run) countedUntil() core.Time {
 
 // keptForRest has the nodes of a run come free together, if all are in touch.
 func (r *Run) keptForRest() core.Time {
-	status := r.Status
-	if status.Started == 0 || status.Silence != nil || r.size() == len(r.kept) {
+	status, patience := r.Status, restPatience
+	switch {
+	case status.Started == 0 || r.size() == len(r.kept):
+		return 0
+	case status.Silence.GetAwaited():
+		patience += reconnect // Only the leader is new.
+	case status.Silence != nil && r.unknownUntil == 0:
 		return 0
 	}
-	return min(r.countedUntil(), cmp.Or(core.Time(status.Stopped), r.lastEnd).Add(restPatience))
+	return min(r.countedUntil(), cmp.Or(core.Time(status.Stopped), r.lastEnd).Add(patience))
 }
 
 func (r *Run) keptForRequeue() core.Time {

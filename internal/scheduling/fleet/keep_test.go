@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -192,4 +193,34 @@ func TestAKeptNodeThatWasWrittenOffIsFreeOnlyOnceItsAgentSaysSo(t *testing.T) {
 	w.wantNodes(2, 2)
 	report(nil, wire.ShareState_PHASE_ENDED)
 	w.wantNodes(4, 0)
+}
+
+// The second machine's tasks take their grace, and its agent is the later to find the new leader.
+func TestTheNodesOfAStoppingRunWaitForEachOtherThroughAFailover(t *testing.T) {
+	for _, c := range []struct{ leaderless, awaited time.Duration }{{0, 0}, {0, time.Second}, {4500 * time.Millisecond, time.Second}} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		actors := withActors(w)
+		plot{limit: time.Hour}.begin(w, actors)
+		actors[1].grace, actors[1].busy = core.KillGrace, true
+		wantFree := func(want int32) {
+			t.Helper()
+			if free := w.fleet.Free()[0]; free != want {
+				t.Errorf("%+v: %d nodes are free, want %d", c, free, want)
+			}
+		}
+		w.pass(time.Second)
+		w.kill(job1)
+		w.pass(time.Second)
+		w.now = w.now.Add(c.leaderless)
+		w.failOver()
+		w.connect(w.hosts[0])
+		w.pass(c.awaited + moment)
+		wantFree(0)
+		w.connect(w.hosts[1])
+		if w.pass(time.Second); c.leaderless == 0 {
+			wantFree(0)
+		}
+		w.pass(4 * time.Second)
+		wantFree(2)
+	}
 }
