@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"tutti/internal/contract/knownbug"
@@ -54,4 +55,47 @@ func TestAWorkflowFromAFastParentKeepsItsPlace(t *testing.T) {
 	if earlier > later {
 		t.Errorf("it is dated %.0f s after a later one", earlier-later)
 	}
+}
+
+// fastPair has five groups, of which the parent and a are back first with clocks that are a day fast. It sends
+// a job, a workflow and a job, so many seconds apart, and reports whether they are dated in that order once the clocks are right.
+func fastPair(t *testing.T, apart float64) bool {
+	s := stageWith(t, []string{"a", "b", "c", "d"}, 8, sim.Options{Full: true})
+	for _, group := range []string{parent, "a", "b", "c", "d"} {
+		skew := fault(trace.Skew, group, trace.WholeCluster, hour)
+		skew.By = day
+		switch group {
+		case parent:
+			skew.Who = trace.AllReplicas
+			fallthrough
+		case "a":
+			s.send(5, fault(sim.PowerCut, group, skew.Who, 5))
+			s.send(6, skew)
+		default:
+			s.send(5, fault(sim.PowerCut, group, skew.Who, 90))
+		}
+	}
+	s.send(40, job("busy", "zed", hour, on("a", 8)))
+	s.send(45, job("before", "ann", hour, on("a", 8)))
+	s.send(45+apart, job("w", "ann", hour, on("a", 8), on("b", 8)))
+	s.send(45+2*apart, job("after", "ann", hour, on("a", 8)))
+	s.RunUntil(200)
+	var dates []float64
+	for _, id := range []string{"before", "w", "after"} {
+		dates = append(dates, s.get(id).Summary.Submitted-s.Zero().Seconds())
+	}
+	if slices.Max(dates) > 200 {
+		t.Fatal("the clocks were not put right")
+	}
+	return slices.IsSorted(dates)
+}
+
+func TestAWorkflowKeepsItsPlaceAmongJobsWhenFastClocksArePutRight(t *testing.T) {
+	if !fastPair(t, 4) {
+		t.Error("they are out of order")
+	}
+}
+
+func TestKnownAWorkflowAndAJobThatCameTogetherUnderFastClocksSwap(t *testing.T) {
+	knownbug.Expect(t, "a scheduler that boots with fast clocks", errorIf(!fastPair(t, 0.1), "they are out of order"))
 }

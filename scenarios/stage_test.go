@@ -36,9 +36,13 @@ type stage struct {
 
 // newStage gives each cluster the nodes, shared among four agents.
 func newStage(t *testing.T, nodes int, options sim.Options, backlog ...*trace.Line) *stage {
+	return stageWith(t, groups[1:], nodes, options, backlog...)
+}
+
+func stageWith(t *testing.T, clusters []string, nodes int, options sim.Options, backlog ...*trace.Line) *stage {
 	t.Parallel()
 	text := "name = 'stage'\n"
-	for _, name := range groups[1:] {
+	for _, name := range clusters {
 		text += fmt.Sprintf("[[cluster]]\nname = '%[1]s'\nnodes_per_agent = %[2]d\n"+
 			"[[cluster.nodes]]\nnames = '%[1]s[1-%[3]d]'\ncpus = 1\nmemory = '1G'\n", name, nodes/4, nodes)
 	}

@@ -91,7 +91,10 @@ type ParentCounter struct {
 	// Stretch is the calibration of workflows' bounds. It is here to be saved with every submission.
 	Stretch float64 `protobuf:"fixed64,2,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	// Restored is what last was in the latest backup to be restored.
-	Restored      uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Watched is the last time that a leader saw by a clock that was only a guess, and steady since when that had not jumped.
+	Watched       int64 `protobuf:"varint,61,opt,name=watched,proto3" json:"watched,omitempty"`
+	Steady        int64 `protobuf:"varint,62,opt,name=steady,proto3" json:"steady,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +146,20 @@ func (x *ParentCounter) GetStretch() float64 {
 func (x *ParentCounter) GetRestored() uint64 {
 	if x != nil {
 		return x.Restored
+	}
+	return 0
+}
+
+func (x *ParentCounter) GetWatched() int64 {
+	if x != nil {
+		return x.Watched
+	}
+	return 0
+}
+
+func (x *ParentCounter) GetSteady() int64 {
+	if x != nil {
+		return x.Steady
 	}
 	return 0
 }
@@ -792,11 +809,13 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"Y\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x8b\x01\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x01R\astretch\x12\x1a\n" +
-	"\brestored\x18< \x01(\x04R\brestored\"\x86\x01\n" +
+	"\brestored\x18< \x01(\x04R\brestored\x12\x18\n" +
+	"\awatched\x18= \x01(\x03R\awatched\x12\x16\n" +
+	"\x06steady\x18> \x01(\x03R\x06steady\"\x86\x01\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +

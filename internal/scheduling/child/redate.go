@@ -13,8 +13,8 @@ import (
 
 // redateJobs moves submissions back with the clock. None ends up after its job's start or a later submission,
 // and ids keep in order those that come out equal.
-func (c *Child) redateJobs(setback fleet.Setback) {
-	if setback.Back == 0 && c.loaded.lastSubmitted <= c.env.Now().Add(fleet.LeastJump) || c.env.Guessing() {
+func (c *Child) redateJobs(setback core.Setback) {
+	if setback.Back == 0 && c.loaded.lastSubmitted <= c.env.Now().Add(core.LeastJump) || c.env.Guessing() {
 		return
 	}
 	var jobs []*job
@@ -46,7 +46,7 @@ func (c *Child) redateSubmission(j *job, latest core.Time) {
 	c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
 }
 
-func (c *Child) redateHistory(j *job, setback fleet.Setback) {
+func (c *Child) redateHistory(j *job, setback core.Setback) {
 	for _, event := range j.row.History {
 		for _, seconds := range []*float64{&event.At, &event.Ended} {
 			if was := core.TimeOf(*seconds); setback.Date(was) != was {
@@ -64,7 +64,7 @@ func (c *Child) restoreUsage(row *rows.ChildUsage, now core.Time) {
 	if c.env.Guessing() {
 		c.occupancy.sure[member] = cmp.Or(row.Sure, row)
 	}
-	if at <= now.Add(fleet.LeastJump) {
+	if at <= now.Add(core.LeastJump) {
 		tree.Restore(member, row.NodeSeconds, min(now, at))
 		return
 	}
@@ -76,7 +76,7 @@ func (c *Child) restoreUsage(row *rows.ChildUsage, now core.Time) {
 
 // redateLaunch follows the fleet, which has done the same for the job's run.
 func (c *Child) redateLaunch(j *job, run *fleet.Run) {
-	if until := int64(run.Start()) + j.Length; until < j.row.Until-int64(fleet.LeastJump) {
+	if until := int64(run.Start()) + j.Length; until < j.row.Until-int64(core.LeastJump) {
 		j.row.Until, j.row.Run.Started = until, min(j.row.Run.Started, int64(run.Start()))
 		c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
 	}

@@ -1,50 +1,13 @@
 package fleet
 
 import (
-	"cmp"
-	"time"
-
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
-// A group that boots alone may guess a time that is far ahead, and be put right later. What it saved meanwhile then lies
-// in the future. The record of hearing says how far back the clock has gone at least, and which times it concerns.
-// So those come out at most a few seconds late, which is safe for a fence.
-
-// LeastJump is more than the clocks of a group's leaders differ by without a jump.
-const LeastJump = time.Second
-
-// A Setback is what a new leader knows of such a jump.
-type Setback struct {
-	// Back is zero if there is no record of one. It concerns the times from steady on.
-	Back        time.Duration
-	steady, now core.Time
-}
-
-// Date returns what a saved time is by the present clock, at the latest.
-func (s Setback) Date(t core.Time) core.Time {
-	if t >= s.steady {
-		t = t.Add(-s.Back)
-	}
-	return min(t, s.now)
-}
-
-// Move applies Date to times in a row.
-func (s Setback) Move(times ...*int64) {
-	for _, t := range times {
-		*t = int64(s.Date(core.Time(*t)))
-	}
-}
-
 // Setback must be called before Start, which brings the record up to date.
-func (f *Fleet) Setback() Setback {
-	now, record := f.env.Now(), f.hearing.row
-	s := Setback{Back: core.Time(record.Watched).Sub(now), steady: cmp.Or(core.Time(record.Steady), now), now: now}
-	if s.Back < LeastJump {
-		s.Back = 0
-	}
-	return s
+func (f *Fleet) Setback() core.Setback {
+	return core.SetbackOf(core.Time(f.hearing.row.Watched), core.Time(f.hearing.row.Steady), f.env.Now())
 }
 
 // redate moves the saved times of ordinary jobs' runs back with the clock. No workflow starts by a clock that is out of step.
@@ -53,9 +16,9 @@ func (f *Fleet) redate() {
 		return // It may be this clock that is wrong.
 	}
 	setback, record := f.Setback(), f.hearing.row
-	now, back, move := int64(setback.now), setback.Back, setback.Move
+	now, back, move := int64(f.env.Now()), setback.Back, setback.Move
 	for _, r := range f.loaded {
-		if !r.leased() && (back > 0 || r.row.Start > now+int64(LeastJump)) {
+		if !r.leased() && (back > 0 || r.row.Start > now+int64(core.LeastJump)) {
 			f.redateRun(r, move)
 		}
 	}

@@ -188,6 +188,7 @@ func (p *Parent) loadProgress(value []byte) error {
 func (p *Parent) Start() {
 	p.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
 	p.redate()
+	p.watchGuess()
 	for _, l := range p.links {
 		l.closedAt = p.env.Now()
 		p.expect(l)
