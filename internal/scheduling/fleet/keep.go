@@ -76,8 +76,8 @@ func (r *Run) keptForRest() core.Time {
 	switch {
 	case status.Started == 0 || r.size() == len(r.kept):
 		return 0
-	case status.Silence.GetAwaited():
-		patience += reconnect // Only the leader is new.
+	case status.Silence != nil && status.Silence.Nodes == "":
+		patience += reconnect // No machine is known to be silent: the leader is new.
 	case status.Silence != nil && r.unknownUntil == 0:
 		return 0
 	}
