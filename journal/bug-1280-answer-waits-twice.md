@@ -11,7 +11,8 @@ The long wait stays where the short one would only say `unknown` of healthy work
 
 **Turned down.** To count the wait from the launch would not help a listing, which went on to wait for the agents' other jobs.
 
-**Test.** `TestANewLeaderKeepsNoAnswerBackForAnAgentThatWasJustHeard`.
+**Test.** `TestANewLeaderKeepsNoAnswerBackForAnAgentThatWasJustHeard`. On real processes, with a paused agent and a killed leader, a listing took 2.5 s before and 1.4 s now.
+Two reruns of the check on four crowded cores decided nothing: both failed this rule, and even their own faults came up to 1.7 s late.
 
 **Cost.** A job that ended during the election may be shown as running until its agent finds the leader, within the 5 s that news may take.
 
