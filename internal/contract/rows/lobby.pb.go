@@ -94,8 +94,10 @@ type Ticket struct {
 	Outside tuttiv1.Cause `protobuf:"varint,5,opt,name=outside,proto3,enum=tutti.v1.Cause" json:"outside,omitempty"`
 	// Tries counts those that came to nothing since the job was last released, and
 	// last_try says how the latest ended.
-	Tries         uint32 `protobuf:"varint,70,opt,name=tries,proto3" json:"tries,omitempty"`
-	LastTry       string `protobuf:"bytes,71,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`
+	Tries   uint32 `protobuf:"varint,70,opt,name=tries,proto3" json:"tries,omitempty"`
+	LastTry string `protobuf:"bytes,71,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`
+	// Tries is 0 while the job may have completed. TriesBefore has what it was.
+	TriesBefore   uint32 `protobuf:"varint,72,opt,name=tries_before,json=triesBefore,proto3" json:"tries_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,13 @@ func (x *Ticket) GetLastTry() string {
 		return x.LastTry
 	}
 	return ""
+}
+
+func (x *Ticket) GetTriesBefore() uint32 {
+	if x != nil {
+		return x.TriesBefore
+	}
+	return 0
 }
 
 // LobbyArray is what changes about an array. Its spec has a row of its own.
@@ -500,7 +509,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xe1\x01\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x84\x02\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -508,7 +517,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12)\n" +
 	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12\x14\n" +
 	"\x05tries\x18F \x01(\rR\x05tries\x12\x19\n" +
-	"\blast_try\x18G \x01(\tR\alastTry\"\xea\x01\n" +
+	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
+	"\ftries_before\x18H \x01(\rR\vtriesBefore\"\xea\x01\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +

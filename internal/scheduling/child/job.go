@@ -192,10 +192,12 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	// Its end has asked for no pass if its nodes were all drained.
 	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
-	if doubt := doubtAbout(row); doubt != "" {
-		c.lobby.Untold(j.ID, doubt)
-	} else if jobspec.CostsTry(status) {
+	doubt := doubtAbout(row)
+	if jobspec.CostsTry(status) && doubt != jobspec.CompletedInDoubt {
 		c.lobby.LostTry(j.ID, lossOf(status), jobspec.RanFor(status))
+	}
+	if doubt != "" {
+		c.lobby.Untold(j.ID, doubt)
 	}
 }
 

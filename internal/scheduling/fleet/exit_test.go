@@ -163,6 +163,14 @@ func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
 		"the leader changes":           {3 * time.Second, func(w *world) { w.failOver(); w.connect(w.hosts[0]) }, true},
 		"the script was still running": {10 * time.Minute, func(*world) {}, false},
 		"the machine has restarted":    {3 * time.Second, func(w *world) { w.restart(w.hosts[1]); w.connect(w.hosts[1]) }, false},
+		"the machine is replaced after its fence, and the leader changes": {3 * time.Second, func(w *world) {
+			w.pass(13 * time.Minute)
+			w.restart(w.hosts[1])
+			w.hosts[1].agent.SetMachine(1)
+			w.connect(w.hosts[1])
+			w.failOver()
+			w.connectAll()
+		}, true},
 		"it is declared dead, and the leader changes": {3 * time.Second, func(w *world) {
 			w.do(func(f *Fleet) { _ = f.DeclareDead([]int32{1}) })
 			w.failOver()
@@ -184,5 +192,21 @@ func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
 				t.Errorf("it is %v", got)
 			}
 		})
+	}
+}
+
+func TestAScriptThatExitsAfterItsMachinesWereGivenUpMayHaveCompleted(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Hour, exit: 4 * time.Minute}.begin(w, actors)
+	w.pass(2 * time.Second)
+	actors[1].dead = true
+	w.cut(w.hosts[0])
+	w.cut(w.hosts[1])
+	w.pass(5 * time.Minute)
+	w.connect(w.hosts[0])
+	w.pass(10 * time.Second)
+	if got := w.status(job1); got.IfAlive.GetOutcome() != completed {
+		t.Errorf("it is %v", got)
 	}
 }

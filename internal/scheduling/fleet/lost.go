@@ -106,7 +106,8 @@ func (s *share) atBest() *wire.End {
 	if s.row.Dead {
 		return s.row.Presumed
 	}
-	at := max(s.row.Presumed.At, s.row.GivenUp+int64(jobspec.Simultaneous))
+	// Nothing has told it of the give-up, so it may have lasted until its fence, which is sooner than this.
+	at := max(s.row.Presumed.At, s.row.GivenUp+int64(time.Hour))
 	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: at}
 }
 
@@ -195,8 +196,8 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 		case states[s.row.Id] != nil:
 			f.killLost(s)
 			continue
-		case s.leftBehind() && s.row.Fence != 0:
-			continue
+		case s.leftBehind() && (s.row.Fence != 0 || s.run.Status.IfAlive != nil):
+			continue // Its agent knows nothing of it, so whether it lasted stays in doubt.
 		case s.neverOrdered():
 			f.noteUnstarted(s, f.tooLate(), false)
 		default:

@@ -51,7 +51,7 @@ func (l *Lobby) saveTries(id uint64, t *rows.Ticket) {
 func (l *Lobby) Untold(id uint64, how string) {
 	job, _ := l.host.Live(id)
 	t := revised(job.Ticket)
-	t.Tries, t.LastTry = 0, how
+	t.Tries, t.TriesBefore, t.LastTry = 0, max(t.Tries, t.TriesBefore), how
 	if t.Hold == 0 {
 		l.holdAfterTry(id, t, "held, since it may have completed")
 	}
@@ -69,22 +69,26 @@ func (l *Lobby) FollowDoubt(id uint64, was, is string) {
 	}
 }
 
-// endDoubt undoes Untold, once it is known that the job must run again. A person's hold stands.
+// endDoubt undoes Untold, once it is known that the job must run again. A person's hold stands, and so does one for its tries.
 func (l *Lobby) endDoubt(id uint64) {
 	job, ok := l.changeable(id)
 	if !ok || !untold(job.Ticket) {
 		return
 	}
-	if job.Ticket.Hold != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
-		t := revised(job.Ticket)
-		t.LastTry = ""
-		l.host.SetTicket(id, t)
-		return
+	tries := job.Ticket.TriesBefore
+	if job.Ticket.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES && tries < MaxTries {
+		if l.env.Witnessing() {
+			l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_RELEASED, Job: id})
+		}
+		l.setHold(id, 0, "its scheduler, since its work is known not to be whole")
+		job, _ = l.host.Live(id)
 	}
-	if l.env.Witnessing() {
-		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_RELEASED, Job: id})
+	t := revised(job.Ticket)
+	t.Tries, t.TriesBefore, t.LastTry = tries, 0, ""
+	if tries > 0 {
+		t.LastTry = "it lost a node"
 	}
-	l.setHold(id, 0, "its scheduler, since its work is known not to be whole")
+	l.host.SetTicket(id, t)
 }
 
 func untold(t *rows.Ticket) bool { return t.GetTries() == 0 && t.GetLastTry() != "" }

@@ -126,7 +126,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
 	t.Hold = hold
 	if hold == 0 {
-		t.Tries, t.LastTry = 0, ""
+		t.Tries, t.TriesBefore, t.LastTry = 0, 0, ""
 		l.host.Note(id, "released by "+by)
 	} else {
 		l.host.Note(id, "held by "+by)

@@ -527,3 +527,19 @@ func TestAWorkflowThatHasCompletedUnlessASilentMachineFailedWaitsForWordOfThat(t
 		})
 	}
 }
+
+func TestADoubtThatEndsAsALossKeepsItsTry(t *testing.T) {
+	r := scriptsGoing(t, false)
+	lost := doubtful()
+	lost.Pieces[0].CostsTry = true
+	r.until(230)
+	r.report(a, lost)
+	r.report(b, stopped(b, completed, 102, 0))
+	r.failOver()
+	r.open(a, lost)
+	r.open(b)
+	r.report(a, stopped(a, nodeFailure, 101, 0))
+	if ticket := r.live[first].row.Ticket; ticket.Tries != 1 || ticket.Hold != 0 {
+		t.Errorf("its ticket is %v", ticket)
+	}
+}

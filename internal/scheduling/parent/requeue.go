@@ -36,13 +36,14 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 		p.followFence(w)
 	}
 	p.lobby.Requeued(w.id)
-	switch doubt := p.doubtAbout(w); {
-	case mayHaveCompleted(runs):
-		p.lobby.Untold(w.id, why)
-	case doubt != "":
-		p.lobby.Untold(w.id, doubt)
-	case piece >= 0:
+	doubt := p.doubtAbout(w)
+	if mayHaveCompleted(runs) {
+		doubt = why
+	} else if piece >= 0 && doubt != jobspec.CompletedInDoubt {
 		p.lobby.LostTry(w.id, why, jobspec.RanFor(runs[piece]))
+	}
+	if doubt != "" {
+		p.lobby.Untold(w.id, doubt)
 	}
 }
 
