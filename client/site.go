@@ -8,7 +8,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/site"
 )
 
 // A Report holds one scheduler's status, or the reason why there is none.
@@ -65,11 +64,7 @@ func (c *Client) Status(ctx context.Context, name string) (*tuttiv1.StatusRespon
 
 // LacksAccount asks the parent whether the site file has no account of a name.
 func (c *Client) LacksAccount(ctx context.Context, account string) (bool, error) {
-	s, err := c.named(ctx, site.ParentName)
-	if err != nil {
-		return false, err
-	}
-	status, err := call(ctx, s, reads, api.Status, &tuttiv1.StatusRequest{Account: account})
+	status, err := call(ctx, c.schedulers()[core.ParentGroup], reads, api.Status, &tuttiv1.StatusRequest{Account: account})
 	return status.GetLacksAccount(), err
 }
 

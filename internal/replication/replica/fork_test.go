@@ -67,7 +67,7 @@ func TestADiskThatReturnsAfterItsGroupWentOnIsFilledAfresh(t *testing.T) {
 
 func TestEmptyDisksThatAreTrustedWaitForASurvivorThatStalls(t *testing.T) {
 	g := running(t, 5)
-	good, behind, lost := g.followers()[0], g.followers()[1], append(g.followers()[2:], g.leader())
+	good, behind, lost := g.followers()[0], g.followers()[1], []*machine{g.followers()[2], g.followers()[3], g.leader()}
 	g.isolate(behind)
 	g.submit(10)
 	g.run(time.Second)
