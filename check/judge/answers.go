@@ -104,6 +104,9 @@ func (t *trial) judgeAnswer(call *record.Call) {
 			}
 			continue
 		}
+		if seen.InDoubt {
+			t.judgeHoldInDoubt(call, j)
+		}
 		if t.judgeMemory(call, seen, j); seen.State == "" {
 			continue
 		}

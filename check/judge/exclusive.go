@@ -10,7 +10,7 @@ import (
 var (
 	oneJob      = newRule(exclusive, "no two jobs' scripts or tasks share a node")
 	oneAttempt  = newRule(exclusive, "attempts do not overlap, and each starts a script once")
-	notAgain    = newRule(exclusive, "a completed job runs again only if a machine died before it could say so, or was given up")
+	notAgain    = newRule(exclusive, "a completed job runs again only if a machine died before it could say so, its own was given up, or it was released")
 	requeueOnly = newRule(scripts, "a job is requeued only for a failed or long silent node, a spoilt start or a lease")
 )
 
@@ -94,7 +94,7 @@ func (t *trial) judgeRequeues(j *job) {
 		last := i == len(j.attempts)-1
 		t.check(requeueOnly, last || t.spoilt(j, a), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
 		if j.completed(a) {
-			t.check(notAgain, last || t.lostNode(j, a) || t.partlyStarted(j, a), "%v completed at %.2f, and ran again", j, a.to)
+			t.check(notAgain, last || t.unheard(j, a) || t.partlyStarted(j, a), "%v completed at %.2f, and ran again", j, a.to)
 		}
 	}
 }
@@ -119,6 +119,31 @@ func spoiltStart(j *job, at float64) bool {
 // lostNode reports whether a machine of an attempt died before its end could be heard, or was silent until it was given up.
 func (t *trial) lostNode(j *job, a *attempt) bool {
 	return t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) || a.givenUp() != never
+}
+
+// unheard reports whether a completed attempt may run again. The silence of a machine that has none of its scripts only holds the job.
+func (t *trial) unheard(j *job, a *attempt) bool {
+	if t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) {
+		return true
+	}
+	ownSilent := slices.ContainsFunc(a.scripts, func(script *record.Note) bool {
+		return t.during(out, t.agentOf(script)).touch(script.Last, script.Last+window)
+	})
+	settled := func(call *record.Call) bool {
+		if call.Op == record.Release {
+			return call.ID == j.end.ID && call.Sent > a.to
+		}
+		_, agent, _ := t.Locate(call.Nodes[0])
+		return slices.Contains(t.agentsIn(j, a), agent)
+	}
+	return a.givenUp() != never && (ownSilent || slices.ContainsFunc(slices.Concat(t.calls[record.Release], t.calls[record.Declare]), settled))
+}
+
+// judgeHoldInDoubt is for an answer that shows a job as held since it may have completed.
+func (t *trial) judgeHoldInDoubt(call *record.Call, j *job) {
+	silence := union(j.cut, t.during(out, t.agentsOf(j.Clusters())...))
+	t.check(requeueOnly, slices.ContainsFunc(j.attempts, j.completed) && silence.touch(call.Sent-notice, call.Back) || t.notesLost(j, j.end.Submitted),
+		"%v was held in doubt at %.2f", j, call.Sent)
 }
 
 // partlyStarted reports whether a fault may have kept the start from a node on which nothing left a note.

@@ -32,7 +32,13 @@ func (t *trial) judgeRefusal(call *record.Call) {
 	allowed, code := call.Op == record.Submit && (call.User == record.Quota || call.Ask != nil && call.Ask.Book), "failed_precondition"
 	switch call.Op {
 	case record.Hold, record.Release:
-		allowed = !slices.ContainsFunc(t.orders[call.Name].jobs, func(j *job) bool { return !j.tooLateFor(call) })
+		var jobs []*job
+		if o := t.orders[call.Name]; o != nil {
+			jobs = o.jobs
+		} else if j := t.byID[call.ID]; j != nil {
+			jobs = []*job{j}
+		}
+		allowed = jobs != nil && !slices.ContainsFunc(jobs, func(j *job) bool { return !j.tooLateFor(call) })
 	case record.Declare:
 		_, agent, _ := t.Locate(call.Nodes[0])
 		allowed = !t.when[subject{surelySilent, agent}].cover(call.Sent-window, call.Back)

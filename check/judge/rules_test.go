@@ -30,6 +30,17 @@ var forgeries = []struct {
 	{oneAttempt, func(f *forge) { f.run(plain, 2, 101.5, "a09") }},
 	{oneAttempt, func(f *forge) { f.run(plain, 1, 130, "a01") }},
 	{notAgain, func(f *forge) { f.run(plain, 2, 130, "a01") }},
+	{notAgain, func(f *forge) {
+		f.spread()
+		_, agent, _ := grouped.Locate("a09")
+		f.fault(record.Pause, 101, 400, agent)
+		f.run(plain, 2, 450, "a01")
+	}},
+	{requeueOnly, func(f *forge) { f.see(103, plain, record.Pending).InDoubt = true }},
+	{noRefusal, func(f *forge) {
+		release := f.call(record.Release, 90, "in-doubt")
+		release.ID, release.Outcome, release.Code = plain, record.Refused, "failed_precondition"
+	}},
 
 	{known, func(f *forge) { f.run(9001, 1, 130, "a01") }},
 	{survives, func(f *forge) { f.submit("lost", 9001, "a") }},

@@ -81,13 +81,17 @@ func (p *player) inquiries(dice *rand.Rand) {
 
 // settle waits until no job is left, and then for up to 30 s until the clusters are idle.
 func (p *player) settle() {
+	// A machine that has just returned is heard in this time, which settles the doubt about its jobs.
+	heard := record.Now() + 20
 	for record.Sleep(p.living, 0.5) {
 		answer := p.call(p.admin, record.Call{Op: record.Queue, Via: record.Go, Groups: record.Groups})
 		if answer.Outcome == record.OK && len(answer.Jobs) == 0 {
 			break
 		}
 		p.cancelStrays(answer.Jobs)
-		p.releaseInDoubt(answer.Jobs)
+		if record.Now() > heard {
+			p.releaseInDoubt(answer.Jobs)
+		}
 	}
 	busy := func(cluster string) bool {
 		answer := p.call(p.admin, record.Call{Op: record.Status, Via: record.Go, Groups: []string{cluster}})
