@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
@@ -30,7 +31,7 @@ func redirect(order *wire.StartShare, dir string) error {
 	keep := script.Append || jobspec.RestartsOf(order) > 0 || pieces > 1 && !script.Hetjob
 	output := path(cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), pieces)))
 	launcher.enter("opening the output file")
-	if err := attach(jobenv.OpenOutput(output, keep, script.Patterns))(syscall.Stdout, syscall.Stderr); err != nil {
+	if err := attach(openInTime(order, output, keep))(syscall.Stdout, syscall.Stderr); err != nil {
 		return fmt.Errorf("cannot open the output file: %w", withoutPath(err))
 	}
 	if err := tell(&wire.ShareState{Output: strings.ToValidUTF8(output, "?")}); err != nil {
@@ -39,7 +40,7 @@ func redirect(order *wire.StartShare, dir string) error {
 	if script.Error != "" {
 		name := path(script.Error)
 		launcher.enter("opening the error file")
-		if err := attach(jobenv.OpenOutput(name, keep, script.Patterns))(syscall.Stderr); err != nil {
+		if err := attach(openInTime(order, name, keep))(syscall.Stderr); err != nil {
 			return fmt.Errorf("cannot open the error file: %w", withoutPath(err))
 		}
 		if err := tell(&wire.ShareState{Error: strings.ToValidUTF8(name, "?")}); err != nil {
@@ -53,6 +54,20 @@ func redirect(order *wire.StartShare, dir string) error {
 		}
 	}
 	return nil
+}
+
+// openInTime empties a file only while the script may still start. After a pause of this machine, or
+// of its file system, the file may hold a later attempt's output.
+func openInTime(order *wire.StartShare, name string, keep bool) (*os.File, error) {
+	file, err := jobenv.OpenOutput(name, true, order.Task.Script.Patterns)
+	if err != nil || keep {
+		return file, err
+	}
+	info, err := file.Stat()
+	if err == nil && info.Mode().IsRegular() && Now() <= core.Time(order.Window.Closes) {
+		err = file.Truncate(0)
+	}
+	return file, err
 }
 
 // withoutPath makes an error fit for a job's reason, which anyone can read. The owner sees the path in the job itself.

@@ -55,6 +55,17 @@ func TestNodesAreKeptEvenIfTheyCanRunNoTasks(t *testing.T) {
 func TestALateLauncherSaysThatNothingStarted(t *testing.T) {
 	r := newRig(t, "true")
 	r.order.Window.Closes, r.order.Setting = int64(Now()), &wire.Setting{Host: "127.0.0.1"}
+	// The machine may have been paused for so long that a later attempt has written this.
+	output := filepath.Join(r.work, "output")
+	r.order.Task.Script.Output = output
+	if err := os.WriteFile(output, []byte("results"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	defer func() {
+		if text, err := os.ReadFile(output); string(text) != "results" {
+			t.Errorf("the output file has %q: %v", text, err)
+		}
+	}()
 	for _, scripted := range []bool{true, false} {
 		if !scripted {
 			r.order.Task.Script = nil
