@@ -157,7 +157,7 @@ func TestARunningJobNamesItsSilentNodes(t *testing.T) {
 			}
 		}
 	}
-	r.until(4.9)
+	r.until(4.7)
 	want(tuttiv1.State_STATE_RUNNING, "")
 	r.until(5)
 	want(tuttiv1.State_STATE_UNKNOWN, "a[01-03]")

@@ -12,11 +12,14 @@ import (
 // longestNamed is the longest host list that a reason spells out.
 const longestNamed = 200
 
+// endInFlight is how long before an agent's last word a script may have ended, without that word saying so.
+const endInFlight = 250 * time.Millisecond
+
 // Unknown returns the silence that makes a run's state unknown at a time, or nil.
 func Unknown(run *wire.RunStatus, now core.Time) *tuttiv1.Silence {
 	silence := run.GetSilence()
 	switch since := core.Time(silence.GetSince()); {
-	case silence == nil || !silence.Awaited && now.Sub(since) < core.SilenceShown:
+	case silence == nil || !silence.Awaited && now.Sub(since) < core.SilenceShown-endInFlight:
 		return nil
 	case silence.Nodes == "":
 		return &tuttiv1.Silence{Nodes: run.Nodes, Since: since.Seconds()}
