@@ -52,6 +52,10 @@ func TestAccountsThatDifferOnlyInCaseAreKeptApart(t *testing.T) {
 	r.cancels("-A Bio", 1001)
 	r.cancels("-A Bio,bio", 1001, 2001)
 	r.cancels("-A BIO", 2001)
+	upper.Account = "Chem" // The site has dropped it.
+	twin := queued(3001, "basalt:1", 0)
+	twin.Account = "chem"
+	newRig(t, upper, twin).cancels("-A Chem", 1001)
 	r = newRig(t, lower)
 	r.prints("squeue -h -o %i -A Bio")
 	r.cancels("-A Bio")

@@ -26,6 +26,9 @@ func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv
 			return job.Id == own && !jobspec.Finished(job.State) && (&row{Summary: job}).started() == 0
 		})
 		if !early || time.Now().After(until) {
+			if err == nil {
+				err = s.weighGuesses(ctx, c, jobs)
+			}
 			return jobs, err
 		}
 		c.now = time.Now()

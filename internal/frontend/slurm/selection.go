@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
@@ -27,6 +28,27 @@ type selection struct {
 	references map[uint64][]reference
 	states     []state
 	hosts      map[string]bool
+	// guesses has the accounts whose names in lower case have been added.
+	guesses list
+}
+
+// weighGuesses takes each of those names out again, unless only that form has jobs, and the site lacks the other.
+func (s *selection) weighGuesses(ctx context.Context, c *command, jobs []*tuttiv1.Summary) (err error) {
+	has := func(account string) bool {
+		return slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Account == account })
+	}
+	for _, name := range s.guesses {
+		lower, meant := strings.ToLower(name), false
+		if has(lower) && !has(name) {
+			if meant, err = c.LacksAccount(ctx, name); err != nil {
+				return err
+			}
+		}
+		if !meant {
+			s.accounts = slices.DeleteFunc(s.accounts, func(other string) bool { return other == lower })
+		}
+	}
+	return nil
 }
 
 // A reference is one of 7, 7_3, 7_[3-5] and 7+1, less the 7.
@@ -49,12 +71,8 @@ func (s *selection) settle(ctx context.Context, c *command) (err error) {
 	}
 	// Slurm reads an account's name in lower case. A site's accounts may differ only in case.
 	for _, name := range s.accounts {
-		if lower := strings.ToLower(name); lower != name {
-			if lacks, err := c.LacksAccount(ctx, name); err != nil {
-				return err
-			} else if lacks {
-				s.accounts = append(s.accounts, lower)
-			}
+		if lower := strings.ToLower(name); !slices.Contains(s.accounts, lower) {
+			s.accounts, s.guesses = append(s.accounts, lower), append(s.guesses, name)
 		}
 	}
 	s.references = map[uint64][]reference{}
