@@ -4,7 +4,7 @@
 
 **Cause.** Where a site's prolog gives each job a `TMPDIR`, the pilot kept its record there. A watchdog that finds its record gone stops its script.
 
-**Fix.** The record is in a hidden folder of `/tmp`, or of `TMPDIR` if that cannot be made. So `rm -rf /tmp/*` in a job's own `/tmp` spares it too.
+**Fix.** The record is in a hidden folder of `/tmp`, or of `TMPDIR` if that cannot be made or has no room. So `rm -rf /tmp/*` in a job's own `/tmp` spares it too.
 
 **Test.** `TestBridgeRunsOnceAScriptThatRemovesTheTMPDIRThatItsSiteGaveIt`.
 

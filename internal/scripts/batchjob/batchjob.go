@@ -39,7 +39,9 @@ func Script(program, ticket string) string {
 tutti='%[1]s'
 trap : TERM INT HUP USR1 USR2
 # A site's TMPDIR is the script's to empty.
-dir=$(mktemp -d /tmp/.tutti.XXXXXXXXXX || mktemp -d -t .tutti.XXXXXXXXXX) || exit %[2]d
+# A folder can be made even on a full disk.
+dir=$(mktemp -d /tmp/.tutti.XXXXXXXXXX) && head -c 65536 /dev/zero >"$dir/room" && rm "$dir/room" ||
+	{ rm -rf "$dir"; dir=$(mktemp -d -t .tutti.XXXXXXXXXX); } || exit %[2]d
 "$tutti" %[3]s %[4]s "$dir" <<END &
 %[6]s
 END
