@@ -543,3 +543,16 @@ func TestADoubtThatEndsAsALossKeepsItsTry(t *testing.T) {
 		t.Errorf("its ticket is %v", ticket)
 	}
 }
+
+func TestADoubtOutlastsAClusterThatHasForgottenTheAttempt(t *testing.T) {
+	r := scriptsGoing(t, false)
+	r.until(230)
+	r.report(a, doubtful())
+	r.report(b, stopped(b, completed, 102, 0))
+	r.failOver()
+	r.open(a)
+	r.open(b)
+	if summary := r.job().Summary; summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+		t.Errorf("it is %v", summary)
+	}
+}

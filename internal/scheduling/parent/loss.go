@@ -177,7 +177,9 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		p.followFence(w)
 		p.lobby.Unfenced(job)
 	}
-	if !w.begun() {
+	// Word of a silent machine settles what else may have happened. A cluster that has only forgotten it, as in a restore, does not.
+	forgotten := slices.ContainsFunc(pieces, func(run *wire.RunStatus) bool { return run.IfAlive != nil && !unheard(run) })
+	if !w.begun() && (!forgotten || doubted != jobspec.ExitedInDoubt) {
 		p.lobby.FollowDoubt(job, doubted, p.doubtAbout(w))
 	}
 }

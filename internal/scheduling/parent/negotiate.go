@@ -78,6 +78,7 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 		p.weighSoon(w, r)
 	}
 	w.round = r
+	w.forced = min(w.forced, w.rounds)
 	w.rounds++
 	if !early {
 		p.ask(r.poll)
@@ -125,7 +126,11 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	if o.firm && p.awaitsEarlier(w, r) {
 		return
 	}
-	if o.firm && w.rounds%maxRounds != 0 && (r.again || w.asked.FixedStart && soonerAsQuoted(r.bids, now, o.start)) {
+	forced := r.again && w.forced < maxForced
+	if o.firm && (forced || (w.rounds-w.forced)%maxRounds != 0 && w.asked.FixedStart && soonerAsQuoted(r.bids, now, o.start)) {
+		if forced {
+			w.forced++
+		}
 		// The holds that were sent since may be on other nodes, and no move would put that right. New quotes have them.
 		w.repeatLater()
 		p.endRound(w, false)

@@ -13,6 +13,9 @@ import (
 // offerPatience is how long a round that lacks a quote keeps later ones waiting. A child keeps a quoted start for twice as long.
 const offerPatience = 500 * time.Millisecond
 
+// maxForced bounds the repeats behind other workflows, since two on different clusters can force each other.
+const maxForced = 2 * maxRounds
+
 // An offer is a quote whose turn has come, in a round for a first start that has yet to send holds.
 type offer struct {
 	w     *workflow

@@ -74,3 +74,24 @@ func TestAFixedStartThatAsksAgainStaysAheadOfALaterWorkflow(t *testing.T) {
 	r.quote(b, 2*first, room(1000, 10))
 	r.expect("a decline, b decline, a ask firm, b ask firm, a decline, c decline, a ask firm, c ask firm")
 }
+
+func TestAFixedStartKeepsItsOwnRepeatsAfterThoseThatOthersForce(t *testing.T) {
+	r := newRig(t)
+	fixed := spec("a", "b")
+	fixed.FixedStart = true
+	r.submit(spec("a", "b"))
+	r.submit(fixed)
+	r.transcript()
+	for range maxRounds - 1 {
+		r.quote(a, 2*first, room(0, 10))
+		r.live[2*first].round.again = true
+		r.quote(b, 2*first, room(1000, 10))
+		r.expect("a decline, b decline, a ask firm, b ask firm")
+	}
+	r.quote(a, first, room(0, 10))
+	r.quote(a, 2*first, room(0, 10))
+	r.quote(b, first, room(1000, 10))
+	r.transcript()
+	r.quote(b, 2*first, room(1000, 10))
+	r.expect("a decline, b decline, a ask firm, b ask firm")
+}

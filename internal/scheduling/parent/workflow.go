@@ -38,6 +38,8 @@ type workflow struct {
 	round *round
 	// rounds counts the rounds of the agreement in progress.
 	rounds int32
+	// forced counts those of them that were repeated only to stay behind another workflow's.
+	forced int32
 	// offered is the highest revision that this attempt may have used.
 	offered uint32
 	// No round begins before pausedUntil, and a task's needs a slot, which counts for weight.
