@@ -31,3 +31,5 @@ The same day was played just before and after the fixes to [drains](bug-275-drai
 Small changes have moved these figures as far before, so this shows only that no harm was done.
 
 The fixes to order from 706 to 867 took the workflows' wait ratio from 0.90 to 0.95 on that seed, and from 0.91 to 0.89 on seed 1102. On 1101 the ensembles' went from 0.98 to 1.15. Each is one run.
+
+**A fourth set** of the first benchmark, with the fixes up to 1282, on a quiet host. `agree-far` took 14.3, 13.2 and 12.4 ms at 31ba74a, and 19.1, 14.5 and 19.7 at d59fd17. `sustained-far` took 24.5, 24.0 and 31.6, and then 37.4, 35.9 and 37.9.

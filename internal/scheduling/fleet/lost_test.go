@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -87,4 +89,24 @@ func TestWorkOnAMachineThatIsReplacedKeepsItsFence(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The copy finds the script's record and no watchdog, and so says that the script was lost.
+func TestKnownACopyOfAnAgentsRecordsEndsARunWithNoFence(t *testing.T) {
+	w := newWorld(t, newCluster(1, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Hour}.begin(w, actors)
+	w.pass(2 * time.Second)
+	w.cut(w.hosts[0])
+	w.hosts[0].agent.SetMachine(1)
+	actors[0].shutDown()
+	w.pass(time.Second)
+	w.connectAll()
+	w.pass(time.Second)
+	w.wantEnded(job1, nodeFailure)
+	var wrong error
+	if got := w.status(job1); got.Fence == 0 {
+		wrong = fmt.Errorf("it may run again at once: %v", got)
+	}
+	knownbug.Expect(t, "an agent's folder that is copied whole", wrong)
 }
