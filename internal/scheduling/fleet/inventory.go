@@ -103,7 +103,7 @@ func (s *share) neverOrdered() bool {
 // share to a copy of its agent elsewhere. The agent knows nothing of what runs there.
 func (s *share) leftBehind() bool {
 	w, p := s.row.Window, s.agent
-	return s.mayStart() && (w.Machine != p.machine || s.run.row.Scripted && w.Place != 0 && w.Place != p.place)
+	return s.mayStart() && (w.Machine != anyMachine && w.Machine != p.machine || s.run.row.Scripted && w.Place != 0 && w.Place != p.place)
 }
 
 // restore deals with a share that its agent does not have.

@@ -196,7 +196,7 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 		case states[s.row.Id] != nil:
 			f.killLost(s)
 			continue
-		case s.leftBehind() && (s.row.Fence != 0 || s.run.Status.IfAlive != nil):
+		case s.leftBehind() && (s.row.Fence != 0 || s.run.inDoubt()):
 			continue // Its agent knows nothing of it, so whether it lasted stays in doubt.
 		case s.neverOrdered():
 			f.noteUnstarted(s, f.tooLate(), false)
@@ -206,6 +206,12 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 		f.charge(s, 0)
 		f.dropLost(s)
 	}
+}
+
+// inDoubt reports whether a lost run's job may have completed, if its silent machines lasted.
+func (r *Run) inDoubt() bool {
+	other := r.Status.IfAlive
+	return other != nil && (!jobspec.Lost(other.Outcome) || r.servesHetjob())
 }
 
 // hearLost takes an agent's account of a lost share.

@@ -1,12 +1,16 @@
 package fleet
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -109,4 +113,28 @@ func TestKnownACopyOfAnAgentsRecordsEndsARunWithNoFence(t *testing.T) {
 		wrong = fmt.Errorf("it may run again at once: %v", got)
 	}
 	knownbug.Expect(t, "an agent's folder that is copied whole", wrong)
+}
+
+func TestAShareOnAReplacedMachineIsDroppedIfNoDoubtRestsOnIt(t *testing.T) {
+	w := newWorld(t, newCluster(1, 1, 1))
+	plot{limit: time.Hour}.begin(w, withActors(w))
+	w.pass(2 * time.Second)
+	w.restart(w.hosts[0])
+	w.hosts[0].agent.SetMachine(1)
+	w.pass(15 * time.Minute)
+	w.connectAll()
+	if w.pass(time.Second); w.fleet.OwesWord(0) {
+		t.Errorf("it still waits for word: %v", w.status(job1))
+	}
+}
+
+func TestARestoredShareIsOnNoMachineInParticular(t *testing.T) {
+	saved, err := proto.Marshal(&rows.FleetShare{Window: &wire.Window{Machine: 7, Place: 7}})
+	if err == nil {
+		saved, err = Unplace(core.NumberKey(shareTable, 1), saved)
+	}
+	s := &share{row: &rows.FleetShare{}, run: &Run{Going: true, row: &rows.FleetRun{Scripted: true, Going: true}}, agent: &peer{machine: 2, place: 2}}
+	if err = errors.Join(err, proto.Unmarshal(saved, s.row)); err != nil || !s.mayStart() || s.leftBehind() {
+		t.Errorf("it is %v: %v", s.row, err)
+	}
 }

@@ -155,6 +155,9 @@ func JobOf(key core.Key, value []byte) (uint64, error) {
 	return 0, nil
 }
 
+// anyMachine is the machine of a share that has been restored.
+const anyMachine = 1<<64 - 1
+
 // Unplace returns a row of a backup with no word of where its agent ran, since a restore may move the site.
 func Unplace(key core.Key, value []byte) ([]byte, error) {
 	if key.Table() != shareTable {
@@ -164,6 +167,6 @@ func Unplace(key core.Key, value []byte) ([]byte, error) {
 	if err := proto.Unmarshal(value, row); err != nil || row.Window == nil {
 		return value, err
 	}
-	row.Window.Place = 0
+	row.Window.Machine, row.Window.Place = anyMachine, 0
 	return proto.Marshal(row)
 }

@@ -556,3 +556,24 @@ func TestADoubtOutlastsAClusterThatHasForgottenTheAttempt(t *testing.T) {
 		t.Errorf("it is %v", summary)
 	}
 }
+
+func TestKnownAWorkflowWithNoRequeueFailsThoughItMayHaveCompleted(t *testing.T) {
+	r, s := newRig(t), spec("a", "b")
+	s.NoRequeue = true
+	for _, piece := range s.Pieces {
+		piece.Script = &tuttiv1.Script{Text: "true"}
+	}
+	r.decided(s)
+	r.until(98)
+	r.report(a, ready(a))
+	r.report(b, ready(b))
+	r.until(230)
+	r.report(a, doubtful())
+	r.report(b, stopped(b, completed, 102, 0))
+	r.report(a, stopped(a, completed, 103, 0))
+	var wrong error
+	if summary := r.job().Summary; summary.State != tuttiv1.State_STATE_COMPLETED {
+		wrong = fmt.Errorf("its machine had lasted, and it is %v", summary.State)
+	}
+	knownbug.Expect(t, "a no_requeue job beside a silent machine", wrong)
+}
