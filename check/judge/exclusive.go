@@ -94,7 +94,7 @@ func (t *trial) judgeRequeues(j *job) {
 		last := i == len(j.attempts)-1
 		t.check(requeueOnly, last || t.spoilt(j, a), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
 		if j.completed(a) {
-			t.check(notAgain, last || t.unheard(j, a) || t.partlyStarted(j, a), "%v completed at %.2f, and ran again", j, a.to)
+			t.check(notAgain, last || t.unheard(j, a, j.attempts[i+1].from) || t.partlyStarted(j, a), "%v completed at %.2f, and ran again", j, a.to)
 		}
 	}
 }
@@ -121,8 +121,8 @@ func (t *trial) lostNode(j *job, a *attempt) bool {
 	return t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) || a.givenUp() != never
 }
 
-// unheard reports whether a completed attempt may run again. The silence of a machine that has none of its scripts only holds the job.
-func (t *trial) unheard(j *job, a *attempt) bool {
+// unheard reports whether a completed attempt may run again at some time. The silence of a machine that has none of its scripts only holds the job.
+func (t *trial) unheard(j *job, a *attempt, again float64) bool {
 	if t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) {
 		return true
 	}
@@ -130,7 +130,9 @@ func (t *trial) unheard(j *job, a *attempt) bool {
 		return t.during(out, t.agentOf(script)).touch(script.Last, script.Last+window)
 	})
 	settled := func(call *record.Call) bool {
-		if call.Op == record.Release {
+		if call.Outcome != record.OK && call.Outcome != record.Unknown || call.Back < a.launch || call.Sent > again {
+			return false
+		} else if call.Op == record.Release {
 			return call.ID == j.end.ID && call.Sent > a.to
 		}
 		_, agent, _ := t.Locate(call.Nodes[0])
