@@ -99,6 +99,11 @@ func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *t
 		"a job":      func(s *site) uint64 { return s.submit(s.spec(2, time.Hour, signs+"srun -n1 -r1"+task)).Id },
 		"a workflow": func(s *site) uint64 { return s.submit(s.spec(2, time.Hour, signs+"srun -n1 -r1"+task, "true")).Id },
 		"a hetjob":   func(s *site) uint64 { return s.hetjob(1, time.Hour, signs+"srun --het-group=1"+task) },
+		"a job with no_requeue": func(s *site) uint64 {
+			spec := s.spec(2, time.Hour, signs+"srun -n1 -r1"+task)
+			spec.NoRequeue = true
+			return s.submit(spec).Id
+		},
 	} {
 		for then, attempts := range map[string]uint32{"returns": 1, "is declared dead": 2} {
 			t.Run(kind+" whose machine "+then, func(t *testing.T) {
@@ -120,6 +125,10 @@ func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *t
 				} else {
 					cluster := s.Config.GroupName(s.agentOf(node).Group)
 					check(t, s.client.Drain(s.ctx, cluster, &tuttiv1.DrainRequest{Nodes: node, Dead: true}))
+					if job.Spec.NoRequeue {
+						s.finish(id, tuttiv1.State_STATE_FAILED)
+						return
+					}
 				}
 				if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != attempts || s.ran(0, 2) != (attempts == 2) {
 					t.Errorf("job = %v", job)

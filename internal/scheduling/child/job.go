@@ -129,7 +129,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	}
 	switch state := jobspec.StateOf(status.Outcome); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:
-	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && j.mayHaveRun(status):
+	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && j.mayHaveRun(status) && !exitedInDoubt(status):
 		c.finish(row, tuttiv1.State_STATE_FAILED, status.Ended, lossOf(status)+jobspec.NotRequeued)
 	case state == tuttiv1.State_STATE_PENDING:
 		c.requeue(j, status)

@@ -47,7 +47,7 @@ func (j *job) forLobby() lobby.Job {
 	row := j.row
 	return lobby.Job{
 		User: j.spec.User, Priority: j.spec.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
-		Placed: row.Until != 0, Fenced: row.Fence != 0, Limit: j.spec.Limit,
+		Placed: row.Until != 0, NoRequeue: j.spec.NoRequeue, Fenced: row.Fence != 0, Limit: j.spec.Limit,
 		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
 	}
 }
@@ -103,6 +103,15 @@ func (c *Child) change(j *job, edit func(*job)) {
 func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
 
 func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
+
+func (c host) Fail(id uint64, reason string) {
+	j := c.jobs.get(id)
+	if j.queued() {
+		c.planner.Remove(&j.Entry)
+	}
+	c.finish(j.row, tuttiv1.State_STATE_FAILED, int64(c.env.Now()), reason)
+	c.archive(j)
+}
 
 func (c host) Tell(_ int, news *wire.JobNews) {
 	if c.link.Up() {

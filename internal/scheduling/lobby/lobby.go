@@ -62,6 +62,8 @@ type Host interface {
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
+	// Fail ends a job that is waiting as failed.
+	Fail(id uint64, reason string)
 	// Tell sends news to a neighbour, if there is a session. A child's only
 	// neighbour is the parent.
 	Tell(group int, news *wire.JobNews)
@@ -80,6 +82,8 @@ type Job struct {
 	Begun bool
 	// Due is the earliest that it can start, once it has begun. Started is set when it is known to have.
 	Due core.Time
+	// NoRequeue is as in its spec.
+	NoRequeue bool
 	// Fenced is set while a lost attempt may still be running.
 	Fenced bool
 	// Deaf is set if it began in format 3 or earlier, whose watchdogs deliver no signal.

@@ -7,6 +7,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -63,6 +64,9 @@ func (l *Lobby) FollowDoubt(id uint64, was, is string) {
 	switch is {
 	case was:
 	case "":
+		if job, ok := l.changeable(id); ok && job.NoRequeue && untold(job.Ticket) && was == jobspec.ExitedInDoubt {
+			l.host.Fail(id, "it lost a node"+jobspec.NotRequeued)
+		}
 		l.endDoubt(id)
 	default:
 		l.Untold(id, is)

@@ -557,23 +557,26 @@ func TestADoubtOutlastsAClusterThatHasForgottenTheAttempt(t *testing.T) {
 	}
 }
 
-func TestKnownAWorkflowWithNoRequeueFailsThoughItMayHaveCompleted(t *testing.T) {
-	r, s := newRig(t), spec("a", "b")
-	s.NoRequeue = true
-	for _, piece := range s.Pieces {
-		piece.Script = &tuttiv1.Script{Text: "true"}
+func TestAWorkflowWithNoRequeueThatMayHaveCompletedWaitsForWordOfThat(t *testing.T) {
+	for state, word := range map[tuttiv1.State]*wire.Report{
+		tuttiv1.State_STATE_COMPLETED: stopped(a, completed, 103, 0), tuttiv1.State_STATE_FAILED: stopped(a, nodeFailure, 101, 0),
+	} {
+		r, s := newRig(t), spec("a", "b")
+		s.NoRequeue = true
+		for _, piece := range s.Pieces {
+			piece.Script = &tuttiv1.Script{Text: "true"}
+		}
+		r.decided(s)
+		r.until(98)
+		r.report(a, ready(a))
+		r.report(b, ready(b))
+		r.until(230)
+		r.report(a, doubtful())
+		r.report(b, stopped(b, completed, 102, 0))
+		if summary := r.job().Summary; summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+			t.Fatalf("before any word, it is %v", summary)
+		}
+		r.report(a, word)
+		r.wantState(state, "")
 	}
-	r.decided(s)
-	r.until(98)
-	r.report(a, ready(a))
-	r.report(b, ready(b))
-	r.until(230)
-	r.report(a, doubtful())
-	r.report(b, stopped(b, completed, 102, 0))
-	r.report(a, stopped(a, completed, 103, 0))
-	var wrong error
-	if summary := r.job().Summary; summary.State != tuttiv1.State_STATE_COMPLETED {
-		wrong = fmt.Errorf("its machine had lasted, and it is %v", summary.State)
-	}
-	knownbug.Expect(t, "a no_requeue job beside a silent machine", wrong)
 }

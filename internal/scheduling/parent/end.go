@@ -90,7 +90,7 @@ func (p *Parent) stepStopping(w *workflow) {
 	switch v, bad := p.judge(w); {
 	case !bad:
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
-	case v.lost() && w.spec.NoRequeue && p.mayHaveRun(w):
+	case v.lost() && w.spec.NoRequeue && p.mayHaveRun(w) && !p.exitedInDoubt(w):
 		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
 	case v.lost():
 		p.requeue(w, v)

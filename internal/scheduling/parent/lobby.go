@@ -82,7 +82,7 @@ func (p host) Live(id uint64) (lobby.Job, bool) {
 func (w *workflow) forLobby() lobby.Job {
 	job := lobby.Job{
 		User: w.spec.User, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State,
-		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Placed: w.decided(), Limit: w.row.Limit,
+		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Placed: w.decided(), NoRequeue: w.spec.NoRequeue, Limit: w.row.Limit,
 	}
 	if w.menu == nil && !slices.ContainsFunc(w.spec.Pieces, func(piece *tuttiv1.Piece) bool { return jobspec.LimitOf(w.spec, piece) != w.spec.Limit }) {
 		job.Limit = w.spec.Limit
@@ -136,6 +136,10 @@ func (p host) Note(id uint64, text string) { p.note(p.live[id], 0, "%s", text) }
 
 func (p host) Cancel(id uint64, reason string) {
 	p.finish(p.live[id], tuttiv1.State_STATE_CANCELLED, reason, 0)
+}
+
+func (p host) Fail(id uint64, reason string) {
+	p.finish(p.live[id], tuttiv1.State_STATE_FAILED, reason, 0)
 }
 
 func (p host) Tell(group int, news *wire.JobNews) {

@@ -92,6 +92,11 @@ func (p *Parent) doubtAbout(w *workflow) string {
 	return ""
 }
 
+// exitedInDoubt reports whether an attempt that has just been lost is one for which its workflow will be held.
+func (p *Parent) exitedInDoubt(w *workflow) bool {
+	return w.anyRun(unheard) && !slices.Contains(w.runs(), nil) && p.completedIfAlive(w, &rows.ParentLoss{Runs: w.runs()})
+}
+
 // completedIfAlive reports whether a loss had its joint start, and has completed if its silent machines were only cut off.
 func (p *Parent) completedIfAlive(w *workflow, loss *rows.ParentLoss) bool {
 	hoped := proto.CloneOf(loss)
