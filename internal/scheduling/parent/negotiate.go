@@ -123,7 +123,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	} else if why != "" {
 		o.firm, o.reason = false, why
 	}
-	if o.firm && p.awaitsEarlier(w, r) {
+	if o.firm && !r.keeps(o.start) && p.awaitsEarlier(w, r) {
 		return
 	}
 	forced := r.again && w.forced < maxForced

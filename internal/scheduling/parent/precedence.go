@@ -41,6 +41,11 @@ func (l *link) offerOf(w *workflow) int {
 	return slices.IndexFunc(l.offers, func(o offer) bool { return o.w == w })
 }
 
+// keeps reports whether every child has set aside room for a start. No other quote shows that room, so there is nothing to wait for.
+func (r *round) keeps(start core.Time) bool {
+	return !slices.ContainsFunc(r.bids, func(b bid) bool { return int64(start) > b.quote.KeptUntil })
+}
+
 // awaitsEarlier reports whether w must leave the first choice to another. If so, it is woken when that may have changed.
 func (p *Parent) awaitsEarlier(w *workflow, r *round) bool {
 	r.awaited = nil

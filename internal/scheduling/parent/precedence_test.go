@@ -117,3 +117,17 @@ func TestKnownSeparateWorkflowsThatAreLetInTogetherAllAskAtOnce(t *testing.T) {
 	}
 	knownbug.Expect(t, "thousands of workflows that are let in together", wrong)
 }
+
+func TestAStartThatItsClustersKeepWaitsForNoEarlierQuote(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("a", "b"))
+	r.submit(spec("a", "c"))
+	r.transcript()
+	r.quote(a, first, room(0, 10))
+	for _, group := range []int{a, c} {
+		kept := room(0, 10)
+		kept.KeptUntil = at(2)
+		r.quote(group, 2*first, kept)
+	}
+	r.expect("a hold 1.1 at 0, c hold 1.1 at 0")
+}
