@@ -37,7 +37,7 @@ const (
 	Witness_KIND_HOLD_RELEASED Witness_Kind = 5
 	// An agent started its share of a piece: piece, nodes, restarts.
 	Witness_KIND_RUN_STARTED Witness_Kind = 6
-	// An agent's share of a piece ended: piece, nodes, outcome, clearing.
+	// An agent's share of a piece ended: piece, nodes, outcome.
 	Witness_KIND_RUN_ENDED Witness_Kind = 7
 	// A child sampled a planning pass: pass.
 	Witness_KIND_PASS Witness_Kind = 8
@@ -121,25 +121,23 @@ type Witness struct {
 	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	// Group is the witness's scheduler group, and agent its number if it is an
 	// agent. The host sets both.
-	Group    int32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	Agent    int32   `protobuf:"varint,4,opt,name=agent,proto3" json:"agent,omitempty"`
-	Job      uint64  `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt  uint32  `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Revision uint32  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
-	Piece    int32   `protobuf:"varint,8,opt,name=piece,proto3" json:"piece,omitempty"`
-	Start    int64   `protobuf:"varint,9,opt,name=start,proto3" json:"start,omitempty"`
-	Rounds   int32   `protobuf:"varint,10,opt,name=rounds,proto3" json:"rounds,omitempty"`
-	Count    int32   `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
-	From     int64   `protobuf:"varint,12,opt,name=from,proto3" json:"from,omitempty"`
-	Until    int64   `protobuf:"varint,13,opt,name=until,proto3" json:"until,omitempty"`
-	Nodes    string  `protobuf:"bytes,14,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Outcome  Outcome `protobuf:"varint,15,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
-	Reason   string  `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
-	Pass     *Pass   `protobuf:"bytes,17,opt,name=pass,proto3" json:"pass,omitempty"`
-	Restarts uint32  `protobuf:"varint,18,opt,name=restarts,proto3" json:"restarts,omitempty"`
-	// Clearing is how long before its end a share had stopped.
-	Clearing      int64  `protobuf:"varint,19,opt,name=clearing,proto3" json:"clearing,omitempty"`
-	Where         string `protobuf:"bytes,80,opt,name=where,proto3" json:"where,omitempty"`
+	Group         int32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Agent         int32   `protobuf:"varint,4,opt,name=agent,proto3" json:"agent,omitempty"`
+	Job           uint64  `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32  `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Revision      uint32  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	Piece         int32   `protobuf:"varint,8,opt,name=piece,proto3" json:"piece,omitempty"`
+	Start         int64   `protobuf:"varint,9,opt,name=start,proto3" json:"start,omitempty"`
+	Rounds        int32   `protobuf:"varint,10,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	Count         int32   `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
+	From          int64   `protobuf:"varint,12,opt,name=from,proto3" json:"from,omitempty"`
+	Until         int64   `protobuf:"varint,13,opt,name=until,proto3" json:"until,omitempty"`
+	Nodes         string  `protobuf:"bytes,14,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Outcome       Outcome `protobuf:"varint,15,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	Reason        string  `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
+	Pass          *Pass   `protobuf:"bytes,17,opt,name=pass,proto3" json:"pass,omitempty"`
+	Restarts      uint32  `protobuf:"varint,18,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Where         string  `protobuf:"bytes,80,opt,name=where,proto3" json:"where,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,13 +294,6 @@ func (x *Witness) GetPass() *Pass {
 func (x *Witness) GetRestarts() uint32 {
 	if x != nil {
 		return x.Restarts
-	}
-	return 0
-}
-
-func (x *Witness) GetClearing() int64 {
-	if x != nil {
-		return x.Clearing
 	}
 	return 0
 }
@@ -653,7 +644,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xaa\x06\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\x8e\x06\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -673,8 +664,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\aoutcome\x18\x0f \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x10 \x01(\tR\x06reason\x12$\n" +
 	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\x12\x1a\n" +
-	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x1a\n" +
-	"\bclearing\x18\x13 \x01(\x03R\bclearing\x12\x14\n" +
+	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
 	"\x05where\x18P \x01(\tR\x05where\"\x97\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +

@@ -3,7 +3,6 @@ package audit
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"tutti/internal/lab/record"
 )
@@ -16,34 +15,10 @@ func (j *job) keepsBooking(by float64) bool {
 }
 
 // granted reports whether a booking's owner was told that it stands, or a start was agreed for it
-// with no outage or drain to keep the parent from hearing that its clusters were bound.
+// with no outage to keep the parent from hearing that its clusters were bound.
 func (h *history) granted(j *job) bool {
 	return j.acknowledged() || slices.ContainsFunc(j.answers, func(q *record.Query) bool { return q.State == record.Promised }) ||
-		slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) }) &&
-			!h.drainedBeforeRefusal(j)
-}
-
-// drainedBeforeRefusal reports whether a booking was refused, and lost a hold to a drain or window that
-// was asked for while its owner waited for that answer.
-func (h *history) drainedBeforeRefusal(j *job) bool {
-	start := *j.submit.Begin
-	return j.submit.Answer == record.Refused && slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
-		doneBy := u.Replied
-		if u.Answer == record.Unknown {
-			doneBy += lag
-		}
-		return u.Sent <= j.submit.Replied && doneBy >= j.sent() && h.takesNodes(u, j.sent(), start+window+j.submit.Limit+cleanUp) &&
-			slices.ContainsFunc(j.holds, func(hold *record.Hold) bool { return releasedFor(hold, u, doneBy) })
-	})
-}
-
-// releasedFor reports whether a hold was given up for a drain or window, while that may have been taking effect.
-func releasedFor(hold *record.Hold, u record.Upkeep, doneBy float64) bool {
-	cause, at := "drained", or(hold.Released, never)
-	if u.Drain == "" {
-		cause = "maintenance window"
-	}
-	return hold.Cluster == u.Cluster && u.Sent-blur <= at && at <= doneBy+blur && strings.Contains(hold.Reason, cause)
+		slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) })
 }
 
 // onlyRefused reports whether all that is left of a booking is its refusal, which the history keeps for retries.

@@ -71,32 +71,3 @@ func TestARefusedBookingMayOnlyBeInTheHistory(t *testing.T) {
 		t.Errorf("it still waits:\n%v", report)
 	}
 }
-
-func TestOnlyADrainBeforeItsAnswerMayRefuseAnAgreedBooking(t *testing.T) {
-	const drained = "the nodes that it needed were drained"
-	for name, c := range map[string]struct {
-		cluster, answer string
-		at              float64
-		reason          string
-		excused         bool
-	}{
-		"meanwhile":                    {"b", record.OK, 300.06, drained, true},
-		"meanwhile, unanswered":        {"b", record.Unknown, 300.06, drained, true},
-		"earlier":                      {"b", record.OK, 299, drained, false},
-		"long before, unanswered":      {"b", record.Unknown, 10, drained, false},
-		"later":                        {"b", record.OK, 300.2, drained, false},
-		"on another cluster":           {"a", record.OK, 300.06, drained, false},
-		"that left the booking's hold": {"b", record.OK, 300.06, "the parent released it", false},
-	} {
-		d := missed()
-		d.submit("booked").Answer, d.submit("booked").Start = record.Refused, nil
-		hold := &d.Holds[len(d.Holds)-1]
-		hold.Released, hold.Reason = new(300.065), c.reason
-		d.Upkeep = append(d.Upkeep, record.Upkeep{
-			Upkeep: trace.Upkeep{Drain: c.cluster + "8"}, Cluster: c.cluster, Due: c.at, Sent: c.at, Replied: c.at + 0.01, Answer: c.answer,
-		})
-		if report := Check(d.Record); report.OK() != c.excused || strings.Contains(report.String(), "was refused, but exists") == c.excused {
-			t.Errorf("with a drain %s:\n%v", name, report)
-		}
-	}
-}

@@ -24,10 +24,3 @@ func TestFocusedSeedsKeepEveryPromise(t *testing.T) {
 		t.Errorf("only %d seeds ran a job again, and only %d holds were displaced", reruns, displaced)
 	}
 }
-
-// A lease runs out on one node just before the job fails on the others.
-func TestAFailureThatFollowsAKillMayRunAgain(t *testing.T) {
-	if err := Run(7100325, nil).Err; err != nil {
-		t.Errorf("tutti explore --seed 7100325: %v", err)
-	}
-}

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -118,29 +117,6 @@ func TestSharesThatDifferStayApart(t *testing.T) {
 		"id:w,attempt:1,cluster:basalt,nodes:basalt0002,start:10,end:24,outcome:killed_alone,piece:0,count:1",
 		"id:w,attempt:1,cluster:basalt,nodes:basalt0003,start:10,end:null,outcome:running,piece:0,count:1",
 		"id:w,attempt:1,cluster:basalt,nodes:basalt0002,start:60,end:null,outcome:running,piece:0,count:1")
-}
-
-func TestAFailureExplainsOnlyTheKillsAfterIt(t *testing.T) {
-	r := newRig()
-	r.share(1, 10, 30, wire.Outcome_OUTCOME_KILLED_ALONE)
-	r.share(2, 10.25, 30.25, wire.Outcome_OUTCOME_FAILED)
-	expect(t, r.finish(), "run",
-		"id:w,attempt:1,cluster:basalt,nodes:basalt0001,start:10,end:30,outcome:killed_alone,piece:0,count:1",
-		"id:w,attempt:1,cluster:basalt,nodes:basalt0002,start:10.25,end:30.25,outcome:failed,piece:0,count:1")
-	r = newRig()
-	r.share(1, 10, 30.5, wire.Outcome_OUTCOME_KILLED_ALONE)
-	r.share(2, 10, 30.25, wire.Outcome_OUTCOME_FAILED)
-	expect(t, r.finish(), "run", "id:w,attempt:1,cluster:basalt,nodes:basalt[0001-0002],start:10,end:30.5,outcome:failed,piece:0,count:2")
-}
-
-func TestAFailureThatIsSlowToClearStillExplainsAKill(t *testing.T) {
-	r := newRig()
-	r.share(1, 10, 30.25, wire.Outcome_OUTCOME_KILLED_ALONE)
-	r.share(2, 10, 0, 0)
-	r.see(wire.Witness_KIND_RUN_ENDED, 30.5, &wire.Witness{
-		Group: basalt, Agent: 2, Nodes: "basalt0002", Outcome: wire.Outcome_OUTCOME_FAILED, Clearing: int64(time.Second / 2),
-	})
-	expect(t, r.finish(), "run", "id:w,attempt:1,cluster:basalt,nodes:basalt[0001-0002],start:10,end:30.5,outcome:failed,piece:0,count:2")
 }
 
 func TestMergingInventsNoOverlap(t *testing.T) {

@@ -204,8 +204,7 @@ type Hold struct {
 }
 
 // Run is a piece on its nodes. A piece has several lines if its agents' shares
-// started or ended more than MergeWithin apart, if one's nodes were reused meanwhile, or if one was
-// killed before another failed.
+// started or ended more than MergeWithin apart, or if one's nodes were reused meanwhile.
 type Run struct {
 	ID      string  `json:"id"`
 	Attempt uint32  `json:"attempt"`

@@ -23,20 +23,13 @@ type share struct {
 	nodes        string
 	// end is Never while it runs.
 	start, end core.Time
-	// stopped is when its outcome was settled, if it has ended by itself or on an order.
-	stopped core.Time
-	outcome string
-	frozen  []Freeze
+	outcome    string
+	frozen     []Freeze
 	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
 	freeFrom, freeUntil float64
 }
 
 func (s *share) isFrozen() bool { return len(s.frozen) > 0 && s.frozen[len(s.frozen)-1].Until == nil }
-
-// killedBefore reports whether s was killed before another share failed, which therefore does not explain it.
-func (s *share) killedBefore(other *share) bool {
-	return s.outcome == KilledAlone && other.outcome == Failed && s.stopped < other.stopped
-}
 
 // outcomes lists each word before those that it explains: when one agent loses a
 // node, the others are told to kill their shares.
@@ -62,7 +55,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
 			if s := latest[key]; s == nil || s.end < at {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, core.Never, Running, nil, math.Inf(-1), math.Inf(1)}
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1)}
 				shares = append(shares, latest[key])
 			}
 		case wire.Witness_KIND_RUN_FROZEN:
@@ -75,7 +68,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 			}
 		case wire.Witness_KIND_RUN_ENDED:
 			if s := latest[key]; s != nil && s.end == core.Never {
-				s.end, s.stopped, s.outcome = at, at-core.Time(w.Clearing), cmp.Or(outcomeWords[w.Outcome], KilledAlone)
+				s.end, s.outcome = at, cmp.Or(outcomeWords[w.Outcome], KilledAlone)
 			}
 		}
 	}
@@ -154,8 +147,8 @@ func (f *finisher) runs(shares []*share, holds []Hold) (lines []Run) {
 	return lines
 }
 
-// together reports whether s can join a line without hiding a gap between shares
-// or a kill that came first, or stretching any of them over another use of its nodes.
+// together reports whether s can join a line without hiding a gap between
+// shares, or stretching any of them over another use of its nodes.
 func (f *finisher) together(group []*share, s *share) bool {
 	first := group[0]
 	if s.frozen != nil || first.frozen != nil {
@@ -165,7 +158,7 @@ func (f *finisher) together(group []*share, s *share) bool {
 		return false
 	}
 	return !slices.ContainsFunc(group, func(other *share) bool {
-		return f.seconds(other.end) > s.freeUntil || f.seconds(s.end) > other.freeUntil || s.killedBefore(other) || other.killedBefore(s)
+		return f.seconds(other.end) > s.freeUntil || f.seconds(s.end) > other.freeUntil
 	})
 }
 

@@ -137,12 +137,8 @@ func (a *Agent) witness(s *share, kind wire.Witness_Kind, at core.Time) {
 		}
 		s.hosts = hostlist.Compress(names)
 	}
-	var clearing int64
-	if kind == wire.Witness_KIND_RUN_ENDED && s.state.Stopped != 0 {
-		clearing = max(0, int64(at)-s.state.Stopped)
-	}
 	a.env.Witness(&wire.Witness{
-		Kind: kind, At: int64(min(at-a.env.Now(), 0)), Clearing: clearing,
+		Kind: kind, At: int64(min(at-a.env.Now(), 0)),
 		Job: s.job, Attempt: s.order.Attempt, Piece: s.order.Task.GetPiece(),
 		Nodes: s.hosts, Outcome: s.state.Outcome, Restarts: jobspec.RestartsOf(s.order),
 	})
