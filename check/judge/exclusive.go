@@ -143,7 +143,11 @@ func (t *trial) unheard(j *job, a *attempt, again float64) bool {
 
 // judgeHoldInDoubt is for an answer that shows a job as held since it may have completed.
 func (t *trial) judgeHoldInDoubt(call *record.Call, j *job) {
-	silence := union(j.cut, t.during(out, t.agentsOf(j.Clusters())...))
+	var own []string
+	for _, a := range j.attempts {
+		own = append(own, t.agentsIn(j, a)...)
+	}
+	silence := union(j.cut, t.during(out, own...))
 	t.check(requeueOnly, slices.ContainsFunc(j.attempts, j.completed) && silence.touch(call.Sent-notice, call.Back) || t.notesLost(j, j.end.Submitted),
 		"%v was held in doubt at %.2f", j, call.Sent)
 }

@@ -37,6 +37,10 @@ var forgeries = []struct {
 		f.run(plain, 2, 450, "a01")
 	}},
 	{requeueOnly, func(f *forge) { f.see(103, plain, record.Pending).InDoubt = true }},
+	{requeueOnly, func(f *forge) {
+		f.fault(record.Kill, 90, 110, "a-agent-2")
+		f.see(103, plain, record.Pending).InDoubt = true
+	}},
 	{noRefusal, func(f *forge) {
 		release := f.call(record.Release, 90, "in-doubt")
 		release.ID, release.Outcome, release.Code = plain, record.Refused, "failed_precondition"
