@@ -16,4 +16,5 @@ Two reruns of the check on four crowded cores decided nothing: both failed this 
 
 **Cost.** A job that ended during the election may be shown as running until its agent finds the leader, within the 5 s that news may take.
 
-**What is left.** A whole second for a launch, then a paused leader, then the 0.4 s, can still add up to 2.3 s. That takes two faults within a second, and the answer is right.
+**What is left.** We had worked out that a whole second for a launch, then a paused leader, then the 0.4 s, could still add up to 2.3 s. We then tried to show it in the simulator, with the leader paused or cut off at its worst moment, on 60 seeds.
+The slowest answer took 1.93 s. `TestAnAnswerThatWaitsForASilentAgentOnTwoLeadersInTurnTakesUnderTwoSeconds` keeps that. It leaves a real machine only 70 ms.

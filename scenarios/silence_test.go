@@ -492,3 +492,15 @@ func TestSilenceIsCountedAfreshAfterAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAnswerThatWaitsForASilentAgentOnTwoLeadersInTurnTakesUnderTwoSeconds(t *testing.T) {
+	s := machines(t)
+	s.RunUntil(9.9)
+	s.silence(trace.Pause, "a1", minute)
+	s.send(10, job("j", "ann", 5, on("a", 4)))
+	s.send(10.02, &trace.Line{Status: "j"})
+	s.send(10.99, fault(trace.Pause, "a", trace.Leader, 5)) // It was about to answer.
+	if q := s.finish(2 * minute).Queries[0]; q.Answer != record.OK || q.Replied < 11.5 || q.Replied-q.Due >= 2 {
+		t.Errorf("the answer is %+v", q)
+	}
+}
