@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	bookingPatience = 5 * time.Second
 	// notBooked starts the reason of a booking that was refused.
 	notBooked = "not booked: "
+	// heldBooking starts the reason of one that is in doubt.
+	heldBooking = "it may have completed, so it is held: a booking cannot run again, so a release fails it; "
 )
 
 func (w *workflow) bookedStart() core.Time { return core.TimeOf(w.spec.Begin) }
@@ -58,10 +61,23 @@ func (p *Parent) lapsed(w *workflow) string {
 	switch {
 	case w.applying() && p.reached(w, w.submitted.Add(bookingPatience)):
 		return notBooked + "its clusters did not agree to it in time"
-	case w.accepted() && p.reached(w, w.bookedStart()):
-		return "it missed its booked start: " + w.row.Reason
+	case !w.accepted() || w.bookedInDoubt() || !p.reached(w, w.bookedStart()):
+		return ""
+	case jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 && w.row.NodeSeconds > 0:
+		return "its run was given up, and a booking cannot run again"
 	}
-	return ""
+	return "it missed its booked start: " + cmp.Or(w.row.Ticket.GetLastTry(), w.row.Reason)
+}
+
+// bookedInDoubt reports whether w is a booking that ran, and may have completed. Nothing else holds one.
+func (w *workflow) bookedInDoubt() bool { return w.spec.Book && !w.eligible() }
+
+// mayChangeBooking refuses all but the release of one that is in doubt.
+func (w *workflow) mayChangeBooking(request *tuttiv1.UpdateRequest) error {
+	if w.bookedInDoubt() && request.Held != nil && !*request.Held && request.Priority == nil && request.Limit == nil {
+		return nil
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition, "job %d is a booking, which cannot be changed or held: cancel it, and book again", w.id)
 }
 
 // refuseIfLate ends a booking whose start was decided, if its clusters have not confirmed that in time.

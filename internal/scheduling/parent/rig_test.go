@@ -37,7 +37,7 @@ type rig struct {
 }
 
 func newRig(t testing.TB) *rig {
-	text := `name = "test"`
+	text := "name = 'test'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 1"
 	for _, name := range []string{"a", "b", "c"} {
 		text += fmt.Sprintf("\n[[cluster]]\nname = %q\n[[cluster.nodes]]\nnames = \"%s[1-100]\"\ncpus = 1\nmemory = \"1G\"", name, name)
 	}

@@ -53,7 +53,9 @@ func (p *Parent) Serve(call *core.Call) {
 // after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 	if w := p.live[request.Id]; w != nil && w.spec.Book {
-		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is a booking, which cannot be changed or held: cancel it, and book again", w.id)
+		if err := w.mayChangeBooking(request); err != nil {
+			return err
+		}
 	}
 	return p.lobby.Update(call, request, func() {
 		p.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })

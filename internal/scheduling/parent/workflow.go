@@ -239,6 +239,9 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 		s.Start = 0 // it would soon be out of date: see estimate.go
 	}
 	lobby.Explain(s, w.row.Ticket)
+	if w.bookedInDoubt() && !jobspec.Finished(s.State) {
+		s.Reason = heldBooking + w.row.Ticket.LastTry
+	}
 	p.lobby.Changed(w.row.Ticket)
 	w.summary = s
 	if p.live[w.id] == w {
