@@ -5,7 +5,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
-	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
@@ -82,16 +81,6 @@ func TestKnownAJobPassesTheYoungerWorkflowOfACircle(t *testing.T) {
 	s.send(45, job("low", "cy", day, on("a", 1)))
 	s.RunUntil(50)
 	knownbug.Expect(t, "the younger workflow of a circle", errorIf(s.get("low").Summary.State == running, "it waits a day for the lower job"))
-}
-
-func TestKnownABookingIsRefusedForAnotherThatIsRefusedToo(t *testing.T) {
-	s := bookingStage(t, sim.Options{})
-	s.send(0, job("busy", "nick", day, on("b", 8)))
-	s.send(5, booking("both", "bea", hour, 600, on("a", 8), on("b", 8)))
-	s.send(5, booking("alone", "bo", hour, 600, on("a", 8)))
-	s.RunUntil(10)
-	listed := ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs
-	knownbug.Expect(t, "bookings that are made at one moment", errorIf(len(listed) == 0, "both were refused, though a is empty"))
 }
 
 // The first workflow's turn has not come on b. Its joint start is known only after the next survey.

@@ -25,6 +25,7 @@ func (p *Parent) stepCommitted(w *workflow) {
 			return
 		}
 		p.promise(w)
+		p.wakeWaiters(w)
 	}
 	if !w.spec.FixedStart && !p.reached(w, lastMove(w.start())) {
 		p.negotiate(w)

@@ -85,6 +85,7 @@ func (p *Parent) markClosed(l *link) {
 	for _, id := range p.activeOn(l) {
 		w := p.live[id]
 		p.dropRound(w)
+		w.standsBack = false // Its withdrawal may be lost, and the next session queues it again.
 		p.wake(w)
 	}
 }

@@ -30,7 +30,8 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 	if ticket.GetArray() == 0 {
 		w.submitters.receipt = owed
 	}
-	if ticket == nil && w.menu == nil && w.every((*part).takesEarlyAsks) {
+	// A booking's ask must not overtake the withdrawal of one that was refused.
+	if ticket == nil && w.menu == nil && !spec.Book && w.every((*part).takesEarlyAsks) {
 		w.phase = fresh
 	}
 	p.note(w, 0, "submitted")

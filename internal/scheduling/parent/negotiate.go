@@ -50,7 +50,7 @@ func (p *Parent) negotiate(w *workflow) {
 	case w.phase == quoting && w.round.silent() == nil:
 		p.weighQuotes(w, w.round)
 	}
-	if parts := p.partsToAsk(w); parts != nil && p.reached(w, w.pausedUntil) && p.reachable(w, parts) && p.mayAsk(w) {
+	if parts := p.partsToAsk(w); parts != nil && p.reached(w, w.pausedUntil) && p.reachable(w, parts) && !p.awaitsApplicant(w) && p.mayAsk(w) {
 		p.beginRound(w, parts)
 	} else if w.phase == fresh {
 		w.phase = due
@@ -62,6 +62,9 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 	w.phase = quoting
 	for _, pt := range parts {
 		pt.nudged = false
+	}
+	if w.applying() {
+		p.apply(w)
 	}
 	if p.mayFallBack(w) {
 		p.fallBack(w)
@@ -118,7 +121,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	}
 	o := r.outlook(first)
 	if why := r.missesBooking(o); why != "" && w.applying() {
-		p.finish(w, tuttiv1.State_STATE_FAILED, notBooked+why, 0)
+		p.turnDown(w, why)
 		return
 	} else if why != "" {
 		o.firm, o.reason = false, why

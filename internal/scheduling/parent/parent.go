@@ -57,6 +57,8 @@ type Parent struct {
 	lastSubmitted core.Time
 	// bookings has the unfinished ones by account.
 	bookings map[string][]*workflow
+	// applied has those that are applying, and some that have been accepted since.
+	applied []*workflow
 	// dying has the finished workflows that may still be running somewhere.
 	dying map[uint64]*rows.ParentDying
 	// losses has, by job and in order, the requeued attempts of which word may yet come.

@@ -90,10 +90,6 @@ func (p *Parent) closeQuotes(w *workflow, r *round) {
 			l.offers = slices.Delete(l.offers, i, i+1)
 		}
 	}
-	for _, follower := range r.followers {
-		if p.live[follower.id] == follower {
-			p.wake(follower)
-		}
-	}
+	p.wakeLive(r.followers)
 	r.precedence = precedence{}
 }

@@ -49,6 +49,15 @@ func (p *Parent) wake(w *workflow) {
 	p.wakeAt(w, p.env.Now())
 }
 
+// wakeLive wakes those of some workflows that have not finished.
+func (p *Parent) wakeLive(workflows []*workflow) {
+	for _, w := range workflows {
+		if p.live[w.id] == w {
+			p.wake(w)
+		}
+	}
+}
+
 // wakeAt has w woken no later than at. A needless step does no harm.
 func (p *Parent) wakeAt(w *workflow, at core.Time) {
 	if !w.timer.Pending() || at < w.due {

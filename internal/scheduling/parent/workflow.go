@@ -59,6 +59,8 @@ type workflow struct {
 	// circles has the pushes, by it or of it, that made those that are broken.
 	circles []circlePush
 
+	application
+
 	submitters submitters
 	// askers wait for a fresh estimate.
 	askers []*core.Call
@@ -152,6 +154,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	p.live[w.id] = w
 	if w.spec.Book {
 		p.bookings[w.spec.Account] = append(p.bookings[w.spec.Account], w)
+		p.applied = append(p.applied, w)
 	}
 	if p.byUser[w.spec.User] == nil {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
@@ -181,7 +184,9 @@ func (p *Parent) evict(w *workflow) {
 	p.roll.set(w.id, nil)
 	delete(p.live, w.id)
 	if w.spec.Book {
-		p.bookings[w.spec.Account] = slices.DeleteFunc(p.bookings[w.spec.Account], func(other *workflow) bool { return other == w })
+		same := func(other *workflow) bool { return other == w }
+		p.bookings[w.spec.Account], p.applied = slices.DeleteFunc(p.bookings[w.spec.Account], same), slices.DeleteFunc(p.applied, same)
+		p.wakeWaiters(w)
 	}
 	delete(p.active, w.id)
 	delete(p.unsure, w.id)
