@@ -25,20 +25,25 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 	if jobenv.Value(script.Env, "SLURM_SUBMIT_DIR") == "" && script.Dir != "" {
 		env = append(env, "SLURM_SUBMIT_DIR="+script.Dir)
 	}
-	if path := jobenv.Value(jobenv.Merge([]string{"PATH=" + os.Getenv("PATH")}, script.Env), "PATH"); !findsSlurm(path, commands) {
-		env = append(env, "PATH="+commands+":"+path)
-	}
-	return env
+	path := jobenv.Value(jobenv.Merge([]string{"PATH=" + os.Getenv("PATH")}, script.Env), "PATH")
+	return append(env, "PATH="+findingSlurm(path, commands))
 }
 
-// findsSlurm reports whether the first srun on a PATH is Slurm's. Where the workflow was
-// submitted, it may have been Tutti's.
-func findsSlurm(path, commands string) bool {
+// findingSlurm returns a PATH whose first srun is Slurm's. Where the workflow was submitted, it may have been Tutti's.
+// Only folders with another srun move, since Slurm's is often /usr/bin, which must not get ahead of the user's programs.
+func findingSlurm(path, commands string) string {
 	slurms, _ := os.Stat(filepath.Join(commands, "srun")) // The guards were started with it.
-	for _, dir := range filepath.SplitList(path) {
-		if found, err := os.Stat(filepath.Join(dir, "srun")); err == nil {
-			return os.SameFile(found, slurms)
+	var ahead, others []string
+	dirs := filepath.SplitList(path)
+	for i, dir := range dirs {
+		switch found, err := os.Stat(filepath.Join(dir, "srun")); {
+		case err != nil:
+			ahead = append(ahead, dir)
+		case os.SameFile(found, slurms):
+			return strings.Join(slices.Concat(ahead, []string{dir}, others, dirs[i+1:]), ":")
+		default:
+			others = append(others, dir)
 		}
 	}
-	return false
+	return strings.Join(slices.Concat(ahead, []string{commands}, others), ":")
 }
