@@ -169,6 +169,9 @@ func (p *pass) keepExtra(pt *part, at int64) (spans []Span) {
 
 // keptByAlternative returns what one of a part's alternatives keeps in this pass, or nil.
 func (p *pass) keptByAlternative(pt *part) []Span {
+	if p.settled {
+		return nil
+	}
 	for _, other := range p.planner.parts.alternatives[pt.ID] {
 		if other.state == pinned {
 			return other.pin

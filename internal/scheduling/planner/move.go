@@ -49,7 +49,7 @@ func (p *pass) visitHeld(pt *part) {
 			p.urgent--
 		}
 	}
-	if !pt.claimsRoom(p.now) && pt.state != asked {
+	if p.settled || !pt.claimsRoom(p.now) && pt.state != asked {
 		return
 	}
 	held := h.spans[0]

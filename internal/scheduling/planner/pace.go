@@ -58,6 +58,8 @@ type pace struct {
 	// and nextLong is when it, or another, may.
 	quick, long *pass
 	nextLong    core.Time
+	// second confirms their starts.
+	second *pass
 }
 
 // Replan asks for a pass, at the end of this batch or of the present rest.
@@ -156,12 +158,13 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 		pass.begin(p, now, s)
 		roomNow = pass.anyFitsNow()
 		end = pass.run(sliceWork - work)
-		work, started = work+pass.done(), started || len(pass.starts) > 0
+		started = started || len(pass.starts) > 0
 		if end == outOfWork && !started && !s.brief && c.long == nil && now >= c.nextLong {
 			pass.detach()
 			c.quick, c.long, c.nextLong = newPass(), pass, now.Add(sliceWork*workTime)
 		}
 		pass.carryOut()
+		work += pass.done()
 	}
 	if end != tooBold {
 		c.retry = 0

@@ -63,6 +63,8 @@ type pass struct {
 	lifted []Span
 	// unsure is set once the cutoffs hide whether something is due now.
 	unsure bool
+	// provisional is set once the line has room that is kept only until the parent has decided.
+	provisional bool
 
 	starts []Start
 	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
@@ -85,6 +87,8 @@ type scope struct {
 	focus []bool
 	// detached goes on in later batches, from a copy. It answers no ask, and moves no hold.
 	detached bool
+	// settled keeps no such room, and answers and nudges for no part.
+	settled bool
 }
 
 // A visit is an entry's earliest start from a time on, or a note.
@@ -111,14 +115,10 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.ahead, p.frontWork = 0, planner.horizonWork()
 	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
-	// Starts that were just quoted are kept from everyone.
-	for _, pt := range planner.parts.pinned {
-		p.extra = append(p.extra, pt.pin...)
-	}
-	swap(&p.line.Timeline, nil, p.extra)
+	p.keepStarts()
 	p.movable, p.lastKept, p.presumptions, p.arrivals = 0, nil, presumptions{}, nil
 	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0
-	if !s.brief {
+	if !s.brief && !s.settled {
 		p.findMovers()
 	}
 	planner.index.prune()
@@ -168,6 +168,8 @@ func (p *pass) visit(e *Entry) {
 	switch pt, before := e.part, p.ahead; {
 	case pt == nil:
 		v = p.visitJob(e)
+	case p.settled && pt.hold == nil && p.waiter().isUnsettled():
+		v = visit{e, 0, unplanned}
 	case p.detached:
 		freed := p.freedFor(pt)
 		v = p.visitPartOfCopy(pt)
@@ -182,6 +184,9 @@ func (p *pass) visit(e *Entry) {
 	}
 	if e.part != nil && e.part.saved {
 		p.savedAhead++
+	}
+	if pt := e.part; pt != nil && (pt.state == offered || pt.state == pinned || !p.item.Held && p.waiter().isUnsettled()) {
+		p.provisional = true
 	}
 	if !p.unsure {
 		p.trail = append(p.trail, v)
@@ -202,16 +207,34 @@ func (p *pass) carryOut() {
 	}
 	left := p.starts
 	if frozen := slices.ContainsFunc(p.planner.parts.pinned, func(pt *part) bool { return pt.firm }); !frozen && len(left) > 0 {
-		sample := p.sample()
-		left = p.planner.host.Launch(p.starts)
-		if sample != nil && len(left) == 0 {
-			sample()
-		}
+		left = p.launch()
 	}
 	for _, s := range left {
 		p.planner.offer(s.Entry)
 	}
 	p.starts = p.starts[:0]
+}
+
+// launch returns the starts that the host has put off.
+func (p *pass) launch() (left []Start) {
+	starts := p.starts
+	if p.provisional {
+		now, work := core.Time(p.now), 0
+		if p.detached {
+			now = p.planner.env.Now()
+		}
+		starts, work = p.planner.confirm(starts, now)
+		p.work += work
+	}
+	if len(starts) == 0 {
+		return nil
+	}
+	sample := p.sample()
+	left = p.planner.host.Launch(starts)
+	if sample != nil && len(left) == 0 && len(starts) == len(p.starts) {
+		sample()
+	}
+	return left
 }
 
 func (p *pass) isOld() bool { return p.planner.env.Now().Sub(core.Time(p.now)) > oldestCopy }
@@ -274,7 +297,7 @@ func (p *pass) wanted() bool {
 // review takes stock, past the front of the queue, after a reservation or an answer.
 func (p *pass) review() {
 	asking, inFront := false, false
-	if !p.detached {
+	if !p.detached && !p.settled {
 		asking, inFront = p.reviewAsks()
 	}
 	p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow()

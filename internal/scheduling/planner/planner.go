@@ -83,7 +83,7 @@ type Planner struct {
 func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *site.Cluster, host Host) *Planner {
 	p := &Planner{
 		env: env, timers: timers, host: host, policy: &s.Policy,
-		pace:   pace{quick: newPass()},
+		pace:   pace{quick: newPass(), second: newPass()},
 		layers: newLayers(len(cluster.Classes), nil, nil),
 		parts: parts{
 			byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}, alternatives: map[uint64][]*part{},

@@ -109,6 +109,9 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 
 // yieldingTo returns what a part's quote or move may overlook: lower holds, and lower parts that are about to have one.
 func (p *pass) yieldingTo(pt *part) []Span {
+	if p.settled {
+		return nil
+	}
 	if pt.state != asked {
 		return p.yieldingToMove(pt)
 	}

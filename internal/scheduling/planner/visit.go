@@ -99,11 +99,15 @@ func (p *pass) visitPart(pt *part) visit {
 	p.without(p.lifted, func() {
 		if pt.hold != nil {
 			p.visitHeld(pt)
-			if pt.state == pinned {
+			if pt.state == pinned && !p.settled {
 				p.keepHope(pt, pt.pin)
 			} else {
 				p.keepHope(pt, p.extra[kept:])
 			}
+			return
+		}
+		if p.settled {
+			short = p.isShort(w)
 			return
 		}
 		at := p.takeTurn(pt)

@@ -1,0 +1,65 @@
+package planner
+
+import (
+	"slices"
+
+	"tutti/internal/contract/core"
+)
+
+// While the parent decides on a part, passes keep room that it may never take. That pushes higher jobs back, and a
+// lower one may then seem to fit before them. A start is for good, so it must also be found by a pass without that room.
+
+// isUnsettled reports whether a waiting part is reserved at a start that the parent has yet to compare with its partners'.
+func (w waiter) isUnsettled() bool {
+	spec := w.part.spec
+	return w.from == 0 && !spec.AtOnce || spec.Booked && spec.Priority != core.KeptPriority
+}
+
+// keepStarts begins a pass. It takes the room that is kept for the parent's decisions, or in a settled pass gives it back.
+func (p *pass) keepStarts() {
+	p.provisional = false
+	for _, h := range p.planner.holds.placed {
+		if h.Row.Tentative == nil || !p.settled {
+			p.provisional = p.provisional || h.Row.Tentative != nil
+		} else if h.Row.Committed == nil {
+			swap(&p.line.Timeline, slices.Concat(h.spans, h.spare), nil)
+		} else {
+			swap(&p.line.Timeline, h.spans[1:], nil)
+		}
+	}
+	if p.settled {
+		return
+	}
+	// Starts that were just quoted are kept from everyone.
+	for _, pt := range p.planner.parts.pinned {
+		p.extra, p.provisional = append(p.extra, pt.pin...), true
+	}
+	swap(&p.line.Timeline, nil, p.extra)
+}
+
+// confirm returns the starts that a settled pass finds too, and the work that it took. The rest are contenders again.
+func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int) {
+	s := scope{settled: true, focus: make([]bool, len(p.pace.focus))}
+	for _, start := range starts {
+		p.offer(start.Entry)
+		for _, lot := range start.Entry.family.lots {
+			s.focus[lot] = true
+		}
+	}
+	pass, found := p.pace.second, map[*Entry][]int32{}
+	for end := tooBold; end == tooBold && work < sliceWork; work += pass.done() {
+		pass.begin(p, now, s)
+		end = pass.run(sliceWork - work)
+		for _, start := range pass.starts {
+			found[start.Entry] = start.Take
+			p.offer(start.Entry)
+		}
+	}
+	for _, start := range starts {
+		if take, ok := found[start.Entry]; ok && slices.Equal(take, start.Take) {
+			p.retract(start.Entry)
+			sure = append(sure, start)
+		}
+	}
+	return sure, work
+}

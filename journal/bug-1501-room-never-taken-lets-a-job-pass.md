@@ -1,0 +1,20 @@
+# Submitting a workflow that could not start let a lower job delay a higher one
+
+**Found by** a tester, which is a model, on real processes, with a checker of reserved starts. It takes no fault, and the last release has it too.
+
+**How it showed.** A wide job was reserved an hour ahead, and a long narrow one waited behind it beside idle nodes. A workflow came whose other cluster was full for 40 hours. The narrow job started at once, and the wide one lost eight hours.
+
+**Cause.** For the few milliseconds in which the parent compared quotes, the workflow's part kept its own earliest start. That pushed the wide job back, and the same pass found a gap before it. The room went, and the start stayed.
+The audit recomputes each sampled pass with that room in it, so it agreed.
+
+**Fix.** If a pass had any room that is kept only until the parent decides, a second pass without it must find the same start on the same nodes. That room is a quoted or offered start, a move's claim, a tentative hold, a booking that is not yet accepted, and a part with no joint start yet.
+The last two were not in our first version, which therefore changed nothing: a new part is reserved from now until it is told otherwise.
+
+| Option | Why not |
+| --- | --- |
+| Start no backfill while the parent decides | Under a stream of workflows it always is |
+| Have the jobs that are pushed back keep both starts, as behind a presumed part | Other workflows' quotes would lose that room twice, and it is bounded at 64 jobs |
+
+**Test.** `TestRoomThatAWorkflowNeverTakesLetsNoLowerJobPass`.
+
+**Cost.** A second pass, only when the first has found starts. A job that fits only with that room waits until the parent has decided.
