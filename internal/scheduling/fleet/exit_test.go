@@ -171,6 +171,18 @@ func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
 			w.failOver()
 			w.connectAll()
 		}, true},
+		"the site is restored": {3 * time.Second, func(w *world) {
+			for key, row := range w.env.disk {
+				w.env.disk[key], _ = Unplace(key, row)
+			}
+			w.restart(w.hosts[0])
+			w.restart(w.hosts[1])
+			w.failOver()
+			w.connectAll()
+			if w.pass(time.Second); w.status(job1).Fence != 0 {
+				w.Errorf("it is still fenced: %v", w.status(job1))
+			}
+		}, true},
 		"it is declared dead, and the leader changes": {3 * time.Second, func(w *world) {
 			w.do(func(f *Fleet) { _ = f.DeclareDead([]int32{1}) })
 			w.failOver()

@@ -198,6 +198,11 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 			continue
 		case s.leftBehind() && (s.row.Fence != 0 || s.run.inDoubt()):
 			continue // Its agent knows nothing of it, so whether it lasted stays in doubt.
+		case s.row.Window.GetMachine() == anyMachine && s.run.inDoubt():
+			// A restore has stopped it, and taken any record of whether it had lasted.
+			f.liftFence(s)
+			f.reviewSoon(s.run)
+			continue
 		case s.neverOrdered():
 			f.noteUnstarted(s, f.tooLate(), false)
 		default:
