@@ -100,7 +100,13 @@ func (c *command) printAssociations(ctx context.Context, s *selection, style rul
 			})
 			return kept, err
 		})
-		l.print(c, all)
+		has := func(account string) bool {
+			return slices.ContainsFunc(all, func(a *association) bool { return a.Account == account })
+		}
+		if err := s.weighGuesses(ctx, c, has); err != nil {
+			return err
+		}
+		l.print(c, slices.DeleteFunc(all, func(a *association) bool { return !s.accounts.admits(a.Account) }))
 		return err
 	})
 }

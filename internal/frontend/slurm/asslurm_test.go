@@ -59,6 +59,9 @@ func TestAccountsThatDifferOnlyInCaseAreKeptApart(t *testing.T) {
 	r = newRig(t, lower)
 	r.prints("squeue -h -o %i -A Bio")
 	r.cancels("-A Bio")
+	r.standings = []*tuttiv1.Standing{{Account: "Bio", User: "ann"}, {Account: "bio", User: "bob"}}
+	r.prints("sshare -ahP -M basalt -o Account -A Bio", "Bio")
+	r.prints("sshare -ahP -M basalt -o Account -A BIO", "bio")
 }
 
 func TestEachPartitionHasItsOwnTimeLimit(t *testing.T) {

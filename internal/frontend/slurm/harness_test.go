@@ -26,6 +26,7 @@ func init() { time.Local = time.UTC }
 // A rig is a scripted site with the clusters basalt and corvid, called by ann.
 type rig struct {
 	maxLimits map[int]float64
+	standings []*tuttiv1.Standing
 	*testing.T
 	jobs []*tuttiv1.Summary
 	// nodes gives each cluster's.
@@ -88,7 +89,7 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 	case *tuttiv1.StatusRequest:
 		return &tuttiv1.StatusResponse{MaxLimit: cmp.Or(r.maxLimits[call.Group], 7*24*3600), LacksAccount: request.Account != "Bio"}, nil
 	case *tuttiv1.ShareRequest:
-		return &tuttiv1.ShareResponse{Standings: []*tuttiv1.Standing{{Account: "lab", User: "ann"}, {Account: "other", User: "bob"}}}, nil
+		return &tuttiv1.ShareResponse{Standings: append([]*tuttiv1.Standing{{Account: "lab", User: "ann"}, {Account: "other", User: "bob"}}, r.standings...)}, nil
 	case *tuttiv1.NodesRequest:
 		return &tuttiv1.NodesResponse{Sets: r.nodes(call.Group)}, nil
 	}

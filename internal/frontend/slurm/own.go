@@ -27,7 +27,9 @@ func (s *selection) fetch(ctx context.Context, c *command, how reach) ([]*tuttiv
 		})
 		if !early || time.Now().After(until) {
 			if err == nil {
-				err = s.weighGuesses(ctx, c, jobs)
+				err = s.weighGuesses(ctx, c, func(account string) bool {
+					return slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Account == account })
+				})
 			}
 			return jobs, err
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
@@ -32,11 +31,8 @@ type selection struct {
 	guesses list
 }
 
-// weighGuesses takes each of those names out again, unless only that form has jobs, and the site lacks the other.
-func (s *selection) weighGuesses(ctx context.Context, c *command, jobs []*tuttiv1.Summary) (err error) {
-	has := func(account string) bool {
-		return slices.ContainsFunc(jobs, func(job *tuttiv1.Summary) bool { return job.Account == account })
-	}
+// weighGuesses takes each of those names out again, unless the answer has only that form, and the site lacks the other.
+func (s *selection) weighGuesses(ctx context.Context, c *command, has func(account string) bool) (err error) {
 	for _, name := range s.guesses {
 		lower, meant := strings.ToLower(name), false
 		if has(lower) && !has(name) {
