@@ -74,6 +74,27 @@ func FileName(pattern string, order *wire.StartShare, at Place) string {
 	})
 }
 
+var (
+	jobField  = regexp.MustCompile(`%\d*[jJA]`)
+	stepField = regexp.MustCompile(`%\d*[Js]`)
+)
+
+// Pieces returns how many an order's workflow has, or at most 1 for an ordinary job.
+func Pieces(order *wire.StartShare) int {
+	return max(len(order.Task.Sizes), len(order.Setting.GetMeeting().GetLeads()))
+}
+
+// HasPartnerScripts reports whether other scripts run under an order's job id.
+func HasPartnerScripts(order *wire.StartShare) bool {
+	return Pieces(order) > 1 && !order.Task.Script.GetHetjob()
+}
+
+// NamesOneStep reports whether a pattern has both the job and the step, so that in Slurm no other step has its files.
+func NamesOneStep(pattern string) bool {
+	fields := strings.ReplaceAll(pattern, "%%", "")
+	return !strings.Contains(pattern, `\`) && jobField.MatchString(fields) && stepField.MatchString(fields)
+}
+
 // ExpectedName is FileName for the script of a job that has not started, and so has no node.
 func ExpectedName(pattern string, job *tuttiv1.Summary, restarts uint32) string {
 	task := &wire.Task{Name: job.Name, User: job.User, ArrayId: job.ArrayId, ArrayIndex: job.ArrayIndex}

@@ -102,7 +102,9 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 		if isTasks(pattern) {
 			defer syscall.Umask(syscall.Umask(int(t.part.umask())))
 		}
-		file, err := jobenv.OpenOutput(name, t.part.Append, true)
+		// Each script of a workflow numbers its steps from 0, so such a name may be a partner's too.
+		shared := jobenv.HasPartnerScripts(j.own.layout.Order) && jobenv.NamesOneStep(pattern)
+		file, err := jobenv.OpenOutput(name, t.part.Append || shared, true)
 		if err == nil {
 			sinks[name] = newSink(file)
 		}

@@ -27,9 +27,8 @@ func redirect(order *wire.StartShare, dir string) error {
 		}
 		return jobenv.Within(dir, name)
 	}
-	pieces := max(len(order.Task.Sizes), len(order.Setting.GetMeeting().GetLeads()))
-	keep := script.Append || jobspec.RestartsOf(order) > 0 || pieces > 1 && !script.Hetjob
-	output := path(cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), pieces)))
+	keep := script.Append || jobspec.RestartsOf(order) > 0 || jobenv.HasPartnerScripts(order)
+	output := path(cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), jobenv.Pieces(order))))
 	launcher.enter("opening the output file")
 	if err := attach(openInTime(order, output, keep))(syscall.Stdout, syscall.Stderr); err != nil {
 		return fmt.Errorf("cannot open the output file: %w", withoutPath(err))
