@@ -19,11 +19,13 @@ func (w waiter) isUnsettled() bool {
 func (p *pass) keepStarts() {
 	p.provisional = false
 	for _, h := range p.planner.holds.placed {
-		if h.Row.Tentative == nil || !p.settled {
-			p.provisional = p.provisional || h.Row.Tentative != nil
-		} else if h.Row.Committed == nil {
+		switch {
+		case h.Row.Tentative == nil:
+		case !p.settled:
+			p.provisional = true
+		case h.Row.Committed == nil:
 			swap(&p.line.Timeline, slices.Concat(h.spans, h.spare), nil)
-		} else {
+		default:
 			swap(&p.line.Timeline, h.spans[1:], nil)
 		}
 	}
