@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"tutti/api/tuttiv1"
 )
 
 func TestABridgedMachinesOwnSrunTakesNoJobOfTuttisForSlurms(t *testing.T) {
@@ -20,4 +22,14 @@ func TestABridgedMachinesOwnSrunTakesNoJobOfTuttisForSlurms(t *testing.T) {
 		setUp + `SLURM_JOB_ID=` + own + ` SLURM_JOBID=` + own + ` srun -n1 echo ran 2>&1 | grep -o 'ran$\|srun of Tutti'`: "srun of Tutti",
 	})
 	must(cluster.Run("scancel", own))(t)
+}
+
+func TestABridgedPieceThatFindsTuttisCommandsStillActsOnItsOwnSlurmJob(t *testing.T) {
+	s := newBridgedSite(t, true)
+	script := s.work + `/tutti slurm-links links; PATH=$PWD/links:$PATH # as a profile may
+		srun -n1 echo ran >said; scancel $SLURM_JOB_ID; sleep 60`
+	s.finish(s.submit(s.workflow(script, "sleep 60")).Id, tuttiv1.State_STATE_CANCELLED)
+	if said := s.read("said"); said != "ran" {
+		t.Errorf("its step said %q", said)
+	}
 }

@@ -54,7 +54,10 @@ func Answers(name string) bool { return programs[name] != nil }
 func Main(name string, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	term.AdoptZone()
 	c := &command{name: name, args: args, flags: newFlags(name), now: time.Now(), stdin: stdin, stdout: stdout, stderr: stderr}
-	err := programs[name](c, context.Background())
+	err := c.handOver()
+	if err == nil {
+		err = programs[name](c, context.Background())
+	}
 	if c.Client != nil {
 		c.Close()
 	}

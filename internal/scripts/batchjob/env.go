@@ -26,7 +26,7 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 		env = append(env, "SLURM_SUBMIT_DIR="+script.Dir)
 	}
 	path := jobenv.Value(jobenv.Merge([]string{"PATH=" + os.Getenv("PATH")}, script.Env), "PATH")
-	return append(env, "PATH="+findingSlurm(path, commands))
+	return append(env, "PATH="+findingSlurm(path, commands), jobenv.SlurmsCommands+"="+commands)
 }
 
 // findingSlurm returns a PATH whose first srun is Slurm's. Where the workflow was submitted, it may have been Tutti's.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -50,7 +51,7 @@ const (
 )
 
 // commandsName is the variable that gives a guard the folder of Slurm's commands.
-const commandsName = "TUTTI_SLURM_COMMANDS"
+const commandsName = jobenv.SlurmsCommands
 
 // guards is the pilot's side of its guards. It is used only on the loop.
 type guards struct {
