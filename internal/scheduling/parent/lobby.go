@@ -130,6 +130,8 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	p.seek(w)
 	if leaves {
 		p.freeSlot(w)
+	} else if joins {
+		p.queueMeanwhile(w) // It may still be in line from before it was held.
 	}
 }
 

@@ -1,24 +1,47 @@
 package parent
 
-import "google.golang.org/protobuf/proto"
+import (
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+)
 
 // maxAsking bounds the tasks that are in a round at once. Separate submissions are
 // paced by the wait for their answers. An ensemble comes in one call, and asking for
 // all of it together would outlast every quote, and keep other workflows waiting.
 // Each hold carries its scripts to a child's log, so a task counts once more for each slotBytes of those.
 // One with many ways counts for its effort, if that is more.
+//
+// One end can let in thousands of separate workflows too, or give them their turns. Their lanes share as many slots again,
+// and each may have leastAsking whatever the others have.
 const (
-	maxAsking = 256
-	slotBytes = 16 << 10
+	maxAsking   = 256
+	leastAsking = 16
+	slotBytes   = 16 << 10
 )
 
-// A pacer gives tasks slots for a round, first come, first served.
+// A pacer has one lane for all arrays' tasks, and one for each kind of separate workflow that is asking.
 type pacer struct {
+	tasks    lane
+	separate map[laneKey]*lane
+	// asking adds up that of all the lanes.
+	asking int
+}
+
+// A lane gives slots for a round, first come, first served.
+type lane struct {
+	key    laneKey
 	line   []*workflow
 	asking int
 }
 
-// A slot is where a task stands with the pacer.
+// A laneKey keeps a separate workflow from waiting for another priority, or for a cluster that it does not need itself.
+type laneKey struct {
+	priority int32
+	groups   [core.MaxGroups/8 + 1]byte
+}
+
+// A slot is where a workflow stands with the pacer.
 type slot uint8
 
 const (
@@ -29,18 +52,55 @@ const (
 
 // mayAsk reports whether w may begin a round. If not, it is woken when it may.
 func (p *Parent) mayAsk(w *workflow) bool {
-	if w.row.Ticket.GetArray() == 0 {
+	if !w.paced() {
 		return true
 	}
 	if w.slot == noSlot {
-		w.slot, p.pacer.line = inLine, append(p.pacer.line, w)
-		p.giveSlots()
+		w.slot, w.lane = inLine, p.pacer.laneOf(w)
+		w.lane.line = append(w.lane.line, w)
+		p.giveSlots(w.lane)
 		p.queueMeanwhile(w)
 	}
 	return w.slot == hasSlot
 }
 
-// queueMeanwhile gives a task that must wait for a slot its place in its clusters' queues, as its ask would have.
+// paced reports whether w's next round needs a slot. A separate workflow's does not if a submitter waits for it, if it has
+// a start to keep or to move, or if it has a choice, which gives it no place in any queue until it has asked.
+func (w *workflow) paced() bool {
+	keeps := w.spec.Book || w.decided() || w.row.Fallback != nil
+	return w.row.Ticket.GetArray() != 0 || w.phase != fresh && len(w.submitters.calls) == 0 && !keeps && w.menu == nil
+}
+
+func (pc *pacer) laneOf(w *workflow) *lane {
+	if w.row.Ticket.GetArray() != 0 {
+		return &pc.tasks
+	}
+	key := laneKey{priority: w.spec.Priority}
+	for _, pt := range w.parts {
+		group := pt.link.cluster.Group
+		key.groups[group/8] |= 1 << (group % 8)
+	}
+	if pc.separate[key] == nil {
+		pc.separate[key] = &lane{key: key}
+	}
+	return pc.separate[key]
+}
+
+func (pc *pacer) hasRoom(ln *lane) bool {
+	if ln == &pc.tasks {
+		return ln.asking < maxAsking
+	}
+	return ln.asking < leastAsking || pc.asking-pc.tasks.asking < maxAsking
+}
+
+// count adds w's slot, or with a sign of -1 takes it off.
+func (pc *pacer) count(w *workflow, sign int) {
+	slots := sign * max(w.weight, w.effort())
+	w.lane.asking += slots
+	pc.asking += slots
+}
+
+// queueMeanwhile gives a workflow that must wait for a slot its place in its clusters' queues, as its ask would have.
 func (p *Parent) queueMeanwhile(w *workflow) {
 	if w.slot == inLine && w.phase != idle && !w.decided() && (w.menu == nil || w.row.Chosen != nil) {
 		for _, pt := range w.parts {
@@ -49,13 +109,16 @@ func (p *Parent) queueMeanwhile(w *workflow) {
 	}
 }
 
-func (p *Parent) giveSlots() {
-	for pc := &p.pacer; pc.asking < maxAsking && len(pc.line) > 0; pc.line = pc.line[1:] {
-		if w := pc.line[0]; p.live[w.id] == w {
+func (p *Parent) giveSlots(ln *lane) {
+	for ; p.pacer.hasRoom(ln) && len(ln.line) > 0; ln.line = ln.line[1:] {
+		if w := ln.line[0]; p.live[w.id] == w {
 			w.slot, w.weight = hasSlot, p.weigh(w)
-			pc.asking += max(w.weight, w.effort())
+			p.pacer.count(w, 1)
 			p.wake(w)
 		}
+	}
+	if ln.asking == 0 && ln != &p.pacer.tasks {
+		delete(p.pacer.separate, ln.key)
 	}
 }
 
@@ -77,7 +140,7 @@ func (w *workflow) needsSlot() bool {
 func (p *Parent) freeSlot(w *workflow) {
 	if w.slot == hasSlot {
 		w.slot = noSlot
-		p.pacer.asking -= max(w.weight, w.effort())
-		p.giveSlots()
+		p.pacer.count(w, -1)
+		p.giveSlots(w.lane)
 	}
 }

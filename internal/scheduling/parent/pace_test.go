@@ -2,9 +2,11 @@ package parent
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -35,4 +37,78 @@ func TestEnsembleAsksInTurnsAndDelaysNoOtherWorkflow(t *testing.T) {
 	r.open(a)
 	r.open(b)
 	wantAsked("under a new leader", maxAsking+1)
+}
+
+// crowd has an end let in twice as many workflows on a and b as may ask, and then one on a and c. It returns their ids.
+func crowd(t *testing.T) (r *rig, ids []uint64) {
+	r = newRig(t)
+	r.submit(spec("a", "b"))
+	for i := range 2*maxAsking + 1 {
+		s := spec("a", "b")
+		if i == 2*maxAsking {
+			s = spec("a", "c")
+		}
+		s.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: first}}
+		ids = append(ids, response[*tuttiv1.SubmitResponse](t, r.submit(s)).Job.Id)
+	}
+	r.transcript()
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	r.until(0.1)
+	return r, ids
+}
+
+// wantSent checks how many of some messages there have been since the last check.
+func (r *rig) wantSent(want map[string]int) {
+	r.Helper()
+	sent := r.transcript()
+	for message, count := range want {
+		if got := strings.Count(sent, message); got != count {
+			r.Errorf("%q was sent %d times, want %d", message, got, count)
+		}
+	}
+}
+
+// More rounds would outlast the time for which a child keeps a quoted start.
+func TestSeparateWorkflowsThatAreLetInTogetherAskInTurns(t *testing.T) {
+	r, ids := crowd(t)
+	r.wantSent(map[string]int{"b ask": maxAsking, "b watch": maxAsking})
+	for _, id := range ids[:2*maxAsking] {
+		r.transcript()
+		r.quote(a, id, &wire.Quote{})
+		r.quote(b, id, &wire.Quote{})
+		if phase := r.live[id].phase; phase != idle {
+			t.Fatalf("workflow %d is in phase %d", id, phase)
+		}
+	}
+	r.cut(c)
+	if len(r.pacer.separate) != 0 || r.pacer.asking != 0 {
+		t.Errorf("the pacer is left with %+v", r.pacer)
+	}
+}
+
+func TestACrowdWithASilentClusterKeepsNoOtherWorkflowFromAsking(t *testing.T) {
+	r, ids := crowd(t)
+	r.wantSent(map[string]int{"c ask": 1})
+	r.submit(spec("a", "b"))
+	r.expect("a ask, b ask")
+	last := ids[2*maxAsking-1]
+	r.call("ann", &tuttiv1.UpdateRequest{Id: last, Held: new(true)})
+	r.call("ann", &tuttiv1.UpdateRequest{Id: last, Held: new(false)})
+	r.expect("a withdraw, b withdraw, a watch, b watch")
+}
+
+func TestACrowdAsksInTurnsAgainAfterACutAndUnderANewLeader(t *testing.T) {
+	r, _ := crowd(t)
+	r.cut(b)
+	r.until(1)
+	r.transcript()
+	r.open(b)
+	r.until(2)
+	r.wantSent(map[string]int{"b ask": maxAsking - 1}) // The one on c has a slot.
+	r.failOver()
+	r.open(a)
+	r.open(b)
+	r.open(c)
+	r.until(3)
+	r.wantSent(map[string]int{"b ask": maxAsking, "c ask": 1})
 }

@@ -102,6 +102,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		active:    map[uint64]bool{},
 		losses:    map[uint64][]*rows.ParentLoss{},
 		unsure:    map[uint64]bool{},
+		pacer:     pacer{separate: map[laneKey]*lane{}},
 		polls:     map[uint64]*poll{},
 		inquiries: map[uint64]*inquiry{},
 	}

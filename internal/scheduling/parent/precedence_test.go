@@ -1,12 +1,9 @@
 package parent
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 // together has two workflows ask at once. They share a, which quotes the first one first, and b has yet to answer.
@@ -97,25 +94,6 @@ func TestAFixedStartKeepsItsOwnRepeatsAfterThoseThatOthersForce(t *testing.T) {
 	r.transcript()
 	r.quote(b, 2*first, room(1000, 10))
 	r.expect("a decline, b decline, a ask firm, b ask firm")
-}
-
-// So many rounds outlast the time for which a child keeps a quoted start.
-func TestKnownSeparateWorkflowsThatAreLetInTogetherAllAskAtOnce(t *testing.T) {
-	r := newRig(t)
-	r.submit(spec("a", "b"))
-	for range 2 * maxAsking {
-		s := spec("a", "b")
-		s.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: first}}
-		r.submit(s)
-	}
-	r.transcript()
-	r.call("ann", &tuttiv1.CancelRequest{Id: first})
-	r.until(0.1)
-	var wrong error
-	if asking := strings.Count(r.transcript(), "a ask"); asking > maxAsking {
-		wrong = fmt.Errorf("%d ask at once", asking)
-	}
-	knownbug.Expect(t, "thousands of workflows that are let in together", wrong)
 }
 
 func TestAStartThatItsClustersKeepWaitsForNoEarlierQuote(t *testing.T) {

@@ -42,9 +42,10 @@ type workflow struct {
 	forced int32
 	// offered is the highest revision that this attempt may have used.
 	offered uint32
-	// No round begins before pausedUntil, and a task's needs a slot, which counts for weight.
+	// No round begins before pausedUntil, and a paced one needs a slot in its lane, which counts for weight.
 	pausedUntil core.Time
 	slot        slot
+	lane        *lane
 	weight      int
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
