@@ -10,4 +10,4 @@
 
 **Test.** `TestAFixedStartKeepsItsOwnRepeatsAfterThoseThatOthersForce`, which marks the rounds as forced itself. The tester's script has the whole chain.
 
-**A lead.** The tester also saw the fourth and later of fixed starts that ask together on one cluster, for different kinds of node, run out of rounds of their own. The last release does too. It has no test yet.
+**A lead** from the same tester became [1590](bug-1590-many-fixed-starts-run-out-of-rounds.md).

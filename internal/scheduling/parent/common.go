@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 )
 
@@ -15,7 +16,8 @@ type sentHold struct {
 	start  core.Time
 	length time.Duration
 	// nodes falls to zero when the hold is aborted.
-	nodes int32
+	nodes  int32
+	pieces []*tuttiv1.Piece
 	// firmness is the priority above which it gives way.
 	firmness int32
 	// If kept is set, quotes with a serial above keptAs have already left the hold's nodes
@@ -32,6 +34,7 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 		start:    start,
 		length:   b.holdLength(),
 		nodes:    b.part.nodes(),
+		pieces:   b.part.wire.Pieces,
 		firmness: b.part.wire.Priority,
 		kept:     int64(start) <= b.quote.KeptUntil,
 		keptAs:   b.quote.Serial,
@@ -126,10 +129,34 @@ func firstCommonStart(bids []bid, now core.Time) (core.Time, bool) {
 
 // soonerAsQuoted reports whether only holds that the quotes did not know of keep a start from being sooner.
 func soonerAsQuoted(bids []bid, now, start core.Time) bool {
+	return soonerWithOnly(func(*bid, *sentHold) bool { return false }, bids, now, start)
+}
+
+// soonerWithOnly reports whether a start would be sooner if only some of the holds that were sent since counted.
+func soonerWithOnly(counts func(*bid, *sentHold) bool, bids []bid, now, start core.Time) bool {
 	bids = slices.Clone(bids)
 	for i := range bids {
-		bids[i].seen = &sentHold{}
+		b, last := &bids[i], &sentHold{}
+		hold := b.seen.next
+		for b.seen = last; hold != nil; hold = hold.next {
+			if counts(b, hold) {
+				copied := *hold
+				copied.next, last.next = nil, &copied
+				last = &copied
+			}
+		}
 	}
-	quoted, ok := firstCommonStart(bids, now)
-	return ok && quoted < start
+	sooner, ok := firstCommonStart(bids, now)
+	return ok && sooner < start
+}
+
+// sharesKinds reports whether every node that a hold may have would suit each of b's pieces, as far as the site file tells.
+func (b *bid) sharesKinds(hold *sentHold) bool {
+	cluster := b.part.link.cluster
+	return every(b.part.wire.Pieces, func(own *tuttiv1.Piece) bool {
+		suits := cluster.Matching(own)
+		return every(hold.pieces, func(piece *tuttiv1.Piece) bool {
+			return every(cluster.Matching(piece), func(class int32) bool { return slices.Contains(suits, class) })
+		})
+	})
 }

@@ -81,7 +81,7 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 		p.weighSoon(w, r)
 	}
 	w.round = r
-	w.forced = min(w.forced, w.rounds)
+	w.forced, w.needed = min(w.forced, w.rounds), min(w.needed, w.rounds)
 	w.rounds++
 	if !early {
 		p.ask(r.poll)
@@ -129,13 +129,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	if o.firm && !r.keeps(o.start) && p.awaitsEarlier(w, r) {
 		return
 	}
-	forced := r.again && w.forced < maxForced
-	if o.firm && (forced || (w.rounds-w.forced)%maxRounds != 0 && w.asked.FixedStart && soonerAsQuoted(r.bids, now, o.start)) {
-		if forced {
-			w.forced++
-		}
-		// The holds that were sent since may be on other nodes, and no move would put that right. New quotes have them.
-		w.repeatLater()
+	if o.firm && w.repeats(r, now, o.start) {
 		p.endRound(w, false)
 		w.phase = due
 		return

@@ -16,6 +16,9 @@ const offerPatience = 500 * time.Millisecond
 // maxForced bounds the repeats behind other workflows, since two on different clusters can force each other.
 const maxForced = 2 * maxRounds
 
+// maxNeeded bounds the repeats for what only a new quote can tell. Each follows another workflow's hold, so it is enough for all that ask together.
+const maxNeeded = maxAsking
+
 // An offer is a quote whose turn has come, in a round for a first start that has yet to send holds.
 type offer struct {
 	w     *workflow
@@ -27,8 +30,8 @@ type precedence struct {
 	// awaited is the round that it last waited for, and followers have waited for it.
 	awaited   *round
 	followers []*workflow
-	// again is set if an earlier one is asking afresh, and so must this.
-	again bool
+	// again is set if an earlier one is asking afresh, and so must this. stale is set if that is a needed repeat.
+	again, stale bool
 }
 
 func (p *Parent) noteOffer(w *workflow, b *bid) {
@@ -70,12 +73,31 @@ func (r *round) awaits(other *round) bool {
 	return r != nil
 }
 
+// repeats reports whether w should ask again instead of taking a start, and if so counts that.
+func (w *workflow) repeats(r *round, now, start core.Time) bool {
+	// The holds that were sent since may be on other nodes, and no move would put that right. New quotes have them.
+	// Where they must be on the same kinds, new quotes gain little.
+	unsure := w.asked.FixedStart && w.needed < maxNeeded && soonerWithOnly((*bid).sharesKinds, r.bids, now, start)
+	switch {
+	case unsure, r.stale && w.needed < maxNeeded:
+		w.needed++
+	case r.again && w.forced < maxForced:
+		w.forced++
+	case (w.rounds-w.forced-w.needed)%maxRounds == 0 || !w.asked.FixedStart || !soonerAsQuoted(r.bids, now, start):
+		return false
+	}
+	w.repeatLater(unsure)
+	return true
+}
+
 // repeatLater has the rounds that were quoted after w's ask again behind it.
-func (w *workflow) repeatLater() {
+func (w *workflow) repeatLater(needed bool) {
 	for _, b := range w.round.bids {
 		if l := b.part.link; l.offerOf(w) >= 0 {
 			for _, o := range l.offers[l.offerOf(w)+1:] {
-				o.w.round.again = o.w.round.again || o.w.spec.Priority <= w.spec.Priority
+				if r := o.w.round; o.w.spec.Priority <= w.spec.Priority {
+					r.again, r.stale = true, r.stale || needed
+				}
 			}
 		}
 	}

@@ -40,6 +40,8 @@ type workflow struct {
 	rounds int32
 	// forced counts those of them that were repeated only to stay behind another workflow's.
 	forced int32
+	// needed counts those that were repeated for what only a new quote could tell.
+	needed int32
 	// offered is the highest revision that this attempt may have used.
 	offered uint32
 	// No round begins before pausedUntil, and a paced one needs a slot in its lane, which counts for weight.
