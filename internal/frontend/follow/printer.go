@@ -47,6 +47,8 @@ type file struct {
 	foreign bool
 	// writers are the unfinished jobs that have the file. It is read once more after the last.
 	writers map[uint64]bool
+	// named has every job that has had it.
+	named   map[uint64]bool
 	settled bool
 	offset  int64
 	err     error
@@ -110,13 +112,23 @@ func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
 			label = path
 		}
 		p.labels[label] = true
-		f = &file{path: path, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
+		f = &file{path: path, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}, named: map[uint64]bool{}}
 		p.byPath[path], p.files = f, append(p.files, f)
 	}
-	f.settled, f.writers[job.Id] = false, true
+	if !f.named[job.Id] && len(f.writers) == 0 && empties(whole) {
+		f.offset = 0 // It may already have written as much as the last job did.
+	}
+	f.settled, f.writers[job.Id], f.named[job.Id] = false, true, true
 	if jobspec.Finished(job.State) && !dying(whole) {
 		delete(f.writers, job.Id)
 	}
+}
+
+// empties reports whether a job's present run began by emptying its files.
+func empties(job *tuttiv1.Job) bool {
+	pieces := job.Spec.GetPieces()
+	script := pieces[0].Script
+	return jobspec.Restarts(job.Attempt, job.FalseStarts) == 0 && !script.GetAppend() && (len(pieces) == 1 || script.GetHetjob())
 }
 
 // copyAll returns only an error of writing. One of reading stays with its file.
