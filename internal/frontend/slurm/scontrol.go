@@ -83,7 +83,7 @@ func (c *command) update(ctx context.Context, s *selection, withdraws bool, chan
 	if withdraws {
 		orderOf = c.HoldOrder
 	}
-	return apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
+	err = apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
 		request, err := change(ctx, id)
 		if err == nil {
 			_, err = c.Update(ctx, request)
@@ -95,6 +95,7 @@ func (c *command) update(ctx context.Context, s *selection, withdraws bool, chan
 		}
 		return err
 	})
+	return errors.Join(err, s.missingTasks(known))
 }
 
 func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) error {

@@ -2,6 +2,7 @@ package slurm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -83,6 +84,22 @@ func (s *selection) passedOver(rows []*row) []uint64 {
 	return slices.DeleteFunc(s.ids(), func(id uint64) bool {
 		return found[id] || !slices.ContainsFunc(s.references[id], func(ref reference) bool { return ref.indices == nil && ref.piece < 0 })
 	})
+}
+
+// missingTasks complains of the first task of each array that is named by its index, and is not among the jobs.
+func (s *selection) missingTasks(jobs []*tuttiv1.Summary) (err error) {
+	found := map[[2]uint64]bool{}
+	for _, job := range jobs {
+		found[[2]uint64{job.ArrayId, uint64(job.ArrayIndex)}] = true
+	}
+	for _, id := range s.ids() {
+		for _, ref := range s.references[id] {
+			if i := slices.IndexFunc(ref.indices, func(index uint32) bool { return !found[[2]uint64{id, uint64(index)}] }); i >= 0 {
+				err = errors.Join(err, fmt.Errorf("%d_%d: Invalid job id specified", id, ref.indices[i]))
+			}
+		}
+	}
+	return err
 }
 
 // wholeArrays finds the arrays for which one call will do, because every unfinished task is picked.

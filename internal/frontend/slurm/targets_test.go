@@ -237,3 +237,11 @@ func TestScancelOfPendingJobsLeavesOneThatHasJustStarted(t *testing.T) {
 		r.mu.Unlock()
 	}
 }
+
+func TestScontrolNamesATaskThatIsNotThereBesideOneThatIs(t *testing.T) {
+	r := newRig(t, mixedQueue()...)
+	if _, said, _ := r.run("scontrol hold 3001_1,3001_2"); strings.Contains(said, "Invalid") {
+		t.Errorf("of two tasks that are there, it said %q", said)
+	}
+	r.fails("scontrol hold 3001_1,3001_9", 1, "3001_9: Invalid job id")
+}
