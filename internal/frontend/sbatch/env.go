@@ -13,14 +13,18 @@ import (
 	"tutti/internal/scripts/jobenv"
 )
 
+// echoedOptions are inputs of srun that Slurm's also sets in its tasks, to say which options it had.
+var echoedOptions = []string{"SLURM_LABELIO", "SLURM_CPU_BIND", "SLURM_MEM_BIND", "SLURM_CPU_FREQ_REQ"}
+
 // Inheritable returns the entries of an environment that a new job may be given.
 // Those that describe a run would describe the job that submitted this one.
 func Inheritable(env []string) []string {
 	// A job that appends is told so in a variable, which outside a job is the user's word to srun.
-	enclosed := inJob(env)
+	enclosed, inStep := inJob(env), jobenv.Value(env, "SLURM_STEP_ID") != ""
 	return slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
 		name, _, ok := strings.Cut(entry, "=")
-		return !ok || name == "" || !utf8.ValidString(entry) || jobenv.DescribesRun(name) || enclosed && entry == "SLURM_OPEN_MODE=a"
+		return !ok || name == "" || !utf8.ValidString(entry) || jobenv.DescribesRun(name) ||
+			enclosed && entry == "SLURM_OPEN_MODE=a" || inStep && slices.Contains(echoedOptions, name)
 	})
 }
 

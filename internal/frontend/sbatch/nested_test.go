@@ -21,6 +21,13 @@ func TestAJobsAppendModeIsNotInherited(t *testing.T) {
 	}
 }
 
+func TestAnEnclosingStepsOptionsAreNotInherited(t *testing.T) {
+	const labels = "SLURM_LABELIO=1"
+	if slices.Contains(Inheritable([]string{"SLURM_STEP_ID=0", labels}), labels) || !slices.Contains(Inheritable([]string{"SLURM_JOB_ID=7", labels}), labels) {
+		t.Error("it is passed on from a step, or not from a script")
+	}
+}
+
 func TestAListThatComesToOneClusterIsTheParentsOnlyIfAnotherIsSilent(t *testing.T) {
 	for silent, want := range map[string]bool{"": false, "basalt": true} {
 		r := request("-t 1 -M basalt,corvid -G 1")
