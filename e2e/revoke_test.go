@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -171,4 +172,21 @@ func TestAScriptDoesNotRunAgainBesideItsAttemptUnderACopyOfItsAgent(t *testing.T
 	t.Cleanup(func() { sh.run(0, "down", "--dir", "moved") })
 	sh.run(0, "up", "--dir", "moved")
 	s.eventually("the second attempt", func() bool { return s.read("attempts") == "1\n2" })
+}
+
+func TestALossIsFencedIfItIsInferredFromACopyOfAnAgentsRecords(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	job := s.running(s.spec(4, time.Hour, "echo $TUTTI_ATTEMPT >>attempts; sleep 600"))
+	s.read("attempts")
+	m := machine{s, t.TempDir(), nil}
+	s.terminate("ash-agent-1")
+	check(t, os.MkdirAll(filepath.Join(m.dir, "processes"), 0o700))
+	m.copyFiles("site.toml", "roster.toml")
+	check(t, exec.Command("cp", "-a", filepath.Join(string(s.Folder), "processes", "ash-agent-1"), filepath.Join(m.dir, "processes")).Run())
+	process := sh.command("agent", "ash", "1", "--dir", m.dir)
+	check(t, process.Start())
+	t.Cleanup(func() { _, _ = process.Process.Kill(), process.Wait() })
+	if got := s.await(job.Summary.Id, "the requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 }); !strings.Contains(got.Summary.Reason, "may be running") {
+		t.Fatalf("job = %v", got)
+	}
 }

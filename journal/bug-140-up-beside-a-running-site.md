@@ -17,7 +17,9 @@ An agent that was started by hand in a second place, with the same credential, s
 A script that was given to another place keeps its fence, as [on a machine that is replaced](bug-1053-replaced-machine-runs-beside.md). A restore forgets the places, since it may move the site.
 We turned down `/etc/machine-id`, which a node with no disk draws afresh at each boot.
 
-**Left.** [A copy that brings the records too](bug-1440-copied-agent-folder.md) is believed. A clone with the same name and path cannot be told from a reboot. That is two agents for one node, which the promise rules out.
+A copy that brings the records too was [bug 1440](bug-1440-copied-agent-folder.md).
+
+**Left.** A clone with the same name and path cannot be told from a reboot. That is two agents for one node, which the promise rules out.
 
 **Tests.** `TestUpStartsNothingThatRunsFromAnotherFolder` and `TestAScriptDoesNotRunAgainBesideItsAttemptUnderACopyOfItsAgent`.
 

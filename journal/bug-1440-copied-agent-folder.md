@@ -1,9 +1,16 @@
-# An agent's folder that is copied whole runs a job twice
+# An agent's folder that was copied whole ran a job twice
 
-**Found by** a tester, which is a model, on real processes, in reading the fix to bug 140. The last release does the same. It is open.
+**Found by** a tester, which is a model, on real processes, in reading the fix to [bug 140](bug-140-up-beside-a-running-site.md). The last release does the same.
 
-**Cause.** The copy adopts the script's record, finds no watchdog, and reports the share as lost. The scheduler asks whether a share was given to another machine only if the agent lacks it.
+**How it showed.** The copy was started on another machine. Its running job was requeued and ran again at once, beside the first attempt.
 
-**No fix was tried.** An end that an agent has only concluded would have to be told from one that a watchdog recorded, and be given a fence if it comes from another machine.
+**Cause.** The copy adopted the script's record, found no watchdog, and reported the share as lost. The scheduler asked whether a share had been given to another machine only if the agent lacked it.
 
-**Test.** `TestKnownACopyOfAnAgentsRecordsEndsARunWithNoFence` is expected to fail. Its agent reports a loss from another machine, and copies no folder.
+**Fix.** An agent marks an end that it has inferred, and saves the mark with the record. A loss with that mark, from another machine or place than the share was given to, is taken like a missing share: it is given up with its fence.
+An end that a watchdog recorded is believed anywhere, and so is any from the same place, so a reboot still requeues at once.
+
+We did not go by the boot id. It cannot tell a reboot from another machine, and containers share one.
+
+**Tests.** `TestALossThatACopyOfAnAgentInfersKeepsItsFence`, and on real processes `TestALossIsFencedIfItIsInferredFromACopyOfAnAgentsRecords`.
+
+**Cost.** A job waits for its fence, up to 12 minutes, if its machine crashes and returns with another host name, or with its folder at another path. A share's state has one more optional field.

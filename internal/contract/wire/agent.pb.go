@@ -1557,7 +1557,9 @@ type ShareState struct {
 	// HadTasks says that a share that stood by was running some when it reached its limit.
 	HadTasks bool `protobuf:"varint,97,opt,name=had_tasks,json=hadTasks,proto3" json:"had_tasks,omitempty"`
 	// Exit is how its script ended, on the agent's clock. It comes ahead of stopped if the other nodes are slow to answer.
-	Exit          *End `protobuf:"bytes,98,opt,name=exit,proto3" json:"exit,omitempty"`
+	Exit *End `protobuf:"bytes,98,opt,name=exit,proto3" json:"exit,omitempty"`
+	// Inferred says that no watchdog recorded this end: the agent found none, and nothing of the script, on its own machine.
+	Inferred      bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1795,6 +1797,13 @@ func (x *ShareState) GetExit() *End {
 	return nil
 }
 
+func (x *ShareState) GetInferred() bool {
+	if x != nil {
+		return x.Inferred
+	}
+	return false
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
@@ -1901,7 +1910,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x04 \x01(\x06R\x05place\"\x84\a\n" +
+	"\x05place\x18\x04 \x01(\x06R\x05place\"\xa0\a\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1934,7 +1943,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05whole\x18_ \x01(\bR\x05whole\x12!\n" +
 	"\fwhole_pieces\x18` \x03(\x05R\vwholePieces\x12\x1b\n" +
 	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
-	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\"U\n" +
+	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12\x1a\n" +
+	"\binferred\x18c \x01(\bR\binferred\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -74,7 +74,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
-		s.state.CostsTry, s.state.Unfit = news.CostsTry, news.Unfit
+		s.state.CostsTry, s.state.Unfit, s.state.Inferred = news.CostsTry, news.Unfit, news.Inferred
 		a.end(s, core.Time(news.Ended), news.Outcome)
 	}
 	a.mention(s)

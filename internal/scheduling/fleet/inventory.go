@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A stray is a share that an agent has and the ledger does not, or has written
@@ -39,8 +40,11 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	// Strays come first, so that nothing below can pick their nodes.
 	states := make(map[uint64]*wire.ShareState, len(inventory.Shares))
 	for _, state := range inventory.Shares {
+		if state.Phase == wire.ShareState_PHASE_ENDED {
+			continue // The agent is about to forget it.
+		}
 		states[state.Share] = state
-		if s := f.shareOn(p, state.Share); (s == nil || s.row.Kept) && state.Phase != wire.ShareState_PHASE_ENDED {
+		if s := f.shareOn(p, state.Share); s == nil || s.row.Kept {
 			f.disown(p, state.Share, state.Job, state.Nodes, state.Phase != wire.ShareState_PHASE_UNSPECIFIED)
 		}
 	}
@@ -106,13 +110,23 @@ func (s *share) leftBehind() bool {
 	return s.mayStart() && (w.Machine != anyMachine && w.Machine != p.machine || s.run.row.Scripted && w.Place != 0 && w.Place != p.place)
 }
 
+// mayOutlive reports whether a share's loss was inferred from a copy of its record, away from where it runs.
+func (s *share) mayOutlive(end *wire.ShareState) bool {
+	return end.Inferred && jobspec.Lost(end.Outcome) && s.leftBehind()
+}
+
+// giveUpLeftBehind treats a share that was left behind like one on a silent machine.
+func (f *Fleet) giveUpLeftBehind(s *share) {
+	f.giveUp(s, f.surelyStopped(s), s.failure("the machine of "+f.hostList(s.row.Nodes)+" was replaced"))
+	f.reviewLost(s.run) // The run must not end without its fence.
+	f.reviewSoon(s.run)
+}
+
 // restore deals with a share that its agent does not have.
 func (f *Fleet) restore(s *share) {
 	switch r := s.run; {
 	case s.leftBehind():
-		f.giveUp(s, f.surelyStopped(s), s.failure("the machine of "+f.hostList(s.row.Nodes)+" was replaced"))
-		f.reviewLost(r) // The run must not end without its fence.
-		f.reviewSoon(r)
+		f.giveUpLeftBehind(s)
 	case !s.neverOrdered():
 		f.lose(s)
 	case r.decided():

@@ -227,6 +227,10 @@ func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
 	}
 	f.hearLaunch(s.run, state)
 	switch {
+	case s.mayOutlive(state):
+		if !state.Ran {
+			return
+		}
 	case state.Phase == wire.ShareState_PHASE_ENDED:
 		f.chargeEnd(s, state, ranFor(state))
 		f.noteEnd(s, state)

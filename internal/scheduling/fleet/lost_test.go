@@ -2,14 +2,12 @@ package fleet
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
@@ -95,24 +93,51 @@ func TestWorkOnAMachineThatIsReplacedKeepsItsFence(t *testing.T) {
 	}
 }
 
-// The copy finds the script's record and no watchdog, and so says that the script was lost.
-func TestKnownACopyOfAnAgentsRecordsEndsARunWithNoFence(t *testing.T) {
-	w := newWorld(t, newCluster(1, 1, 1))
-	actors := withActors(w)
-	plot{limit: time.Hour}.begin(w, actors)
-	w.pass(2 * time.Second)
-	w.cut(w.hosts[0])
-	w.hosts[0].agent.SetMachine(1)
-	actors[0].shutDown()
-	w.pass(time.Second)
-	w.connectAll()
-	w.pass(time.Second)
-	w.wantEnded(job1, nodeFailure)
-	var wrong error
-	if got := w.status(job1); got.Fence == 0 {
-		wrong = fmt.Errorf("it may run again at once: %v", got)
+func TestALossThatACopyOfAnAgentInfersKeepsItsFence(t *testing.T) {
+	for name, c := range map[string]struct {
+		place            uint64
+		inferred, fenced bool
+	}{
+		"a copy finds no watchdog":           {2, true, true},
+		"a copy finds the watchdog's word":   {2, false, false},
+		"the same machine finds no watchdog": {1, true, false},
+	} {
+		for when, heard := range map[string]func(w *world, lose func()){
+			"in its inventory":  func(w *world, lose func()) { lose(); w.pass(time.Second); w.connectAll() },
+			"after that":        func(w *world, lose func()) { w.connectAll(); w.pass(time.Second); lose() },
+			"after the give-up": func(w *world, lose func()) { lose(); w.pass(3 * time.Minute); w.connectAll() },
+		} {
+			t.Run(name+" "+when, func(t *testing.T) {
+				w := newWorld(t, newCluster(1, 1, 1))
+				actors, h := withActors(w), w.hosts[0]
+				w.cut(h)
+				h.agent.SetPlace(1)
+				w.connect(h)
+				w.pass(time.Second)
+				plot{limit: time.Hour}.begin(w, actors)
+				w.pass(2 * time.Second)
+				w.cut(h)
+				h.agent.SetPlace(c.place)
+				heard(w, func() {
+					actors[0].tell(func(s *wire.ShareState) {
+						s.Phase, s.Ended, s.Outcome, s.Inferred = wire.ShareState_PHASE_ENDED, int64(actors[0].now()), nodeFailure, c.inferred
+					})
+				})
+				for range 2 {
+					w.pass(time.Second)
+					w.wantEnded(job1, nodeFailure)
+					if got := w.status(job1); (got.Fence != 0) != c.fenced || w.fleet.Free()[0] != 1 {
+						t.Fatalf("it is %v, and %v are free", got, w.fleet.Free())
+					}
+					w.failOver()
+					w.connectAll()
+				}
+				if w.pass(13 * time.Minute); w.status(job1).Fence != 0 {
+					t.Errorf("its fence stays: %v", w.status(job1))
+				}
+			})
+		}
 	}
-	knownbug.Expect(t, "an agent's folder that is copied whole", wrong)
 }
 
 func TestAShareOnAReplacedMachineIsDroppedIfNoDoubtRestsOnIt(t *testing.T) {

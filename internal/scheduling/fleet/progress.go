@@ -37,6 +37,8 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	switch {
 	case state.Phase == wire.ShareState_PHASE_UNSPECIFIED:
 		f.heardArmed(s, state.Port)
+	case s.mayOutlive(state):
+		f.giveUpLeftBehind(s)
 	case state.Phase == wire.ShareState_PHASE_ENDED:
 		f.hearUnfit(s, state)
 		f.retire(s)

@@ -262,7 +262,7 @@ func (w *handle) conclude() {
 		} else {
 			died = state.Ended
 		}
-		state.Phase = wire.ShareState_PHASE_ENDED
+		state.Phase, state.Inferred = wire.ShareState_PHASE_ENDED, true
 		// A death during the grace changes nothing.
 		if !state.Ran || state.Stopped == 0 {
 			state.Outcome, state.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, "the script's watchdog was killed, or its machine restarted"
