@@ -1,11 +1,13 @@
 package fleet
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // A run is charged share by share, for as long as each ran on its agent's monotonic
@@ -41,6 +43,8 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 		grace := max(0, end.Ended-end.Stopped)
 		s.row.Grace = min(grace, s.row.Grace)
 		lasted = max(0, lasted-time.Duration(grace-s.row.Grace))
+	} else if s.row.GivenUp != 0 {
+		s.row.Grace = 0 // It outlasted the script for its silence, and no grace is known of.
 	}
 	script := r.row.Scripted && s.row.Lead
 	if r.row.Scripted && !script {
@@ -69,6 +73,20 @@ func (r *Run) used() float64 {
 		return min(row.NodeSeconds, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()+row.Graces)
 	}
 	return row.NodeSeconds
+}
+
+// adoptScript gives a loaded run of formats 1 to 4 what bounds its charge: its script's end if that has been
+// charged for, and otherwise the count of its nodes.
+func (r *Run) adoptScript() {
+	row, status := r.row, r.Status
+	switch {
+	case !row.Scripted || row.Nodes > 0 || status.ScriptEnded != 0:
+	case r.lead != nil || slices.ContainsFunc(r.lost, func(s *share) bool { return s.row.Lead }):
+		names, _ := hostlist.Expand(status.Nodes) // The fleet wrote it.
+		row.Nodes = int32(len(names))
+	case row.ScriptLasted > 0 && !r.leased():
+		status.ScriptEnded = max(row.Start, status.Started) + row.ScriptLasted
+	}
 }
 
 func (s *share) chargeUpTo(lasted int64) { s.setCharge(max(lasted, s.row.Charged)) }

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
@@ -253,5 +256,45 @@ func TestNodesThatStoodByForAScriptWhoseEndIsHeardLateAreNotChargedForThat(t *te
 	w.wantEnded(job1, completed)
 	if used := w.status(job1).GetNodeSeconds(); used < 10.9 || used > 11.1 {
 		t.Errorf("three nodes are charged %g node-seconds for a script of 3 s, and one grace of 2 s", used)
+	}
+}
+
+// asFormat4 saves job1 with only what format 4 knew of it, and starts a new leader.
+func (w *world) asFormat4() {
+	key, row := job1.key(runTable), &rows.FleetRun{}
+	err := proto.Unmarshal(w.env.disk[key], row)
+	if err != nil {
+		w.Fatal(err)
+	}
+	row.Losses, row.Stop, row.Own, row.Nodes, row.Graces, row.Status.ScriptEnded = nil, nil, nil, 0, 0, 0
+	if w.env.disk[key], err = proto.Marshal(row); err != nil {
+		w.Fatal(err)
+	}
+	w.failOver()
+}
+
+func TestANodeThatReturnsAfterAnUpgradeIsNotChargedForStandingBy(t *testing.T) {
+	for name, away := range map[string]int{"the script's": 0, "another": 3} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, newCluster(4, 1, 1))
+			actors := withActors(w)
+			w.launch(job1, scriptFor(time.Hour), 4)
+			w.after(4*time.Second, func() { actors[0].exit(0) })
+			w.pass(time.Second)
+			w.cut(w.hosts[away])
+			w.pass(3 * time.Minute)
+			w.asFormat4()
+			actors[away].stalled = true
+			w.connectAll()
+			w.pass(time.Second)
+			if away != 0 { // Its watchdog is as old, and does not say when it was told to stop.
+				actors[away].tell(func(s *wire.ShareState) {
+					s.Phase, s.Ended, s.Outcome = wire.ShareState_PHASE_ENDED, int64(actors[away].now()), nodeFailure
+				})
+			}
+			w.pass(time.Second)
+			w.wantEnded(job1, completed)
+			w.wantCharge(4 * 4)
+		})
 	}
 }

@@ -137,6 +137,7 @@ func (f *Fleet) Start() {
 	f.startHearing()
 	for _, r := range f.loaded {
 		r.decidedAt = now
+		r.adoptScript()
 		f.noteSilence(r)
 		f.reviewSoon(r)
 	}

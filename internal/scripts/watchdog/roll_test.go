@@ -185,3 +185,23 @@ func TestAnExitOutlastsAWatchdogThatDiesInTheRollCall(t *testing.T) {
 		t.Errorf("it ended as %v", end)
 	}
 }
+
+func TestTheRollCallIsNoPartOfAScriptsLength(t *testing.T) {
+	r := newRig(t, awaitsEnd)
+	r.lead(r.another(0).standBy())
+	f := r.scripts.handles[r.order.Share].folder
+	// The call lasts until its roster has been read.
+	if err := errors.Join(os.Remove(f.path(rosterFile)), syscall.Mkfifo(f.path(rosterFile), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	r.write("end", "")
+	r.await(func(s *wire.ShareState) bool { return s.Exit != nil })
+	time.Sleep(2 * time.Second)
+	stillCalling := int64(Now())
+	if err := os.WriteFile(f.path(rosterFile), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.Ended >= stillCalling || end.Ended < end.Stopped {
+		t.Errorf("the call went on at %d, and it ended as %v", stillCalling, end)
+	}
+}

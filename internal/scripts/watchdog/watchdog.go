@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -56,8 +57,8 @@ type watchdog struct {
 	killAt  core.Time
 	// announced is set once the verdict has been published ahead of the end.
 	announced bool
-	// empty is set once no process of the script is left.
-	empty bool
+	// emptied is when no process of the script was left. That is its end, though the roll call may go on.
+	emptied core.Time
 	// alive is when the script was last seen not to have exited.
 	alive core.Time
 }
@@ -128,9 +129,9 @@ func (w *watchdog) run() {
 func (w *watchdog) step() core.Time {
 	switch now := Now(); {
 	case w.state.Phase == wire.ShareState_PHASE_ENDED:
-	case w.empty && w.report.Calling:
+	case w.emptied != 0 && w.report.Calling:
 		return w.announce()
-	case w.empty:
+	case w.emptied != 0:
 		w.finish()
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
 		return min(w.enforce(), w.warn(), w.shareTiming())
@@ -263,7 +264,7 @@ func (w *watchdog) blame(verdict wire.Outcome, detail string) {
 }
 
 func (w *watchdog) finish() {
-	w.state.Phase, w.state.Ended, w.state.Outcome = wire.ShareState_PHASE_ENDED, int64(Now()), w.verdict
+	w.state.Phase, w.state.Ended, w.state.Outcome = wire.ShareState_PHASE_ENDED, int64(cmp.Or(w.emptied, Now())), w.verdict
 	agent.Unfreeze(w.state, core.Time(w.state.Ended))
 	if !w.state.Ran && w.verdict != wire.Outcome_OUTCOME_FAILED {
 		w.state.Outcome, w.state.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
@@ -306,7 +307,7 @@ func (w *watchdog) reap(script int, said io.Reader) {
 			w.events <- func() { w.exited(status) }
 		case errors.Is(err, syscall.ECHILD):
 			w.tree.cgroup.remove()
-			w.events <- func() { w.empty = true }
+			w.events <- func() { w.emptied = Now() }
 			return
 		}
 	}
