@@ -206,7 +206,7 @@ func TestADrainReachesEveryClusterThatListsANode(t *testing.T) {
 	sh.shows(sh.run(1, "resume", "ash4"), "both ash and birch")
 }
 
-func TestKnownAResumeMissesASilentClusterThatListsTheNode(t *testing.T) {
+func TestNoCommandPassesOverASilentClusterThatMayListItsNode(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	sh.run(0, "restart", "--site", writeFile(t, "moved.toml", movedSite))
 	sh.run(0, "drain", "ash4")
@@ -216,11 +216,19 @@ func TestKnownAResumeMissesASilentClusterThatListsTheNode(t *testing.T) {
 	for n := 1; n <= 3; n++ {
 		s.terminate(fmt.Sprint("ash-replica-", n))
 	}
-	var wrong error
-	if sh.command("resume", "ash4").Run() == nil {
-		wrong = errors.New("birch may use a node that ash lists too")
-	}
-	knownbug.Expect(t, "a drain or resume in the middle of a move", wrong)
+	const unheard = "ash does not answer, and may list ash4"
+	sh.shows(sh.run(5, "resume", "ash4"), unheard)
+	sh.shows(sh.run(0, "nodes", "-M", "birch"), `birch +drained .* ash4`)
+
+	// What takes a node out of service is done where it can be.
+	sh.shows(sh.run(5, "drain", "ash4", "--reason", "bad fans"), unheard)
+	sh.shows(sh.run(5, "maintenance", "add", "power", "--nodes", "ash4", "--from", "+1h", "--for", "1h"), unheard)
+	sh.shows(sh.run(0, "nodes", "-M", "birch"), `birch +drained .* bad fans.* ash4`)
+	sh.shows(sh.run(0, "maintenance", "list", "-M", "birch"), "power")
+
+	// A node that ash never had does not wait for it.
+	sh.run(0, "drain", "birch1")
+	sh.run(0, "resume", "birch1")
 }
 
 func TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped(t *testing.T) {

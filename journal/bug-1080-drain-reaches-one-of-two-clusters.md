@@ -8,8 +8,7 @@
 
 **Fix.** They wait up to 2 s more for the others. A drain goes to all that list the node, and a resume is refused.
 
-**Turned down.** Waiting for every cluster would let one's outage stop a drain on another. So a cluster that is silent for longer is still passed over, and a tester has shown the shared node with a stall of 4 s (1244). That needs the new cluster to lack the drain, which is a known issue.
-That is a known issue, which `TestKnownAResumeMissesASilentClusterThatListsTheNode` shows.
+**Turned down.** Waiting for every cluster would let one's outage stop a drain on another. So a cluster that is silent for longer was passed over, which was [bug 1244](bug-1244-resume-while-one-cluster-stalls.md).
 
 **Cost.** `drain`, `resume`, `dead` and `maintenance add` take 2 s longer while some other cluster is away.
 

@@ -3399,8 +3399,11 @@ type NodesResponse struct {
 	RemovedDrains []*NodeSet `protobuf:"bytes,6,rep,name=removed_drains,json=removedDrains,proto3" json:"removed_drains,omitempty"`
 	// RemovedUnheard has the removed nodes whose agents have yet to say how a job that was given up ended.
 	RemovedUnheard string `protobuf:"bytes,7,opt,name=removed_unheard,json=removedUnheard,proto3" json:"removed_unheard,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// MovedFrom has, by the name of each other cluster, a host list of the nodes in sets that it once had.
+	// In the middle of a move, it may list them too.
+	MovedFrom     map[string]string `protobuf:"bytes,8,rep,name=moved_from,json=movedFrom,proto3" json:"moved_from,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodesResponse) Reset() {
@@ -3480,6 +3483,13 @@ func (x *NodesResponse) GetRemovedUnheard() string {
 		return x.RemovedUnheard
 	}
 	return ""
+}
+
+func (x *NodesResponse) GetMovedFrom() map[string]string {
+	if x != nil {
+		return x.MovedFrom
+	}
+	return nil
 }
 
 // NodeSet is nodes with the same attributes and state.
@@ -4694,7 +4704,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
 	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
-	"\fNodesRequest\"\x9e\x02\n" +
+	"\fNodesRequest\"\xa3\x03\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
 	"\awindows\x18\x02 \x03(\v2\x10.tutti.v1.WindowR\awindows\x12\x18\n" +
@@ -4702,7 +4712,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fremoved_busy\x18\x04 \x01(\tR\vremovedBusy\x12\x1a\n" +
 	"\bstarting\x18\x05 \x01(\tR\bstarting\x128\n" +
 	"\x0eremoved_drains\x18\x06 \x03(\v2\x11.tutti.v1.NodeSetR\rremovedDrains\x12'\n" +
-	"\x0fremoved_unheard\x18\a \x01(\tR\x0eremovedUnheard\"\xf2\x01\n" +
+	"\x0fremoved_unheard\x18\a \x01(\tR\x0eremovedUnheard\x12E\n" +
+	"\n" +
+	"moved_from\x18\b \x03(\v2&.tutti.v1.NodesResponse.MovedFromEntryR\tmovedFrom\x1a<\n" +
+	"\x0eMovedFromEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf2\x01\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x05R\x05count\x12/\n" +
@@ -4825,7 +4840,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -4885,6 +4900,7 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*ShareResponse)(nil),              // 55: tutti.v1.ShareResponse
 	(*Standing)(nil),                   // 56: tutti.v1.Standing
 	(*SubmitBatchResponse_Result)(nil), // 57: tutti.v1.SubmitBatchResponse.Result
+	nil,                                // 58: tutti.v1.NodesResponse.MovedFromEntry
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	7,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -4932,47 +4948,48 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	45, // 42: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
 	48, // 43: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
 	45, // 44: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	7,  // 45: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	48, // 46: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	53, // 47: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	7,  // 48: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	56, // 49: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	13, // 50: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	21, // 51: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	23, // 52: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	25, // 53: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	27, // 54: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	29, // 55: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	31, // 56: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	35, // 57: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	51, // 58: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	54, // 59: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	37, // 60: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	39, // 61: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	41, // 62: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	43, // 63: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	46, // 64: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	49, // 65: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	22, // 66: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	24, // 67: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	26, // 68: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	28, // 69: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	30, // 70: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	32, // 71: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	36, // 72: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	52, // 73: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	55, // 74: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	38, // 75: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	40, // 76: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	42, // 77: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	44, // 78: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	47, // 79: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	50, // 80: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	66, // [66:81] is the sub-list for method output_type
-	51, // [51:66] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	58, // 45: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	7,  // 46: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	48, // 47: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	53, // 48: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	7,  // 49: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	56, // 50: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	13, // 51: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	21, // 52: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	23, // 53: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	25, // 54: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	27, // 55: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	29, // 56: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	31, // 57: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	35, // 58: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	51, // 59: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	54, // 60: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	37, // 61: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	39, // 62: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	41, // 63: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	43, // 64: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	46, // 65: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	49, // 66: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	22, // 67: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	24, // 68: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	26, // 69: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	28, // 70: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	30, // 71: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	32, // 72: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	36, // 73: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	52, // 74: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	55, // 75: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	38, // 76: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	40, // 77: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	42, // 78: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	44, // 79: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	47, // 80: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	50, // 81: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	67, // [67:82] is the sub-list for method output_type
+	52, // [52:67] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -4990,7 +5007,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,15 +54,15 @@ func newResumeCommand() *cobra.Command {
 
 func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string) *cobra.Command {
 	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) error {
-		lists, err := v.locate(ctx, args, request.Dead)
+		found, err := v.locate(ctx, args, request.Dead)
 		if err == nil && request.Resume {
-			err = checkApart(lists)
+			err = cmp.Or(checkApart(found.lists), found.unheard)
 		}
 		if err != nil {
 			return err
 		}
 		changed := []nodeList{}
-		for _, list := range lists {
+		for _, list := range found.lists {
 			request.Nodes = list.Nodes
 			if err = v.Drain(ctx, list.Cluster, request); err != nil {
 				break
@@ -75,8 +76,8 @@ func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string)
 			err = errors.Join(err, v.outlastStarts(cmd.Context(), changed))
 		}
 		if v.json {
-			return errors.Join(err, v.printJSON(changed))
+			err = errors.Join(err, v.printJSON(changed))
 		}
-		return err
+		return errors.Join(err, found.unheard)
 	})
 }

@@ -83,14 +83,36 @@ func (s nodeSearch) lists(names []string) (lists []nodeList) {
 	return lists
 }
 
+// checkHeard names a cluster that has not answered, and that once had one of the nodes. Only that can say whether it has it again, or still.
+func (s nodeSearch) checkHeard(answers map[string]*tuttiv1.NodesResponse) error {
+	for _, cluster := range slices.Sorted(maps.Keys(answers)) {
+		movedFrom := answers[cluster].GetMovedFrom()
+		for _, other := range slices.Sorted(maps.Keys(movedFrom)) {
+			names, _ := hostlist.Expand(movedFrom[other]) // the scheduler wrote it
+			names = slices.DeleteFunc(names, func(name string) bool { return s.clustersOf[name] == nil })
+			if answers[other] == nil && len(names) > 0 {
+				err := fmt.Errorf("%s does not answer, and may list %s too, which it once had: repeat this when it is back", other, hostlist.Compress(names))
+				return exitError{error: err, code: exitUnavailable}
+			}
+		}
+	}
+	return nil
+}
+
+// A location is host lists by cluster. Unheard is set if a cluster may be missing from them.
+type location struct {
+	lists   []nodeList
+	unheard error
+}
+
 // locate splits host lists by cluster. It waits only briefly for the clusters that it does not need. If removedToo
 // is set, it looks last among the nodes that have left the site file.
-func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) ([]nodeList, error) {
+func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) (location, error) {
 	names, err := hostlist.Expand(strings.Join(lists, ","))
 	if len(names) == 0 {
-		return nil, badInput(cmp.Or(err, errors.New("give a host list, such as basalt[0001-0004]")))
+		return location{}, badInput(cmp.Or(err, errors.New("give a host list, such as basalt[0001-0004]")))
 	}
-	search, removed := nodeSearch{map[string]bool{}, map[string][]string{}}, map[string]*tuttiv1.NodesResponse{}
+	search, answers := nodeSearch{map[string]bool{}, map[string][]string{}}, map[string]*tuttiv1.NodesResponse{}
 	for _, name := range names {
 		search.missing[name] = true
 	}
@@ -102,7 +124,7 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 		all := namesOfNodes(nodes)
 		mu.Lock()
 		defer mu.Unlock()
-		removed[cluster] = nodes
+		answers[cluster] = nodes
 		search.lookIn(cluster, all)
 		if len(search.missing) == 0 {
 			time.AfterFunc(stragglers, enough)
@@ -111,13 +133,14 @@ func (v *userVerb) locate(ctx context.Context, lists []string, removedToo bool) 
 	})
 	// A cluster that has not answered may have taken over a removed node.
 	if removedToo && err == nil {
-		search.lookAmongRemoved(removed)
+		search.lookAmongRemoved(answers)
 	}
 	if len(search.missing) == 0 {
-		return search.lists(names), nil
+		unheard := search.checkHeard(answers)
+		return location{search.lists(names), unheard}, nil
 	}
 	name := slices.Min(slices.Collect(maps.Keys(search.missing)))
-	return nil, cmp.Or(err, badInput(fmt.Errorf("there is no node %q%s", name, suggest.Hint(name, known))))
+	return location{}, cmp.Or(err, badInput(fmt.Errorf("there is no node %q%s", name, suggest.Hint(name, known))))
 }
 
 // checkApart refuses lists that have a node in two clusters.

@@ -66,15 +66,15 @@ are listed, and left running. This is for admins.`,
 	}
 	return asAdminVerb(cmd, func(ctx context.Context, v *userVerb, args []string) (err error) {
 		w.Name, w.Until = args[0], cmp.Or(w.Until, w.From+length.Seconds())
-		lists := eachAsJSON(*clusters, func(cluster string) nodeList { return nodeList{Cluster: cluster} })
-		if len(lists) == 0 {
-			if lists, err = v.locate(ctx, *nodes, false); err != nil {
+		found := location{lists: eachAsJSON(*clusters, func(cluster string) nodeList { return nodeList{Cluster: cluster} })}
+		if len(found.lists) == 0 {
+			if found, err = v.locate(ctx, *nodes, false); err != nil {
 				return err
 			}
 		}
-		windows := eachAsJSON(lists, func(list nodeList) windowJSON { w.nodeList = list; return w })
+		windows := eachAsJSON(found.lists, func(list nodeList) windowJSON { w.nodeList = list; return w })
 		inUse, err := v.maintain(ctx, windows, false, "Booked")
-		return errors.Join(err, v.outlastStarts(cmd.Context(), inUse))
+		return errors.Join(err, v.outlastStarts(cmd.Context(), inUse), found.unheard)
 	})
 }
 

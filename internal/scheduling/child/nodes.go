@@ -42,13 +42,37 @@ func (c *Child) serveNodes(call *core.Call) error {
 			unheard = append(unheard, c.cluster.Nodes[i].Name)
 		}
 	}
-	cluster, windows, kept, now := c.cluster, c.windows, c.fleet.KeptDrains(), c.env.Now()
+	whole, cluster, windows, kept, now := c.site, c.cluster, c.windows, c.fleet.KeptDrains(), c.env.Now()
 	c.env.ReplyLater(call, func() proto.Message {
 		response := describeNodes(cluster, states, windows, now)
 		response.Starting, response.RemovedUnheard, response.RemovedDrains = hostlist.Compress(starting), hostlist.Compress(unheard), kept
+		response.MovedFrom = movedFrom(whole, cluster)
 		return response
 	})
 	return nil
+}
+
+// movedFrom lists, for each other cluster, those of a cluster's nodes that it has removed.
+func movedFrom(s *site.Site, cluster *site.Cluster) map[string]string {
+	lists := map[string]string{}
+	for _, other := range s.Clusters {
+		removed := map[string]bool{}
+		for _, n := range other.Nodes {
+			if n.Removed {
+				removed[n.Name] = true
+			}
+		}
+		var names []string
+		for _, n := range cluster.Nodes {
+			if !n.Removed && removed[n.Name] {
+				names = append(names, n.Name)
+			}
+		}
+		if names != nil {
+			lists[other.Name] = hostlist.Compress(names)
+		}
+	}
+	return lists
 }
 
 func describeNodes(cluster *site.Cluster, states []fleet.NodeState, windows []window, now core.Time) *tuttiv1.NodesResponse {
