@@ -6,7 +6,7 @@
 
 **Cause.** A cluster keeps a removed node's drain. `up` and `restart` clear it as they finish a move, but no command finishes one that is made by hand.
 
-**Fix.** Before it saves a file that takes a node straight back from another cluster, `grow` has the node's first cluster forget that drain. It cannot do so when the node leaves, because the drain
+**Fix.** Before it saves a file that takes a node straight back from another cluster, `grow` has the node's first cluster forget that drain, and [take the present one](bug-912-drain-dropped-when-both-clusters-list-a-node.md). It cannot do so when the node leaves, because the drain
 must then last until the replicas have restarted.
 
 **Left.** A node that is in no cluster between two edits keeps its drain, as any removed node does. The roster does not say where it was last, and a drain for a real fault must not be lost.

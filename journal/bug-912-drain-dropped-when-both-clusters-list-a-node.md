@@ -8,4 +8,9 @@
 
 **Test.** `TestADrainFollowsANodeThatBothClustersListMeanwhile`.
 
-**What is left.** `up` [now carries the drain too](bug-1081-restart-drops-a-drain.md). Until one of the two has, the new cluster has the node with no drain, as in the last release. That is a moment if `up` starts its replicas. Part of `TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped` shows it, and is expected to fail.
+`up` [carries the drain too](bug-1081-restart-drops-a-drain.md). That left the time from when the new cluster's replicas start until one of the two has carried it, in which a job could start on the node.
+
+**Second fix.** `grow` itself gives the drain to the cluster that the node goes back to, which keeps it as for any removed node. So there is no such time
+(`TestAMoveBackKeepsItsDrainThoughItsOldClusterHasStopped`).
+
+**Cost.** A node that is put back by hand must now be resumed, and `grow` says so. Three tests took that drain to end by itself, and now resume the node before they look for an old drain.

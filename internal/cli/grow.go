@@ -42,7 +42,8 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		if err := launch.LearnRestore(cmd.Context(), s, revision); err != nil {
 			return err
 		}
-		if err := launch.EndOldDrains(cmd.Context(), s, revision); err != nil {
+		drained, err := launch.DrainReturning(cmd.Context(), s, revision)
+		if err != nil {
 			return err
 		}
 		if err := launch.MarkArrivals(dir, s, revision.Before); err != nil {
@@ -60,6 +61,9 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		}
 		for _, addr := range revision.Added {
 			fmt.Fprintf(out, "     processes/%s\n", folder.Name(s, addr))
+		}
+		for _, line := range drained {
+			fmt.Fprintln(out, line)
 		}
 		return nil
 	}
