@@ -22,10 +22,12 @@ func restartByHand(s *site, cluster string) {
 
 func TestADrainThatEndedWithAMoveDoesNotComeBack(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
-	for _, text := range []string{movedSite, smallSite} {
-		sh.run(0, "drain", "ash4", "--reason", "it moves")
-		growByHand(sh, s, text)
-	}
+	sh.run(0, "drain", "ash4", "--reason", "it leaves")
+	growByHand(sh, s, movedSite)
+	sh.run(0, "drain", "ash4", "--reason", "it returns")
+	growByHand(sh, s, smallSite)
+	sh.shows(sh.run(0, "nodes", "-M", "ash"), `ash +drained .* it returns.* ash4`)
+	sh.run(0, "resume", "ash4")
 	if nodes := sh.run(0, "nodes", "-M", "ash"); strings.Contains(nodes, "drained") {
 		t.Fatalf("after the move back:\n%s", nodes)
 	}
