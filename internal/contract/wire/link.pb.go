@@ -106,6 +106,7 @@ type ToChild struct {
 	//	*ToChild_Watched
 	//	*ToChild_AskEstimates
 	//	*ToChild_Signal
+	//	*ToChild_Refund
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -319,6 +320,15 @@ func (x *ToChild) GetSignal() *SignalPart {
 	return nil
 }
 
+func (x *ToChild) GetRefund() *Refund {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Refund); ok {
+			return x.Refund
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -399,6 +409,10 @@ type ToChild_Signal struct {
 	Signal *SignalPart `protobuf:"bytes,70,opt,name=signal,proto3,oneof"`
 }
 
+type ToChild_Refund struct {
+	Refund *Refund `protobuf:"bytes,71,opt,name=refund,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -436,6 +450,8 @@ func (*ToChild_Watched) isToChild_Body() {}
 func (*ToChild_AskEstimates) isToChild_Body() {}
 
 func (*ToChild_Signal) isToChild_Body() {}
+
+func (*ToChild_Refund) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -2859,6 +2875,84 @@ func (x *Forget) GetChargedUntil() int64 {
 	return 0
 }
 
+// Refund takes from an owner's usage what a hetjob's pieces turn out to have used after its script. It is sent at most
+// once. A child that has yet to forget the attempt ignores it, since the Forget will say the same.
+type Refund struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Account       string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	NodeSeconds   float64                `protobuf:"fixed64,5,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refund) Reset() {
+	*x = Refund{}
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refund) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refund) ProtoMessage() {}
+
+func (x *Refund) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refund.ProtoReflect.Descriptor instead.
+func (*Refund) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *Refund) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Refund) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Refund) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Refund) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Refund) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
 // Inventory reports on every attempt that the child has not been told to forget.
 type Inventory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2869,7 +2963,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2975,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2988,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -2932,7 +3026,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3038,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3051,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -3035,7 +3129,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3141,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3188,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3200,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3169,7 +3263,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xf5\x06\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xa3\a\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -3190,7 +3284,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04aims\x18\x0f \x01(\v2\x10.tutti.wire.AimsH\x00R\x04aims\x12/\n" +
 	"\awatched\x18\x10 \x01(\v2\x13.tutti.wire.WatchedH\x00R\awatched\x12?\n" +
 	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
-	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signalB\x06\n" +
+	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signal\x12,\n" +
+	"\x06refund\x18G \x01(\v2\x12.tutti.wire.RefundH\x00R\x06refundB\x06\n" +
 	"\x04body\"\xba\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -3373,7 +3468,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12#\n" +
-	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\"9\n" +
+	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\"\x85\x01\n" +
+	"\x06Refund\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12!\n" +
+	"\fnode_seconds\x18\x05 \x01(\x01R\vnodeSeconds\"9\n" +
 	"\tInventory\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\x8e\x02\n" +
 	"\x06Report\x12\x10\n" +
@@ -3406,7 +3507,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -3442,17 +3543,18 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*SignalPart)(nil),    // 31: tutti.wire.SignalPart
 	(*Release)(nil),       // 32: tutti.wire.Release
 	(*Forget)(nil),        // 33: tutti.wire.Forget
-	(*Inventory)(nil),     // 34: tutti.wire.Inventory
-	(*Report)(nil),        // 35: tutti.wire.Report
-	(*JobNews_End)(nil),   // 36: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 37: tutti.wire.JobNews.Probe
-	(*tuttiv1.Piece)(nil), // 38: tutti.v1.Piece
-	(*Task)(nil),          // 39: tutti.wire.Task
-	(*Meeting)(nil),       // 40: tutti.wire.Meeting
-	(*Signals)(nil),       // 41: tutti.wire.Signals
-	(Outcome)(0),          // 42: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 43: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 44: tutti.v1.State
+	(*Refund)(nil),        // 34: tutti.wire.Refund
+	(*Inventory)(nil),     // 35: tutti.wire.Inventory
+	(*Report)(nil),        // 36: tutti.wire.Report
+	(*JobNews_End)(nil),   // 37: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 38: tutti.wire.JobNews.Probe
+	(*tuttiv1.Piece)(nil), // 39: tutti.v1.Piece
+	(*Task)(nil),          // 40: tutti.wire.Task
+	(*Meeting)(nil),       // 41: tutti.wire.Meeting
+	(*Signals)(nil),       // 42: tutti.wire.Signals
+	(Outcome)(0),          // 43: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 44: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 45: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -3474,44 +3576,45 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
 	18, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
 	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	34, // 19: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 20: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 21: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 22: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	35, // 23: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 24: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 25: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 26: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 27: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	38, // 28: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 29: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 30: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 31: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	36, // 32: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	37, // 33: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 34: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 35: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 36: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 37: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 38: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	39, // 39: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 40: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	39, // 41: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 42: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	40, // 43: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	41, // 44: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	42, // 45: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 46: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	35, // 47: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 48: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	43, // 49: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	44, // 50: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	44, // 51: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	34, // 19: tutti.wire.ToChild.refund:type_name -> tutti.wire.Refund
+	35, // 20: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 21: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 22: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 23: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	36, // 24: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 25: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 26: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 27: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 28: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	39, // 29: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 30: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 31: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 32: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	37, // 33: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	38, // 34: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	4,  // 35: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 36: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 37: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 38: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 39: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	40, // 40: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 41: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	40, // 42: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 43: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	41, // 44: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	42, // 45: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	43, // 46: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 47: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	36, // 48: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 49: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	44, // 50: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	45, // 51: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	45, // 52: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -3540,6 +3643,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Watched)(nil),
 		(*ToChild_AskEstimates)(nil),
 		(*ToChild_Signal)(nil),
+		(*ToChild_Refund)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -3558,7 +3662,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

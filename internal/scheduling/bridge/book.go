@@ -206,6 +206,9 @@ func (b *book) Release(m *wire.Release) (found bool) {
 	return h != nil
 }
 
+// Refund does nothing, since Slurm keeps its own fair-share.
+func (b *book) Refund(*wire.Refund) {}
+
 func (b *book) Forget(m *wire.Forget) {
 	if h := b.find(m.Job, m.Attempt); h != nil && h.row.Phase == ended {
 		b.remove(h)

@@ -267,3 +267,9 @@ func (b *book) Forget(m *wire.Forget) {
 		b.delete(h)
 	}
 }
+
+func (b *book) Refund(m *wire.Refund) {
+	if b.find(m.Job, m.Attempt) == nil {
+		b.occupancy.refund(b.planner.Tree.Member(m.Account, m.User), m.NodeSeconds)
+	}
+}

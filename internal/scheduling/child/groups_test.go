@@ -121,3 +121,23 @@ func TestFairShareGivesBackWhatAPieceUsedAfterItsHetjobsEnd(t *testing.T) {
 		t.Errorf("its owner's usage is %v, and then %v", before, after)
 	}
 }
+
+func TestARefundCountsOnlyForAnAttemptThatHasBeenForgotten(t *testing.T) {
+	r := newRig(t)
+	part := r.partOf(1000, "w", 4, time.Minute)
+	r.book(part, 1, 10)
+	r.until(9)
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: 1000, Attempt: 1, Revision: 1}}})
+	r.until(40) // Its lease has run out.
+	refund := func() float64 {
+		m := &wire.Refund{Job: 1000, Attempt: 1, Account: part.Account, User: "w", NodeSeconds: 50}
+		r.tell(&wire.ToChild{Body: &wire.ToChild_Refund{Refund: m}})
+		r.lead(r.site)
+		return call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "w"}).Standings[0].Usage
+	}
+	kept := refund()
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: 1000, Attempt: 1}}})
+	if after := refund(); kept < 4*19 || kept-after < 49.9 || kept-after > 50.1 {
+		t.Errorf("its owner's usage is %v, and then %v", kept, after)
+	}
+}

@@ -465,20 +465,6 @@ func TestAHetjobWhoseScriptIsStoppedInAnOutageIsNotChargedForStandingBy(t *testi
 	}
 }
 
-func TestAHetjobWhoseScriptsEndIsHeardAfterItsRequeueIsNotChargedForStandingBy(t *testing.T) {
-	r := scriptsGoing(t, true)
-	r.until(230)
-	r.report(a, unheardOf(a, 101))
-	r.report(b, released(stopped(b, killedAlone, 225, 0)))
-	r.report(a, stopped(a, completed, 102, 0))
-	r.wantState(tuttiv1.State_STATE_COMPLETED, "")
-	var wrong error
-	if used := r.job().Runs[1].GetNodeSeconds(); used > 10*(2+2*core.KillGrace.Seconds()) {
-		wrong = fmt.Errorf("ten nodes are charged %g node-seconds for a script of 2 s", used)
-	}
-	knownbug.Expect(t, "a hetjob whose script's machine was given up", wrong)
-}
-
 // doubtful builds the report on a piece whose script exited with 0 after another of its machines had fallen silent.
 func doubtful() *wire.Report {
 	report := unheardOf(a, 101)

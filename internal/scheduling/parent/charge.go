@@ -15,26 +15,32 @@ import (
 // A workflow's charge is the sum of what its pieces report, with two exceptions. One that is cancelled is in the history
 // before they have ended. A hetjob's pieces may stand by for a script that has ended, or that never starts.
 
-// endWithScript returns a workflow's end, given that of its last piece. After a hetjob's script has gone, its
-// tasks have a grace, and so have their nodes. A piece that lasted longer had not been told.
-func (p *Parent) endWithScript(w *workflow, last core.Time) core.Time {
-	gone := core.Time(w.runs()[0].GetScriptEnded())
-	if gone != 0 && p.task(w, 0).Script.GetHetjob() && last.Sub(gone) > 2*core.KillGrace {
+// afterScript returns when a hetjob's pieces stop counting, if the last of them outlasted a script that is known to have gone.
+// Its tasks have a grace, and so have their nodes. A piece that lasted longer had not been told. Otherwise it returns zero.
+func afterScript(gone, last core.Time) core.Time {
+	if gone != 0 && last.Sub(gone) > 2*core.KillGrace {
 		return gone.Add(core.KillGrace)
 	}
-	return last
+	return 0
+}
+
+// endWithScript returns the end of a workflow's attempt, given that of its last piece.
+func (p *Parent) endWithScript(w *workflow, runs []*wire.RunStatus, last core.Time) core.Time {
+	if !p.task(w, 0).Script.GetHetjob() {
+		return last
+	}
+	return cmp.Or(afterScript(core.Time(runs[0].GetScriptEnded()), last), last)
 }
 
 // chargedUntil returns the time after which no piece of a finished workflow's last attempt counts, or zero.
 func chargedUntil(first *tuttiv1.Script, state tuttiv1.State, ended, firstEnded core.Time) core.Time {
-	switch {
+	switch until := afterScript(firstEnded, ended); {
 	case !first.GetHetjob():
-	case state != tuttiv1.State_STATE_CANCELLED:
-		return ended
-	case firstEnded != 0 && ended.Sub(firstEnded) > 2*core.KillGrace:
-		return firstEnded.Add(core.KillGrace) // The cancel found only pieces that had not been told.
+		return 0
+	case until != 0 || state == tuttiv1.State_STATE_CANCELLED:
+		return until
 	}
-	return 0
+	return ended
 }
 
 // waiveStandingBy takes from a hetjob's lost attempt what its pieces used without their script. It returns the time
@@ -44,7 +50,7 @@ func (p *Parent) waiveStandingBy(w *workflow) (until core.Time) {
 		return 0
 	}
 	ran, last := p.mayHaveRun(w), p.endOf(w.runs())
-	if until = p.endWithScript(w, last); !ran {
+	if until = p.endWithScript(w, w.runs(), last); !ran {
 		until = w.start().Add(-core.ArmAhead)
 	} else if until == last {
 		return 0

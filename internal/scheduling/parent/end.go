@@ -187,7 +187,7 @@ func outcomeFor(state tuttiv1.State) wire.Outcome {
 func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCode int32) {
 	ended := p.env.Now()
 	if w.begun() && state != tuttiv1.State_STATE_CANCELLED {
-		ended = p.endWithScript(w, p.endOf(w.runs()))
+		ended = p.endWithScript(w, w.runs(), p.endOf(w.runs()))
 	}
 	p.finishAt(w, ended, state, reason, exitCode)
 }
@@ -261,13 +261,16 @@ func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
 func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 	var until core.Time
 	if len(report.Pieces) > 0 {
-		p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
+		until = p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
 		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
 			until = chargedUntil(job.Spec.Pieces[0].Script, job.Summary.State, core.TimeOf(job.Ended), core.TimeOf(job.Runs[0].Ended))
 			for _, run := range report.Pieces {
 				// A hold that was never decided on may have been on another of the piece's clusters.
 				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name {
 					job.Runs[run.Piece] = chargedRun(piece.Nodes, run, until)
+					if run.Piece == 0 {
+						until = cmp.Or(p.waiveInArchive(l, job, run), until)
+					}
 				}
 			}
 			p.correct(job)

@@ -156,11 +156,11 @@ func (p *Parent) followFence(w *workflow) {
 	p.wake(w)
 }
 
-// correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss.
-func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) {
+// correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss. It returns the time after which they do not count, or zero.
+func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) (until core.Time) {
 	i := slices.IndexFunc(p.losses[job], func(loss *rows.ParentLoss) bool { return loss.Attempt == attempt })
 	if i < 0 || int(p.losses[job][i].Groups[pieces[0].Piece]) != l.cluster.Group {
-		return
+		return 0
 	}
 	loss, w := p.losses[job][i], p.live[job]
 	wasFenced, doubted := loss == p.fencedLoss(job), p.doubtAbout(w)
@@ -169,6 +169,7 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		p.chargeMore(loss, run)
 		loss.Runs[run.Piece] = run
 	}
+	until = p.waiveInLoss(l, loss)
 	p.env.Put(lossKey(loss), loss)
 	if counted && !p.anyMayHaveRun(w, loss.Runs) {
 		p.noteFalseStart(w, loss)
@@ -176,7 +177,7 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	p.supersede(job, attempt, loss.Runs)
 	p.dropHeardLosses(job)
 	if w == nil || !w.begun() && p.finishLate(w) {
-		return
+		return until
 	}
 	if wasFenced {
 		p.followFence(w)
@@ -187,6 +188,7 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	if !w.begun() && (!forgotten || doubted != jobspec.ExitedInDoubt) {
 		p.lobby.FollowDoubt(job, doubted, p.doubtAbout(w))
 	}
+	return until
 }
 
 func (p *Parent) dropLoss(loss *rows.ParentLoss) {
@@ -258,10 +260,11 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 		p.dropRound(w)
 		p.take(w, loss.Chosen)
 	}
+	ended := p.endWithScript(w, loss.Runs, p.endOf(loss.Runs))
 	if v, bad := p.judgeLoss(w, loss); bad {
-		p.finishAt(w, p.endOf(loss.Runs), v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
+		p.finishAt(w, ended, v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
 	} else {
-		p.finishAt(w, p.endOf(loss.Runs), tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
+		p.finishAt(w, ended, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
 	}
 	job := p.stored(w.id)
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
@@ -278,14 +281,12 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 }
 
 // chargeMore adds to a workflow's earlier attempts what a correction adds to one of their pieces.
+// The attempt as which it has finished is not among them.
 func (p *Parent) chargeMore(loss *rows.ParentLoss, is *wire.RunStatus) {
 	id, piece := loss.Job, int(is.Piece)
 	cluster := p.site.GroupName(int(loss.Groups[piece]))
 	more := func(spec *tuttiv1.JobSpec) float64 {
-		nodes := spec.Pieces[piece].Nodes
-		if loss.Chosen != nil {
-			nodes = loss.Chosen[piece].Nodes
-		}
+		nodes := nodesIn(loss, spec, piece)
 		return jobspec.Used(nodes, is) - jobspec.Used(nodes, loss.Runs[piece])
 	}
 	if w := p.live[id]; w != nil {
@@ -296,10 +297,17 @@ func (p *Parent) chargeMore(loss *rows.ParentLoss, is *wire.RunStatus) {
 			w.row.Earlier = noteEarlier(w.row.Earlier, piece, cluster, more(w.spec))
 		}
 		p.save(w)
-	} else if job := p.stored(id); job != nil && more(job.Spec) != 0 {
+	} else if job := p.stored(id); job != nil && job.Attempt != loss.Attempt && more(job.Spec) != 0 {
 		addUse(job, piece, cluster, more(job.Spec))
 		p.correct(job)
 	}
+}
+
+func nodesIn(loss *rows.ParentLoss, spec *tuttiv1.JobSpec, piece int) int32 {
+	if loss.Chosen != nil {
+		return loss.Chosen[piece].Nodes
+	}
+	return spec.Pieces[piece].Nodes
 }
 
 // addUse changes what a piece of an archived workflow used in its earlier attempts.

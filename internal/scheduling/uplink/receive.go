@@ -32,6 +32,7 @@ type Book interface {
 	Signal(m *wire.SignalPart)
 	Release(m *wire.Release) (found bool)
 	Forget(m *wire.Forget)
+	Refund(m *wire.Refund)
 	// Inventory describes every hold, in a fixed order.
 	Inventory() []*wire.Report
 }
@@ -83,6 +84,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		}
 	case *wire.ToChild_Forget:
 		l.book.Forget(body.Forget)
+	case *wire.ToChild_Refund:
+		l.book.Refund(body.Refund)
 	}
 }
 
