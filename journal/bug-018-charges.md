@@ -20,6 +20,5 @@ A tester, which is a model, showed that this missed a hetjob that was cancelled 
 We had left out a script that was stopped or lost, since its tasks may run on. But a piece that is told in time was already charged no further, so the charge depended on the outage. Whenever the script's end is known, it now bounds
 the others, in an attempt that is requeued too (`TestAHetjobWhoseScriptIsStoppedInAnOutageIsNotChargedForStandingBy`).
 
-**What is left.** If that end is heard only after the requeue, the other clusters have forgotten the attempt, and no message takes a charge back from them. The history could be put right, but would then differ from fair-share.
-To keep those pieces for as long as a dead machine may yet speak was not built (`TestAHetjobWhoseScriptsEndIsHeardAfterItsRequeueIsNotChargedForStandingBy` is expected to fail).
+An end that is heard only after the other clusters have forgotten the attempt was [bug 1602](bug-1602-hetjobs-end-heard-after-its-pieces.md).
 A dead machine is still charged to its last word, which is the settled reading: nobody knows more. Frozen time is free by design.

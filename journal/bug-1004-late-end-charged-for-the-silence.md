@@ -10,4 +10,4 @@
 
 **Tests.** `TestNodesThatStoodByForAScriptWhoseEndIsHeardLateAreNotChargedForThat` and `TestACorrectionThatLowersAChargeLowersUsage`.
 
-**Cost.** Two optional fields in a run's row. A run from before the upgrade [gets its bound as it is loaded](bug-1600-node-returns-after-an-upgrade.md). A hetjob's other pieces are [not covered](bug-018-charges.md).
+**Cost.** Two optional fields in a run's row. A run from before the upgrade [gets its bound as it is loaded](bug-1600-node-returns-after-an-upgrade.md). A hetjob's other pieces have [their own rule](bug-1602-hetjobs-end-heard-after-its-pieces.md).
