@@ -11,6 +11,13 @@ A node can fail between go and T + 4 s, and is then replaced. If a script starte
 | Have scripts wait until every node has started | The node can fail just after saying so, which gives the same second run. Every start would also need all the schedulers at T |
 | Hold it, as [one whose completion is in doubt](bug-500-completion-behind-a-given-up-start.md) | There the work is known to have been whole, and [beside a silent machine](bug-1160-completed-beside-a-silent-machine.md) no node is known to have failed, and later word can tell. Here a node is known to have failed before the script began, no word can ever end the hold, and the last release's manual promises a requeue "however that script ends" |
 
+The first two were later built, and run on real processes. A node's watchdog was stopped between go and T while the script's agent was paused, and the script wrote down its list.
+
+| Built | What happened |
+| --- | --- |
+| A completion stands | The job was `completed` on `a[1,3]`, after one run that had worked on `a[1-2]`. So a second run became a wrong answer |
+| No swap after go | The script still ran twice. Without the pause, a start that the swap had saved was lost as well |
+
 So the job did lose one of the nodes that it was given, and a second run is the safe answer. One thing is narrower: a run is now decided when its script exits, and not when its leftovers have gone, and no node of a decided run is swapped.
 
 `TestAScriptThatCompletedDoesNotRunAgainForANodeThatWasSwappedAsItStarted` is expected to fail.
