@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"testing"
 
 	"tutti/internal/lab/sim"
@@ -29,5 +30,23 @@ func TestRoomThatAWorkflowNeverTakesLetsNoLowerJobPass(t *testing.T) {
 			s.send(minute, c.workflow)
 			s.finish(3*hour).wantStart("wide", hour, hour+10)
 		})
+	}
+}
+
+// Both workflows are at first told the start that the cancel has freed, which only one can have.
+func TestAJointStartThatLastsAMomentLetsNoLowerJobPass(t *testing.T) {
+	s := newStage(t, 4, sim.Options{Full: true})
+	s.send(0, job("first", "ann", 2*hour, on("a", 2)))
+	for i, length := range []float64{30 * minute, 30 * minute, 10 * hour} {
+		s.send(float64(i), job(fmt.Sprint("ahead", i), "ann", length, on("b", 4)))
+	}
+	s.send(4, job("w1", "ann", 5*hour, on("b", 4), on("c", 1)))
+	s.send(5, job("w2", "ann", 5*hour, on("b", 4), on("a", 1)))
+	s.send(10, job("wide", "ann", 3*hour, on("a", 4)))
+	s.send(11, job("low", "ann", 5.5*hour, on("a", 1)))
+	s.send(20, &trace.Line{Cancel: "ahead2"})
+	s.RunUntil(minute)
+	if low := s.get("low").Summary; low.State != pending {
+		t.Errorf("the lower job is %v", low.State)
 	}
 }

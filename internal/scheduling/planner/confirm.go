@@ -1,18 +1,36 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/plan"
 )
 
 // While the parent decides on a part, passes keep room that it may never take. That pushes higher jobs back, and a
 // lower one may then seem to fit before them. A start is for good, so it must also be found by a pass without that room.
 
-// isUnsettled reports whether a waiting part is reserved at a start that the parent has yet to compare with its partners'.
-func (w waiter) isUnsettled() bool {
-	spec := w.part.spec
-	return w.from == 0 && !spec.AtOnce || spec.Booked && spec.Priority != core.KeptPriority
+// A formerAim is the joint start that a part had before its latest moves, and when those count as settled.
+// A survey finds each part's openings with the others still at their old starts, so only a later one puts them right.
+type formerAim struct{ from, until int64 }
+
+// noteAim comes before a part is given a new joint start.
+func (pt *part) noteAim(now core.Time) {
+	if int64(now) >= pt.former.until {
+		pt.former = formerAim{cmp.Or(pt.From, plan.Never), int64(now.Add(aimSettles))}
+	}
+}
+
+// settledFrom returns from when a settled pass reserves a waiting part.
+func (w waiter) settledFrom(now int64) int64 {
+	switch pt := w.part; {
+	case w.from == 0 && !pt.spec.AtOnce, pt.spec.Booked && pt.spec.Priority != core.KeptPriority:
+		return plan.Never // The parent has yet to compare its start with its partners'.
+	case now < pt.former.until:
+		return max(w.from, pt.former.from)
+	}
+	return w.from
 }
 
 // keepStarts begins a pass. It takes the room that is kept for the parent's decisions, or in a settled pass gives it back.

@@ -28,6 +28,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 	case pt.aimedAt == 0:
 		pt.aimedAt = p.env.Now()
 	}
+	pt.noteAim(p.env.Now())
 	pt.SetFrom(from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)

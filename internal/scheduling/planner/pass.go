@@ -168,8 +168,6 @@ func (p *pass) visit(e *Entry) {
 	switch pt, before := e.part, p.ahead; {
 	case pt == nil:
 		v = p.visitJob(e)
-	case p.settled && pt.hold == nil && p.waiter().isUnsettled():
-		v = visit{e, 0, unplanned}
 	case p.detached:
 		freed := p.freedFor(pt)
 		v = p.visitPartOfCopy(pt)
@@ -185,7 +183,7 @@ func (p *pass) visit(e *Entry) {
 	if e.part != nil && e.part.saved {
 		p.savedAhead++
 	}
-	if pt := e.part; pt != nil && (pt.state == offered || pt.state == pinned || !p.item.Held && p.waiter().isUnsettled()) {
+	if pt := e.part; pt != nil && (pt.state == offered || pt.state == pinned || !p.item.Held && p.waiter().settledFrom(p.now) != p.item.From) {
 		p.provisional = true
 	}
 	if !p.unsure {

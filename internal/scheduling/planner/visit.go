@@ -92,6 +92,9 @@ func (p *pass) visitJob(e *Entry) visit {
 // visitPart sees to a part's turn, and reserves it at its joint start.
 func (p *pass) visitPart(pt *part) visit {
 	v, w := visit{&pt.Entry, 0, unplanned}, p.waiter()
+	if p.settled {
+		w.from = w.settledFrom(p.now)
+	}
 	var own []Span
 	var short bool
 	kept := len(p.extra)
