@@ -83,16 +83,20 @@ func TestKnownAJobPassesTheYoungerWorkflowOfACircle(t *testing.T) {
 	knownbug.Expect(t, "the younger workflow of a circle", errorIf(s.get("low").Summary.State == running, "it waits a day for the lower job"))
 }
 
-// The first workflow's turn has not come on b. Its joint start is known only after the next survey.
-func TestKnownAWorkflowPassesOneThatWasLetInWithIt(t *testing.T) {
+// passesOneThatIsPutOff submits two workflows at once. The first one's turn has not come on b, so its joint start is known only
+// after the next survey. It is short enough for the later one to have its turn on a. That one is another user's, so it cannot pass by a move.
+func passesOneThatIsPutOff(t *testing.T, nodesOnC int32, gates trace.Gates) bool {
 	s := replicated(t)
 	s.send(0, job("busy", "zed", 10*hour, on("b", 8)))
 	s.send(0, job("gate", "zed", 20, on("a", 1)))
-	s.send(0.5, job("other", "zed", 9*hour, on("c", 8)))
+	s.send(0.5, job("other", "zed", 9*hour, on("c", 4)))
 	s.send(1, ranked(5, job("ahead", "zed", 2*hour, on("b", 8))))
-	after := trace.Gates{AfterOK: []string{"gate"}}
-	s.send(2, gated(job("first", "ann", hour, on("a", 8), on("b", 8)), after))
-	s.send(3, gated(job("later", "ann", day, on("a", 8), on("c", 8)), after))
+	s.send(2, gated(job("first", "ann", minute, on("a", 8), on("b", 8)), gates))
+	s.send(2.001, gated(job("later", "bob", day, on("a", 8), on("c", nodesOnC)), gates))
 	s.RunUntil(40)
-	knownbug.Expect(t, "a joint start that is not known yet", errorIf(s.get("later").Summary.Start < s.get("first").Summary.Start, "the later one has taken its start"))
+	return s.get("later").Summary.Start < s.get("first").Summary.Start
+}
+
+func TestKnownAWorkflowPassesOneThatWasSubmittedWithIt(t *testing.T) {
+	knownbug.Expect(t, "a joint start that is not known yet", errorIf(passesOneThatIsPutOff(t, 8, trace.Gates{}), "the later one has taken its start"))
 }
