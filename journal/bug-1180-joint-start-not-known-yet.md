@@ -1,11 +1,21 @@
 # A workflow passes one whose joint start is not known yet
 
-**Found by** a developer, which is a model, in the simulator, while fixing [1222](bug-1222-promised-in-the-order-of-quotes.md). It was not run on real processes.
+**Found by** a developer, which is a model, in the simulator, while fixing [1222](bug-1222-promised-in-the-order-of-quotes.md). Another showed it on real processes.
 
 **How it showed.** Two workflows were let in together. The first one's turn had not come on its other cluster, so it waited. The second was promised a start on their shared cluster that delayed the first by most of a day.
 
 **Cause.** A waiting part is reserved at its joint start, which the parent knows only after each cluster's next survey. The second one's quote was made before that.
 
-**Open.** No fix was tried. The later round could wait for that joint start and then ask again. That would delay promises behind every workflow that is put off, and needs a bound where surveys are slow.
+**Fix, for workflows that are let in together.** One that asks with no joint start, and could be promised a start, waits for any such workflow on its clusters that may rank ahead and has been
+put off, or may yet be. Once their joint starts have been sent it asks again. It does so after any wait, for the reason in [1422](bug-1422-wait-for-a-quote-loses-kept-nodes.md).
+The wait ends 0.5 s after its first ask, before a child lets go of its quoted start.
 
-**Test.** `TestKnownAWorkflowPassesOneThatWasLetInWithIt` is expected to fail.
+**A wrong test.** The first test showed another known issue. Its later workflow was rightly promised a start behind the first, and then moved ahead of its owner's earlier job.
+The first one must be short enough for the later one to have its turn, and they must have different owners.
+
+**Tests.** `TestAWorkflowDoesNotPassOneThatWasLetInWithItAndPutOff`, and the parent's `newcomer_test.go`. On real processes the later one passed in 6 of 6 tries, and now in none.
+
+**Cost.** Such a workflow is promised or started up to 0.5 s later.
+
+**Still open.** A workflow whose submitter waits does not wait for a joint start, since many answers would then take as long as a survey. Nor does an ordinary job, of which the parent knows nothing.
+A survey that takes over 0.5 s comes too late too. `TestKnownAWorkflowPassesOneThatWasSubmittedWithIt` is expected to fail.

@@ -39,3 +39,13 @@ func TestManyFixedStartsOnDifferentKindsOfNodeAreAllPromisedTheirFirstRoom(t *te
 		}
 	}
 }
+
+func TestAWorkflowDoesNotPassOneThatWasLetInWithItAndPutOff(t *testing.T) {
+	for name, nodes := range map[string]int32{"c is busy": 8, "c has room": 4} {
+		t.Run(name, func(t *testing.T) {
+			if passesOneThatIsPutOff(t, nodes, trace.Gates{AfterOK: []string{"gate"}}) {
+				t.Error("the later one has taken its start")
+			}
+		})
+	}
+}

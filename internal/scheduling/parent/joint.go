@@ -102,6 +102,7 @@ func (p *Parent) aim(w *workflow) {
 			pt.link.aims = append(pt.link.aims, &wire.Aim{
 				Job: w.id, Start: int64(a.start), Behind: a.behind, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
 			})
+			p.noteAimed(w)
 		}
 	}
 }

@@ -73,6 +73,7 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 	if !w.decided() {
 		p.dropFallback(w)
 	}
+	p.noteNewcomer(w)
 	r := &round{poll: p.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
@@ -126,10 +127,10 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	} else if why != "" {
 		o.firm, o.reason = false, why
 	}
-	if o.firm && !r.keeps(o.start) && p.awaitsEarlier(w, r) {
+	if o.firm && (!r.keeps(o.start) && p.awaitsEarlier(w, r) || p.awaitsNewcomer(w, r)) {
 		return
 	}
-	if o.firm && w.repeats(r, now, o.start) {
+	if (o.firm || o.turn && r.again) && w.repeats(r, now, o.start) {
 		p.endRound(w, false)
 		w.phase = due
 		return

@@ -63,6 +63,8 @@ type workflow struct {
 	circles []circlePush
 
 	application
+	// newcomer is set if its latest rounds began with no joint start.
+	newcomer *newcomer
 
 	submitters submitters
 	// askers wait for a fresh estimate.
