@@ -43,3 +43,22 @@ func TestAJobIsKnownNotToHaveRunIfItsMachineDiesJustBeforeItsOrderArrives(t *tes
 	}
 	knownbug.Expect(t, "a start that is lost with its machine counts as a run", wrong)
 }
+
+// An agent tells of a watchdog's stall only once that has lasted 3 s.
+func TestKnownAnAgentsLastWordVouchesForAWatchdogThatHasJustStalled(t *testing.T) {
+	w := newWorld(t, newCluster(1, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Hour}.begin(w, actors)
+	w.pass(3 * time.Second)
+	actors[0].stalled = true // Its script may end from now on.
+	w.pass(2500 * time.Millisecond)
+	w.do(func(f *Fleet) { f.readClock(&f.agents[0]) })
+	w.pass(moment)
+	w.cut(w.hosts[0])
+	w.pass(2500 * time.Millisecond)
+	var wrong error
+	if jobspec.Unknown(w.status(job1), w.now) == nil {
+		wrong = errors.New("it is running 5 s after its watchdog's last sign of life")
+	}
+	knownbug.Expect(t, "a machine that hangs by steps", wrong)
+}
