@@ -50,3 +50,25 @@ func TestAJointStartThatLastsAMomentLetsNoLowerJobPass(t *testing.T) {
 		t.Errorf("the lower job is %v", low.State)
 	}
 }
+
+func TestAJointStartThatLastsAMomentDisplacesNoHold(t *testing.T) {
+	s := newStage(t, 4, sim.Options{Full: true})
+	urgent := func(at float64, line *trace.Line) {
+		line.Priority = 5
+		s.send(at, line)
+	}
+	s.send(0, job("first", "ann", 2*hour, on("a", 2)))
+	for i, length := range []float64{30 * minute, 30 * minute, 10 * hour} {
+		urgent(float64(i), job(fmt.Sprint("ahead", i), "ann", length, on("b", 4)))
+	}
+	fixed := job("fixed", "ann", 3*hour, on("a", 4), on("c", 1))
+	fixed.FixedStart = true
+	s.send(4, fixed)
+	urgent(5, job("w1", "ann", 5*hour, on("b", 4), on("c", 1)))
+	urgent(6, job("w2", "ann", 5*hour, on("b", 4), on("a", 1)))
+	s.send(20, &trace.Line{Cancel: "ahead2"})
+	s.RunUntil(minute)
+	if history := s.get("fixed").History; len(history) != 2 || history[1].Start == 0 {
+		t.Errorf("its history is %v", history)
+	}
+}

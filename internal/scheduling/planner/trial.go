@@ -14,7 +14,7 @@ const (
 	mostDisplacers = 512
 	// If their breadths add up to over quickTrial, a batch has no time for their trial.
 	quickTrial = 4096
-	// A part's first joint start may rest on an estimate, or on rivals that have none yet. Surveys
+	// A part's new joint start may rest on an estimate, or on rivals that have yet to move. Surveys
 	// have put that right after aimSettles, and only then does a later hold give way to it.
 	aimSettles = 2 * time.Second
 )
@@ -80,6 +80,9 @@ func plaintiffOf(w waiter, now int64) plaintiff {
 	// A joint start that has come is asked for at once. Until then it slips, like one that awaits absent nodes.
 	case pt.aimedAt != 0 && w.from > max(now, pt.slipsUntil):
 		pl.displacesAt = int64(pt.aimedAt.Add(aimSettles))
+		if pt.former.from > w.from {
+			pl.displacesAt = max(pl.displacesAt, pt.former.until)
+		}
 	}
 	if w.part != nil {
 		pl.slipsUntil = w.part.slipsUntil
