@@ -126,7 +126,9 @@ func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *t
 					cluster := s.Config.GroupName(s.agentOf(node).Group)
 					check(t, s.client.Drain(s.ctx, cluster, &tuttiv1.DrainRequest{Nodes: node, Dead: true}))
 					if job.Spec.NoRequeue {
-						s.finish(id, tuttiv1.State_STATE_FAILED)
+						if job := s.finish(id, tuttiv1.State_STATE_FAILED); job.Attempt != 1 || job.Summary.Start == 0 || job.Runs[0].Output == "" {
+							t.Errorf("its run is not on record: %v", job)
+						}
 						return
 					}
 				}

@@ -1,6 +1,6 @@
 # A booking that had run and exited with 0 was said to have missed its start
 
-**Found by** a tester, which is a model, on real processes. It is a regression from [holding a `no_requeue` job in doubt](bug-1461-no-requeue-fails-in-doubt.md). The last release lets it complete.
+**Found by** two testers, which are models, on real processes, as 1500 and 1520. It is a regression from [holding a `no_requeue` job in doubt](bug-1461-no-requeue-fails-in-doubt.md). The last release lets it complete.
 
 **How it showed.** A booking's second machine was cut off for longer than the node timeout, and its script exited with 0. It was requeued, held and failed in one instant, and stayed failed when the machine returned.
 

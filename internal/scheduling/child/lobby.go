@@ -104,15 +104,6 @@ func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
 
 func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
 
-func (c host) Fail(id uint64, reason string) {
-	j := c.jobs.get(id)
-	if j.queued() {
-		c.planner.Remove(&j.Entry)
-	}
-	c.finish(j.row, tuttiv1.State_STATE_FAILED, int64(c.env.Now()), reason)
-	c.archive(j)
-}
-
 func (c host) Tell(_ int, news *wire.JobNews) {
 	if c.link.Up() {
 		c.link.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: news}})

@@ -78,8 +78,9 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 		row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
 	}
 	c.saveJob(j)
-	if row.State == tuttiv1.State_STATE_PENDING && !c.finishLate(j) {
-		c.lobby.FollowDoubt(j.ID, doubted, doubtAbout(row))
+	if row.State == tuttiv1.State_STATE_PENDING && !c.finishLate(j) && c.lobby.FollowDoubt(j.ID, doubted, doubtAbout(row)) {
+		late := &rows.ChildLateEnd{Attempt: run.ID.Attempt, FalseStarts: run.FalseStarts(), Run: status}
+		c.finishAs(j, late, tuttiv1.State_STATE_FAILED, lossOf(status)+jobspec.NotRequeued)
 	}
 }
 
@@ -172,21 +173,27 @@ func (c *Child) finishLate(j *job) (finished bool) {
 	if late == nil || jobspec.Lost(late.Run.Outcome) || !jobspec.RanLast(late.Attempt, late.FalseStarts, row.Attempt, row.FalseStarts) {
 		return false
 	}
+	reason := jobspec.HeardLate
+	if late.Run.Detail != "" {
+		reason = late.Run.Detail + "; " + reason
+	}
+	c.finishAs(j, late, jobspec.StateOf(late.Run.Outcome), reason)
+	return true
+}
+
+// finishAs finishes a waiting job as if an earlier attempt had never been requeued.
+func (c *Child) finishAs(j *job, late *rows.ChildLateEnd, state tuttiv1.State, reason string) {
 	if j.queued() {
 		c.planner.Remove(&j.Entry)
 	}
-	status := late.Run
+	row, status := j.row, late.Run
 	started := core.Time(cmp.Or(status.Started, status.Stopped)).Seconds()
 	row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
 	row.Attempt, row.FalseStarts = late.Attempt, late.FalseStarts
 	row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Nodes, status))
 	row.Run = status
-	c.finish(row, jobspec.StateOf(status.Outcome), status.Ended, jobspec.HeardLate)
-	if status.Detail != "" {
-		row.Reason = status.Detail + "; " + row.Reason
-	}
+	c.finish(row, state, status.Ended, reason)
 	c.archive(j)
-	return true
 }
 
 // serveDrain gives a machine that is said to be dead a moment, since one that has only

@@ -62,8 +62,6 @@ type Host interface {
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
-	// Fail ends a job that is waiting as failed.
-	Fail(id uint64, reason string)
 	// Tell sends news to a neighbour, if there is a session. A child's only
 	// neighbour is the parent.
 	Tell(group int, news *wire.JobNews)

@@ -60,17 +60,19 @@ func (l *Lobby) Untold(id uint64, how string) {
 }
 
 // FollowDoubt is given why a waiting job may have completed, before and after some news. Either may be "".
-func (l *Lobby) FollowDoubt(id uint64, was, is string) {
+// It reports whether the caller must now fail the job for that attempt, since it may not run again.
+func (l *Lobby) FollowDoubt(id uint64, was, is string) (fails bool) {
 	switch is {
 	case was:
 	case "":
 		if job, ok := l.changeable(id); ok && job.NoRequeue && untold(job.Ticket) && was == jobspec.ExitedInDoubt {
-			l.host.Fail(id, "it lost a node"+jobspec.NotRequeued)
+			return true
 		}
 		l.endDoubt(id)
 	default:
 		l.Untold(id, is)
 	}
+	return false
 }
 
 // endDoubt undoes Untold, once it is known that the job must run again. A person's hold stands, and so does one for its tries.

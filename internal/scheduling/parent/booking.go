@@ -69,6 +69,15 @@ func (p *Parent) lapsed(w *workflow) string {
 	return "it missed its booked start: " + cmp.Or(w.row.Ticket.GetLastTry(), w.row.Reason)
 }
 
+// failBooking ends one that has lapsed. If it was released from a doubt, it keeps the record of its run.
+func (p *Parent) failBooking(w *workflow, why string) {
+	if losses := p.losses[w.id]; p.doubtAbout(w) != "" {
+		p.finishAs(w, losses[len(losses)-1])
+	} else {
+		p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+	}
+}
+
 // bookedInDoubt reports whether w is a booking that ran, and may have completed. Nothing else holds one.
 func (w *workflow) bookedInDoubt() bool { return w.spec.Book && !w.eligible() }
 

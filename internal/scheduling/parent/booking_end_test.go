@@ -36,10 +36,10 @@ func TestABookingThatMayHaveCompletedWaitsForWordOfThat(t *testing.T) {
 		reason string
 	}{
 		"it had lasted": {func(r *rig) { r.report(a, stopped(a, completed, 103, 0)) }, tuttiv1.State_STATE_COMPLETED, ""},
-		"it had failed": {func(r *rig) { r.report(a, stopped(a, nodeFailure, 101, 0)) }, tuttiv1.State_STATE_FAILED, "it lost a node"},
+		"it had failed": {func(r *rig) { r.report(a, stopped(a, nodeFailure, 101, 0)) }, tuttiv1.State_STATE_FAILED, "lost a node"},
 		"it is released": {func(r *rig) {
 			response[*tuttiv1.UpdateResponse](r, r.call("bea", &tuttiv1.UpdateRequest{Id: first, Held: new(false)}))
-		}, tuttiv1.State_STATE_FAILED, "cannot run again"},
+		}, tuttiv1.State_STATE_FAILED, "may not be requeued"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := bookingGoing(t)
@@ -53,6 +53,9 @@ func TestABookingThatMayHaveCompletedWaitsForWordOfThat(t *testing.T) {
 			}
 			c.word(r)
 			r.wantState(c.state, c.reason)
+			if job := r.job(); job.Attempt != 1 || len(job.Runs) != 2 || job.Summary.Start == 0 {
+				t.Errorf("its run is not on record: %v", job)
+			}
 		})
 	}
 }

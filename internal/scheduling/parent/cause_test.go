@@ -531,15 +531,18 @@ func TestADoubtThatEndsAsALossKeepsItsTry(t *testing.T) {
 }
 
 func TestADoubtOutlastsAClusterThatHasForgottenTheAttempt(t *testing.T) {
-	r := scriptsGoing(t, false)
-	r.until(230)
-	r.report(a, doubtful())
-	r.report(b, stopped(b, completed, 102, 0))
-	r.failOver()
-	r.open(a)
-	r.open(b)
-	if summary := r.job().Summary; summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
-		t.Errorf("it is %v", summary)
+	for _, partnerUnheard := range []string{"", "b1"} {
+		r, partner := scriptsGoing(t, false), stopped(b, completed, 102, 0)
+		partner.Pieces[0].Unheard = partnerUnheard
+		r.until(230)
+		r.report(a, doubtful())
+		r.report(b, partner)
+		r.failOver()
+		r.open(a)
+		r.open(b)
+		if summary := r.job().Summary; summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+			t.Errorf("with %q unheard on its other cluster, it is %v", partnerUnheard, summary)
+		}
 	}
 }
 

@@ -141,10 +141,6 @@ func (p host) Cancel(id uint64, reason string) {
 	p.finish(p.live[id], tuttiv1.State_STATE_CANCELLED, reason, 0)
 }
 
-func (p host) Fail(id uint64, reason string) {
-	p.finish(p.live[id], tuttiv1.State_STATE_FAILED, reason, 0)
-}
-
 func (p host) Tell(group int, news *wire.JobNews) {
 	// While a cluster is being added, a child may know of it before the parent does.
 	if group <= len(p.links) {

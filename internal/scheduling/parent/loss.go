@@ -184,9 +184,9 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		p.lobby.Unfenced(job)
 	}
 	// Word of a silent machine settles what else may have happened. A cluster that has only forgotten it, as in a restore, does not.
-	forgotten := slices.ContainsFunc(pieces, func(run *wire.RunStatus) bool { return run.IfAlive != nil && !unheard(run) })
-	if !w.begun() && (!forgotten || doubted != jobspec.ExitedInDoubt) {
-		p.lobby.FollowDoubt(job, doubted, p.doubtAbout(w))
+	forgotten := slices.ContainsFunc(loss.Runs, func(run *wire.RunStatus) bool { return run.IfAlive != nil && !unheard(run) })
+	if !w.begun() && (!forgotten || doubted != jobspec.ExitedInDoubt) && p.lobby.FollowDoubt(job, doubted, p.doubtAbout(w)) {
+		p.finishAs(w, loss)
 	}
 	return until
 }
@@ -251,7 +251,7 @@ func (p *Parent) dropHeardLosses(job uint64) {
 	}
 }
 
-// finishAs finishes a workflow that has not started again, as a loss turned out to have ended.
+// finishAs finishes a workflow that has not started again, as a loss turned out to have ended. One that is still lost fails it.
 func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 	if w.decided() {
 		p.giveUp(w, "an earlier attempt had come to its end")
@@ -261,10 +261,13 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
 		p.take(w, loss.Chosen)
 	}
 	ended := p.endWithScript(w, loss.Runs, p.endOf(loss.Runs))
-	if v, bad := p.judgeLoss(w, loss); bad {
-		p.finishAt(w, ended, v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
-	} else {
+	switch v, bad := p.judgeLoss(w, loss); {
+	case !bad:
 		p.finishAt(w, ended, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
+	case v.lost():
+		p.finishAt(w, ended, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
+	default:
+		p.finishAt(w, ended, v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
 	}
 	job := p.stored(w.id)
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)

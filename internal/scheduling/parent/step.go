@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 )
@@ -97,7 +96,7 @@ func (p *Parent) step(w *workflow) {
 	switch w.row.Stage {
 	case rows.ParentProgress_STAGE_OPEN:
 		if why := p.lapsed(w); why != "" {
-			p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+			p.failBooking(w, why)
 		} else {
 			p.stepOpen(w)
 		}
