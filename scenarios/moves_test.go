@@ -101,3 +101,16 @@ func TestAPromisedWorkflowGetsTheRoomThatAnotherLeavesOnAllItsClusters(t *testin
 		})
 	}
 }
+
+// The promised workflow could move by 30 s, which is too little to be done. The short one fits before it only as it stands.
+func TestAMoveThatIsTooSmallToMakeKeepsNoRoom(t *testing.T) {
+	s := newStage(t, 4, sim.Options{})
+	s.send(0, job("early", "ann", 439, on("c", 3)))
+	s.send(1, from(418, job("w", "bob", 7000, on("c", 3), on("a", 2))))
+	s.wantAt(2, "w", tuttiv1.State_STATE_PROMISED)
+	s.send(2.5, &trace.Line{Cancel: "early"})
+	s.send(5, job("short", "cy", 403, on("c", 2), on("a", 1)))
+	r := s.finish(3 * hour)
+	r.wantStart("short", 5, 10)
+	r.wantStart("w", 417.9, 450)
+}

@@ -78,7 +78,9 @@ func (p *pass) visitHeld(pt *part) {
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 		pt.pin = more
-	case pt.state == watching && held.From-max(p.now, pt.StartFor(at, p.now)-int64(core.ArmAhead)) >= int64(core.MoveGain(wait)):
+	case held.From-max(p.now, pt.StartFor(at, p.now)-int64(core.ArmAhead)) < int64(core.MoveGain(wait)):
+		more = nil // No nudge follows, so nothing would end the claim.
+	case pt.state == watching:
 		p.planner.nudge(pt)
 	}
 	p.ownHold = Span{}
