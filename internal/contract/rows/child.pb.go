@@ -1053,11 +1053,13 @@ func (x *ChildAbsences_Peak) GetUntil() int64 {
 // Claim is nodes of each lot, held for a start. A lot is a class, unless a
 // maintenance window divides that.
 type ChildHold_Claim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Start         int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Take          []int32                `protobuf:"varint,3,rep,packed,name=take,proto3" json:"take,omitempty"`
-	Placed        int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint32                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Start    int64                  `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Take     []int32                `protobuf:"varint,3,rep,packed,name=take,proto3" json:"take,omitempty"`
+	Placed   int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
+	// No_spare is set if a higher job had reserved the node that its spare would be.
+	NoSpare       bool `protobuf:"varint,5,opt,name=no_spare,json=noSpare,proto3" json:"no_spare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1118,6 +1120,13 @@ func (x *ChildHold_Claim) GetPlaced() int64 {
 		return x.Placed
 	}
 	return 0
+}
+
+func (x *ChildHold_Claim) GetNoSpare() bool {
+	if x != nil {
+		return x.NoSpare
+	}
+	return false
 }
 
 var File_tutti_rows_child_proto protoreflect.FileDescriptor
@@ -1199,7 +1208,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
-	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\"\xab\x06\n" +
+	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\"\xc7\x06\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1216,12 +1225,13 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\bfallback\x182 \x01(\v2\x1b.tutti.rows.ChildHold.ClaimR\bfallback\x12%\n" +
 	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x12\x1a\n" +
 	"\brestored\x184 \x01(\bR\brestored\x12$\n" +
-	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x1ae\n" +
+	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x1a\x80\x01\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
 	"\x04take\x18\x03 \x03(\x05R\x04take\x12\x16\n" +
-	"\x06placed\x18\x04 \x01(\x03R\x06placed\"r\n" +
+	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x19\n" +
+	"\bno_spare\x18\x05 \x01(\bR\anoSpare\"r\n" +
 	"\x05Phase\x12\x10\n" +
 	"\fPHASE_PLACED\x10\x00\x12\x0f\n" +
 	"\vPHASE_ARMED\x10\x01\x12\x0f\n" +

@@ -114,13 +114,13 @@ func (b *book) place(m *wire.Hold) bool {
 	case h != nil:
 		moving = &h.Hold
 	}
-	var take []int32
+	var claim *planner.Claim
 	if m.FallsBack {
-		take = b.fallBack(m)
+		claim = &planner.Claim{Start: m.Start, Take: b.fallBack(m)}
 	} else {
-		take = b.planner.Choose(m.Part, moving, m.Start)
+		claim = b.planner.Choose(m.Part, moving, m.Start)
 	}
-	if take == nil || core.Time(m.Start).Add(core.ArmAhead) < now {
+	if claim.GetTake() == nil || core.Time(m.Start).Add(core.ArmAhead) < now {
 		if moving != nil {
 			b.planner.MoveFailed(moving)
 		}
@@ -129,7 +129,7 @@ func (b *book) place(m *wire.Hold) bool {
 	if h == nil {
 		h = b.add(&rows.ChildHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
 	}
-	h.Row.Tentative = &planner.Claim{Revision: m.Revision, Start: m.Start, Take: take, Placed: int64(now)}
+	claim.Revision, claim.Placed, h.Row.Tentative = m.Revision, int64(now), claim
 	b.lay(h)
 	b.save(h)
 	b.report(h)

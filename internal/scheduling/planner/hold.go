@@ -59,6 +59,13 @@ func (h *Hold) SpanOf(b *Claim) Span {
 // Committed returns the span of the committed claim.
 func (h *Hold) Committed() Span { return h.SpanOf(h.Row.Committed) }
 
+func (h *Hold) spareOf(c *Claim) []Span {
+	if c.GetNoSpare() {
+		return nil
+	}
+	return spareFor(h.SpanOf(c))
+}
+
 // Claims returns those that there are, with the committed one first.
 func (h *Hold) Claims() []*Claim {
 	return slices.DeleteFunc([]*Claim{h.Row.Committed, h.Row.Tentative}, func(b *Claim) bool { return b == nil })
@@ -102,7 +109,7 @@ func (all *holds) note(h *Hold) {
 func (p *Planner) laySpans(h *Hold) {
 	claims := h.Claims()
 	spans := []Span{h.SpanOf(claims[0])}
-	p.setSpare(h, spareFor(spans[0]))
+	p.setSpare(h, h.spareOf(claims[0]))
 	for _, move := range claims[1:] {
 		spans = append(spans, h.SpanOf(move).beyond(spans[0])...)
 	}
@@ -133,7 +140,7 @@ func (p *Planner) unbook(h *Hold) *part {
 // Arm keeps spares for a retired hold whose nodes have been named, until Disarm.
 func (p *Planner) Arm(h *Hold) {
 	p.holds.armed = with(p.holds.armed, h)
-	p.setSpare(h, spareFor(h.Committed()))
+	p.setSpare(h, h.spareOf(h.Row.Committed))
 }
 
 // Disarm gives up a hold's spares.
@@ -158,29 +165,30 @@ func without(holds []*Hold, h *Hold) []*Hold {
 	return slices.Delete(holds, last, last+1)
 }
 
-// Choose returns the lots for a part to start at a time, or nil if it has no room then.
+// Choose returns the claim for a part to start at a time, or nil if it has no room then.
 // h is the hold that would move, or nil for an attempt's first.
 //
 // The quote has kept the start clear of higher jobs' reserved starts, so it is
 // refused only for nodes that are really taken. Lower holds that have those are displaced.
-func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) []int32 {
+func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 	view := p.quotedView(spec)
 	pt := p.partFor(spec)
 	if pt.hold != h {
 		return nil
 	}
-	take, way := p.chooseNodes(pt, view, start-int64(core.ArmAhead))
+	claim, way := p.chooseNodes(pt, view, start)
 	for _, o := range way {
 		p.clearAway(o)
 	}
 	p.singleOut(pt)
 	p.become(pt, offered)
 	p.ReplanSoon()
-	return take
+	return claim
 }
 
 // chooseNodes prefers those that were free at the part's rank. It also returns what must give way.
-func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, from int64) (take []int32, way []*obstacle) {
+func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim *Claim, way []*obstacle) {
+	from := start - int64(core.ArmAhead)
 	now, until := int64(p.env.Now()), from+int64(core.HoldLength(pt.Limit()))
 	var lower []*obstacle
 	if from+int64(2*core.ArmAhead) >= now { // or it is too late to be armed
@@ -213,7 +221,22 @@ func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, from int64) (take [
 		return nil, nil
 	}
 	way = putBack(lower, fits, lines...)
-	return takeFrom(needs, free()), way
+	claim = &Claim{Start: start, Take: takeFrom(needs, free())}
+	// Where no node is left for a spare, it is kept all the same, in case one comes free.
+	claim.NoSpare = view != nil && hasSpare(lines[0], from, claim.Take) && !hasSpare(view, from, claim.Take)
+	return claim, way
+}
+
+// hasSpare reports whether a line has room for the spare of a hold, beside the hold itself.
+func hasSpare(line *plan.Timeline, from int64, take []int32) bool {
+	for _, spare := range spareFor(Span{From: from, Take: take}) {
+		for lot, free := range line.Free(spare.From, spare.Until, nil) {
+			if spare.Take[lot] > 0 && free < take[lot]+spare.Take[lot] {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // NodesToArm splits a hold's nodes among its pieces, given the idle nodes of each lot. If

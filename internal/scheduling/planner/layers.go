@@ -113,7 +113,7 @@ func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 	}
 	for _, h := range p.holds.armed {
 		h.spare, h.Row.Committed.Take = nil, bequeath(h.Row.Committed.Take, heirs, count)
-		p.setSpare(h, spareFor(h.Committed()))
+		p.setSpare(h, h.spareOf(h.Row.Committed))
 	}
 	p.Replan()
 }

@@ -8,8 +8,8 @@ import (
 
 // The policy for moving a hold earlier.
 const (
-	// A pass looks for holds to move this many times as deep as the front. It goes
-	// deeper only for one that could start now, or is urgent.
+	// A pass looks for holds to move this many times as deep as the front, and among the first
+	// mostDisplacers entries. It goes deeper only for one that could start now.
 	moveDepth = 4
 	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
 	longestMoveRest = time.Minute
@@ -45,9 +45,6 @@ func (p *pass) visitHeld(pt *part) {
 	movable := h.movable(p.now)
 	if movable && pt.family.inFocus(p.focus) {
 		p.movable--
-		if p.isUrgent(pt) {
-			p.urgent--
-		}
 	}
 	if p.settled || !pt.claimsRoom(p.now) && pt.state != asked {
 		return
@@ -106,9 +103,6 @@ func (p *pass) findMovers() {
 			continue
 		}
 		p.movable++
-		if p.isUrgent(h.part) {
-			p.urgent++
-		}
 		if h.part.state == watching && h.part.NotBefore <= p.now {
 			p.movers = append(p.movers, h)
 		}
@@ -116,12 +110,9 @@ func (p *pass) findMovers() {
 	p.work += len(p.planner.holds.placed)
 }
 
-// isUrgent reports whether a held part may be above some other hold, here or on another of its clusters.
-func (p *pass) isUrgent(pt *part) bool { return pt.Priority > 0 || p.outranks(pt.clout()) }
-
 // seeksMoves reports whether the pass is within the depth at which holds may move.
 func (p *pass) seeksMoves() bool {
-	near := p.ahead < moveDepth*p.frontWork || p.urgent > 0 && len(p.trail) < mostDisplacers
+	near := p.ahead < moveDepth*p.frontWork || len(p.trail) < mostDisplacers
 	return p.movable > 0 && near && len(p.cutoffs) == 0
 }
 

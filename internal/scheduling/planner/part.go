@@ -111,7 +111,7 @@ type part struct {
 	firm bool
 	pin  []Span
 	// view is the plan at the part's rank when it was quoted, if the part has a
-	// choice of classes or was quoted over lower holds. Those are not in it.
+	// choice of classes, may keep a spare, or was quoted over lower holds. Those are not in it.
 	view *plan.Timeline
 }
 

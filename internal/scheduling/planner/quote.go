@@ -178,7 +178,7 @@ func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.sendQuote(pt, p.roomFor(pt, at, last))
 	p.planner.become(pt, pinned)
 	pt.firm, pt.view, p.stale = pt.ask.Firm, nil, true
-	if len(pt.family.lots) > 1 || p.lifted != nil {
+	if len(pt.family.lots) > 1 || p.lifted != nil || pt.Nodes+Total(pt.extras()) >= spareFrom {
 		pt.view = &plan.Timeline{}
 		p.atWorst(pt.family, func() { pt.view.CopyFrom(&p.line.Timeline) })
 	}

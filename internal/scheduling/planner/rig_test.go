@@ -143,7 +143,7 @@ func (r *rig) quote(spec *wire.Part) *wire.Quote {
 // hold commits a hold for a part.
 func (r *rig) hold(spec *wire.Part, start float64) *Hold {
 	r.Helper()
-	take := r.Choose(spec, nil, at(start))
+	take := r.Choose(spec, nil, at(start)).GetTake()
 	if take == nil {
 		r.Fatalf("the hold at %g was refused", start)
 	}

@@ -16,7 +16,7 @@ import (
 func (p *Planner) coverShortfalls(now core.Time) {
 	for _, h := range p.holds.covered {
 		if h.part != nil && h.Row.Committed != nil {
-			p.setSpare(h, spareFor(h.Committed()))
+			p.setSpare(h, h.spareOf(h.Row.Committed))
 		}
 	}
 	p.holds.covered = nil
@@ -32,7 +32,7 @@ func (p *Planner) coverShortfalls(now core.Time) {
 		sure.Take, wanted.Take = p.takeInstead(line, h, held)
 		if wanted.Take != nil {
 			swap(line, []Span{held}, []Span{sure})
-			p.setSpare(h, append(spareFor(h.Committed()), wanted.beyond(held)...))
+			p.setSpare(h, append(h.spareOf(h.Row.Committed), wanted.beyond(held)...))
 			p.holds.covered = append(p.holds.covered, h)
 		}
 	}
