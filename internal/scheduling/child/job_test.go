@@ -159,7 +159,7 @@ func TestARunningJobNamesItsSilentNodes(t *testing.T) {
 	}
 	r.until(4.7)
 	want(tuttiv1.State_STATE_RUNNING, "")
-	r.until(5)
+	r.until(4.8)
 	want(tuttiv1.State_STATE_UNKNOWN, "a[01-03]")
 	r.fleet.Kill(r.jobs.get(id).runID(), wire.Outcome_OUTCOME_COMPLETED)
 	want(tuttiv1.State_STATE_UNKNOWN, "a[01-03]")
