@@ -16,8 +16,9 @@ The last two were not in our first version, which therefore changed nothing: a n
 | Have the jobs that are pushed back keep both starts, as behind a presumed part | Other workflows' quotes would lose that room twice, and it is bounded at 64 jobs |
 
 The tester then showed the same through a promised workflow's claim on room for a move (1506), which the last release did not have. Its script passes with this fix.
+It also showed it through the old room that a move keeps as a fallback (1509). That passed our first fix, and is now left out of the second pass too.
 
-**Test.** `TestRoomThatAWorkflowNeverTakesLetsNoLowerJobPass`.
+**Tests.** `TestRoomThatAWorkflowNeverTakesLetsNoLowerJobPass` and `TestTheRoomThatAWorkflowHasMovedFromLetsNoLowerJobPass`.
 
-**Cost.** A second pass, only when the first has found starts. A job that fits only with that room waits until the parent has decided.
+**Cost.** A second pass, only when the first has found starts. A job that fits only with that room waits until the parent has decided, or a workflow that has moved has started.
 Over one simulated day of Harrowgate, on seed 1101, workflows waited 0.92 times as long as uncoupled before, 0.91 with this fix, and 0.91 with [the next](bug-1504-passing-joint-start.md) too. Basalt lost 0.43, 0.50 and 0.30 points of utilisation. Those are single runs.

@@ -72,3 +72,16 @@ func TestAJointStartThatLastsAMomentDisplacesNoHold(t *testing.T) {
 		t.Errorf("its history is %v", history)
 	}
 }
+
+func TestTheRoomThatAWorkflowHasMovedFromLetsNoLowerJobPass(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, job("early", "cy", 5*hour, on("a", 8)))
+	s.send(0, job("first", "ann", 2*hour, on("b", 4)))
+	s.send(1, job("w", "bob", 3*hour, on("a", 1), on("b", 1)))
+	s.send(2, job("wide", "ann", 2.5*hour, on("b", 8)))
+	s.send(3, job("low", "ann", 7*hour, on("b", 1)))
+	s.send(minute, &trace.Line{Cancel: "early"})
+	r := s.finish(4 * hour)
+	r.wantStart("w", minute, minute+10)
+	r.wantStart("wide", 3*hour, 3*hour+2*minute)
+}

@@ -35,26 +35,34 @@ func (w waiter) settledFrom(now int64) int64 {
 
 // keepStarts begins a pass. It takes the room that is kept for the parent's decisions, or in a settled pass gives it back.
 func (p *pass) keepStarts() {
-	p.provisional = false
-	for _, h := range p.planner.holds.placed {
-		switch {
-		case h.Row.Tentative == nil:
-		case !p.settled:
-			p.provisional = true
-		case h.Row.Committed == nil:
-			swap(&p.line.Timeline, slices.Concat(h.spans, h.spare), nil)
-		default:
-			swap(&p.line.Timeline, h.spans[1:], nil)
-		}
-	}
+	laid := p.planner.laidInCase()
 	if p.settled {
+		swap(&p.line.Timeline, laid, nil)
 		return
 	}
 	// Starts that were just quoted are kept from everyone.
 	for _, pt := range p.planner.parts.pinned {
-		p.extra, p.provisional = append(p.extra, pt.pin...), true
+		p.extra = append(p.extra, pt.pin...)
 	}
 	swap(&p.line.Timeline, nil, p.extra)
+	p.provisional = len(laid)+len(p.extra) > 0
+}
+
+// laidInCase returns what padded has for starts that are not yet agreed, or that have been moved away from.
+func (p *Planner) laidInCase() (spans []Span) {
+	for _, h := range p.holds.placed {
+		switch {
+		case h.Row.Tentative == nil:
+		case h.Row.Committed == nil:
+			spans = append(append(spans, h.spans...), h.spare...)
+		default:
+			spans = append(spans, h.spans[1:]...)
+		}
+	}
+	for _, f := range p.holds.fallbacks {
+		spans = append(spans, f.spans...)
+	}
+	return spans
 }
 
 // confirm returns the starts that a settled pass finds too, and the work that it took. The rest are contenders again.
