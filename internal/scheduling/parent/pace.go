@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 )
 
 // maxAsking bounds the tasks that are in a round at once. Separate submissions are
@@ -130,10 +131,17 @@ func (p *Parent) weigh(w *workflow) int {
 	return 1 + bytes/slotBytes
 }
 
-// needsSlot reports whether w is in a round, or has large scripts that its clusters have yet to save.
-func (w *workflow) needsSlot() bool {
-	unsaved := w.weight > 1 && (w.phase == saving || w.phase == confirming) && closedLink(w.parts) == nil
-	return w.phase.inRound() || w.comparing() || unsaved
+// needsSlot reports whether w is in a round, or has large scripts that are still on their way: to its
+// clusters' disks, or to its nodes if it starts at once.
+func (p *Parent) needsSlot(w *workflow) bool {
+	switch {
+	case w.phase.inRound() || w.comparing():
+		return true
+	case w.slot != hasSlot || w.weight <= 1 || closedLink(w.parts) != nil:
+		return false
+	}
+	starting := (w.committed() || w.row.Stage == rows.ParentProgress_STAGE_GO) && w.start() <= p.env.Now()
+	return w.phase == saving || w.phase == confirming || starting && !p.reached(w, w.start().Add(core.StartWindow))
 }
 
 // freeSlot is called for a workflow that needs none.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -111,4 +112,39 @@ func TestACrowdAsksInTurnsAgainAfterACutAndUnderANewLeader(t *testing.T) {
 	r.open(c)
 	r.until(3)
 	r.wantSent(map[string]int{"b ask": maxAsking, "c ask": 1})
+}
+
+// Three of these take all the slots. Starts that are promised faster than the nodes can take their scripts are missed, and promised again.
+func TestALargeScriptThatStartsAtOnceKeepsItsSlotUntilItHasStartedOrIsOverdue(t *testing.T) {
+	for name, next := range map[string]func(*rig){
+		"started": func(r *rig) {
+			r.report(a, running(a, core.LeaseStep))
+			r.report(b, running(b, core.LeaseStep))
+		},
+		"overdue": func(r *rig) { r.until(core.StartWindow.Seconds()) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, s := newRig(t), spec("a", "b")
+			s.Held = true
+			for _, piece := range s.Pieces {
+				piece.Script = &tuttiv1.Script{Text: "#!/bin/sh\n#" + strings.Repeat("x", 1_000_000), Dir: "/"}
+			}
+			for job := uint64(first); job <= 4*first; job += first {
+				r.submit(s)
+				r.call("ann", &tuttiv1.UpdateRequest{Id: job, Held: new(false)})
+			}
+			r.wantSent(map[string]int{"a ask": 3})
+			r.quote(a, first, room(0, 10))
+			r.quote(b, first, room(0, 10))
+			r.answerHold(a, 1, true)
+			r.answerHold(b, 1, true)
+			r.report(a, ready(a))
+			r.report(b, ready(b))
+			r.wantSent(map[string]int{"a go": 1, "a ask": 0})
+			next(r)
+			if sent := r.transcript(); !strings.Contains(sent, "a ask") {
+				t.Errorf("only this was sent: %s", sent)
+			}
+		})
+	}
 }

@@ -112,7 +112,7 @@ func (p *Parent) step(w *workflow) {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
 	p.syncCandidates(w)
-	if !w.needsSlot() {
+	if !p.needsSlot(w) {
 		p.freeSlot(w)
 	}
 	p.answerSubmitters(w)

@@ -1,0 +1,17 @@
+# Workflows with large scripts that were let in together kept all others from starting
+
+**Found by** a tester, which is a model, on real processes, with no fault. The last release has it too.
+
+**How it showed.** 60 separate workflows with scripts of 1 MB, or 600 with 64 kB, waited for one job. A minute after it had ended none had completed, and small workflows of a higher priority missed their starts.
+
+**Cause.** All were promised a start at once. Their scripts took longer to reach the disks and the nodes than a start may be late, so each attempt was given up and made again, with its scripts.
+
+**Fix.** They are [paced](bug-1421-thousands-let-in-together.md) by the size of their scripts. One with over 16 KiB that starts at once keeps its slots until it has started, or for 5 s. That goes for an array's tasks too.
+
+**What was not enough.** Freeing the slots once the holds were saved, as for arrays before. 80 of 1 MB then completed in 28 s, but of 600 with 64 kB only 223 had in 45 s, and hundreds were missing starts. Now all 600 took 44 s, on three cores.
+
+**Test.** `TestALargeScriptThatStartsAtOnceKeepsItsSlotUntilItHasStartedOrIsOverdue`.
+
+**Cost.** Such workflows are promised no faster than they start, and those behind them in line wait for that. All arrays share one line.
+
+**What stays,** by reading. Separate workflows with alternatives are not paced, and nor is the arming of many that were promised one later start.
