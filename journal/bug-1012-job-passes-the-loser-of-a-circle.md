@@ -6,6 +6,16 @@
 
 **Cause.** The younger is reserved at the older's rank, and so behind all that is between them.
 
-**Open.** One fix was tried. `lineUp` parks nothing: a pass, survey or trial that comes to the younger reserves its leaders first, and then the younger at its own rank. At its own rank a leader only takes its turn, with that reservation lifted. A survey must go on to the leader's rank, or its `Place` is wrong. The older then passes what ranks between the two. With both this and the attempt at bug 1011, the tester's script and this bug's scenario passed, as did the tests of planner, parent, child and the lab, and 200 explorer seeds each with and without `--slurm`. The whole of `scenarios` was cut off at 170 s on a crowded machine, and there was no time for another run, so the change was left out. An earlier run that played the new scenarios on for days timed out after 10 minutes. That was put down to their length, but a hang was not ruled out.
+**Open.** Three fixes were tried. All plan the older at the younger's rank, so that the older passes what ranks between them. Each fixed this bug's scenario.
+
+1. A leader is reserved just before its follower, and takes its turn at its own rank. It was left out for lack of time, after a run that timed out.
+   A scenario on real replicas takes three minutes for each day that it plays, which would explain that.
+2. A sweep yields a leader just before its follower, and passes over it at its own rank. That passed all of `scenarios` and the lab's tests, and 350 explorer seeds.
+   It made circles that went through leaders, which the parent had to follow too. The joint starts of 1,500 random tangles then all settled.
+   But in `TestAgreementTakesFewRoundsWhenWindowsRarelyLineUp`, whose workflows each rank badly on one cluster, they waited 127 minutes, against 232 before and 239 as ordinary jobs.
+   A leader skips the queue on the very cluster where its owner has used most, so that is worse than the bug.
+3. The same, but a leader's openings are found at its own rank, with its followers lifted, so that it can take only their starts. They waited 146 minutes, which is still too unfair.
+
+In a circle with a job in it, some pair must go against its rank. For now that is the younger workflow and the job. Run `fairness` first on any other attempt.
 
 **Test.** `TestKnownAJobPassesTheYoungerWorkflowOfACircle` is expected to fail.
