@@ -12,3 +12,4 @@ The claims of bugs [707](bug-707-promised-workflows-do-not-move.md) and [712](bu
 **Test.** `TestAMoveThatIsTooSmallToMakeKeepsNoRoom`.
 
 **Cost.** A lower job may take room that was too little to move to, and would have been enough later, as the wait shrank.
+On seed 1101 the wait ratio was 1.00 before, with 0.36 points of utilisation lost on Basalt. With this and several other changes it was 1.07, with 0.37. A run with this change alone did not finish.
