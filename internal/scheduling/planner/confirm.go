@@ -65,7 +65,8 @@ func (p *Planner) laidInCase() (spans []Span) {
 	return spans
 }
 
-// confirm returns the starts that a settled pass finds too, and the work that it took. The rest are contenders again.
+// confirm returns the starts up to the first that a settled pass does not find too, and the work that it took.
+// The rest are contenders again, so that none passes a higher one that waits.
 func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int) {
 	s := scope{settled: true, focus: make([]bool, len(p.pace.focus))}
 	for _, start := range starts {
@@ -84,10 +85,11 @@ func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int
 		}
 	}
 	for _, start := range starts {
-		if take, ok := found[start.Entry]; ok && slices.Equal(take, start.Take) {
-			p.retract(start.Entry)
-			sure = append(sure, start)
+		if take, ok := found[start.Entry]; !ok || !slices.Equal(take, start.Take) {
+			break
 		}
+		p.retract(start.Entry)
+		sure = append(sure, start)
 	}
 	return sure, work
 }

@@ -1,0 +1,19 @@
+# A job whose start was confirmed passed its owner's earlier one
+
+**Found by** another developer, which is a model, in the audit of three simulated days. It is a regression from [confirming starts](bug-1501-room-never-taken-lets-a-job-pass.md), and was never released.
+
+**How it showed.** Of equal jobs of one owner, the first waited 6 s, or once 17 minutes, while the next started. One simulated day, the scenarios and 5,000 explorer seeds had all passed.
+
+**Cause.** The two passes gave the first job different kinds of node, so it was held back. The starts behind it were judged each by itself.
+
+**Fix.** Starts are confirmed in order, up to the first that is not.
+
+**Test.** `TestNoJobStartsAheadOfOneThatAwaitsConfirmation`.
+
+**What the planner's fixes cost together,** which are those of 1462 and of 1501 to 1509. These are three simulated days of Harrowgate, once for each seed, and the audit passed in all.
+
+| Seed | Wait ratio, before and after | Points of utilisation lost on Basalt, before and after |
+| --- | --- | --- |
+| 1101 | 1.00, 1.02 | 0.36, 0.62 |
+| 1102 | 0.92, 0.88 | 0.46, 0.65 |
+| 1103 | 0.90, 0.87 | 0.95, 0.76 |
