@@ -11,4 +11,4 @@ On Slurm 22.05 it signals only the shell's process group: a child in another ses
 
 **Test.** `TestBridgePassesOnEachSignalForTheBatchScriptOnce`.
 
-**Cost.** With `--full` the script's own children do not have it, but for Slurm's tasks. Two signals that are sent together may change places. TERM has [a way of its own](bug-1033-owners-sigterm-is-a-lost-node.md).
+**Cost.** With `--full` the script's own children do not have it, but for Slurm's tasks. Two signals that are sent together may change places. TERM has [a way of its own](bug-1033-owners-sigterm-is-a-lost-node.md), and KILL and the rarer signals [came later](bug-1562-killed-batch-script-runs-again.md).

@@ -118,6 +118,9 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 			// After go this only repairs a crash of Slurm. Any other limit is an admin's, or the owner's.
 			end := core.Time(h.row.Committed.Reservation.Until)
 			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }})
+		case j != nil && j.State == Running && p.endsTooLate(j):
+			end := h.lastEnd()
+			errands = append(errands, errand{name: "trim " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }, pause: refusalPause})
 		}
 	}
 	return errands

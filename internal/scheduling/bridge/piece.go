@@ -156,7 +156,18 @@ func (p *piece) describe() *wire.RunStatus {
 }
 
 // endsTooSoon reports whether the wait at the gate would eat into the piece's limit.
-func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.hold.start().Add(p.hold.limit()+tail) }
+func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.hold.lastEnd() }
+
+// endsTooLate reports whether Slurm would tell the script of time that it does not have, as when its start
+// was brought forward. An end that the bridge did not ask for is an admin's, or the owner's.
+func (p *piece) endsTooLate(j *Job) bool {
+	h := p.hold
+	asked := j.End == core.Time(h.row.Committed.Reservation.Until) || j.End == j.Start.Add(wholeMinutes(h.limit()))
+	return h.row.Phase == going && asked && j.End > h.lastEnd() && h.env.Now() < h.start().Add(h.limit())
+}
+
+// lastEnd is the first whole second at which the limit and the grace of every piece are surely over.
+func (h *hold) lastEnd() core.Time { return ceil(h.start().Add(h.limit() + tail)) }
 
 // servePilot takes a pilot's call. Its token is its only credential, and all that it says is
 // its owner's word.

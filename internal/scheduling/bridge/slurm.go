@@ -26,7 +26,7 @@ type Slurm interface {
 	Submit(s Submission) error
 	// Cancel and Prolong take a job as a scan had it, and leave any other that now has its number.
 	Cancel(j *Job) error
-	// Prolong moves the end of a running job.
+	// Prolong moves the end of a running job, either way.
 	Prolong(j *Job, end core.Time) error
 	// KeepAlive has Slurm's side remove all that the bridge has made, unless it is called
 	// again by the given time. It keeps a job with the label [Pulse] for that.

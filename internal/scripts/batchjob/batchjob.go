@@ -4,9 +4,11 @@
 package batchjob
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -25,7 +27,7 @@ const (
 	flyWord   = "run"
 	guardWord = "guard"
 	cleanWord = "clean"
-	// passWord is followed by the name of a signal, as in pass-USR1.
+	// passWord is followed by the name or number of a signal, as in pass-USR1.
 	passWord = "pass-"
 )
 
@@ -47,7 +49,8 @@ dir=$(mktemp -d /tmp/.tutti.XXXXXXXXXX) && head -c 65536 /dev/zero >"$dir/room" 
 END
 pilot=$!
 trap 'kill -TERM $pilot' TERM
-for name in HUP INT QUIT USR1 USR2 ALRM URG XCPU; do trap '"$tutti" %[3]s %[7]s'$name' "$dir" &' $name; done
+for name in HUP INT QUIT USR1 USR2 ALRM URG XCPU ABRT BUS FPE ILL IO PIPE PROF PWR SEGV SYS TRAP VTALRM WINCH XFSZ 16 $(seq 34 64)
+do trap '"$tutti" %[3]s %[7]s'$name' "$dir" &' $name; done
 while wait $pilot; code=$?; kill -0 $pilot; do :; done
 "$tutti" %[3]s %[5]s "$dir"
 exit $code
@@ -66,7 +69,8 @@ func Main(args []string) (int, error) {
 			return 0, clean(dir)
 		}
 		if name, found := strings.CutPrefix(args[0], passWord); found {
-			watchdog.SignalScripts(args[1], unix.SignalNum("SIG"+name))
+			number, _ := strconv.Atoi(name)
+			watchdog.SignalScripts(args[1], cmp.Or(unix.SignalNum("SIG"+name), syscall.Signal(number)))
 			return 0, nil
 		}
 	}

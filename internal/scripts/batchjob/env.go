@@ -21,7 +21,11 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 		}
 		return slices.Contains([]string{"PATH", "PWD", "OLDPWD", "SHLVL", "_", "SLURM_SUBMIT_DIR", "SLURM_SUBMIT_HOST", "SLURM_JOB_NAME"}, name)
 	})
-	env = slices.Concat(env, jobenv.OfRestarts(order), []string{"SLURM_JOB_NAME=" + order.Task.Name})
+	env = slices.Concat(env, jobenv.OfTimes(order), jobenv.OfRestarts(order), []string{"SLURM_JOB_NAME=" + order.Task.Name})
+	// Slurm's srun would start its tasks without the TUTTI_ variables. The script lacks what was left out already.
+	if jobenv.Value(script.Env, "SLURM_EXPORT_ENV") != "" {
+		env = append(env, "SLURM_EXPORT_ENV=ALL")
+	}
 	if jobenv.Value(script.Env, "SLURM_SUBMIT_DIR") == "" && script.Dir != "" {
 		env = append(env, "SLURM_SUBMIT_DIR="+script.Dir)
 	}

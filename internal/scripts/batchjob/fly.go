@@ -28,6 +28,8 @@ type flight struct {
 	ticket   *wire.PilotTicket
 	scripts  *guardedScripts // nil if the piece has no script
 	dir      string
+	// shell is the process of the batch script.
+	shell int
 	// deafUntil is when a SIGTERM next counts. One can come twice, from Slurm and from the batch script.
 	deafUntil core.Time
 	// events carries work for the loop from other goroutines.
@@ -36,12 +38,14 @@ type flight struct {
 
 // fly runs the pilot whose ticket is on standard input.
 func fly(dir string) (int, error) {
+	// A signal for the whole job goes to the batch script's group, and some would kill the pilot. The shell passes them on.
+	_ = syscall.Setpgid(0, 0) // It fails only for the leader of a session.
 	ticket := &wire.PilotTicket{}
 	data, err := io.ReadAll(base64.NewDecoder(base64.StdEncoding, os.Stdin))
 	if err == nil {
 		err = proto.Unmarshal(data, ticket)
 	}
-	f := &flight{ticket: ticket, dir: dir, events: make(chan func(), 64)}
+	f := &flight{ticket: ticket, dir: dir, shell: os.Getppid(), events: make(chan func(), 64)}
 	if err == nil {
 		f.phone, err = newPhone(ticket)
 	}
@@ -86,6 +90,9 @@ func (f *flight) run() int {
 	// Users send these to their whole job, and mean them for the script.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
 	for {
+		if f.orphaned() && f.scripts != nil && f.scripts.stopped == 0 {
+			f.terminate()
+		}
 		due := f.pilot.Advance()
 		if code, done := f.pilot.Done(); done {
 			return int(code)
@@ -111,12 +118,15 @@ func (f *flight) terminate() {
 		f.scripts.askSlurm(func(job standing) {
 			if f.deafUntil = watchdog.Now().Add(toldTime); job.nodes == nil || job.preempted {
 				f.pilot.Terminate()
-			} else {
+			} else if !f.orphaned() {
 				go watchdog.SignalScripts(f.dir, syscall.SIGTERM)
 			}
 		})
 	}
 }
+
+// orphaned reports whether the batch script has died. Slurm then ends the job, but may no longer find the pilot to tell it so.
+func (f *flight) orphaned() bool { return os.Getppid() != f.shell }
 
 func (f *flight) post(event func()) { f.events <- event }
 

@@ -13,19 +13,26 @@ import (
 )
 
 func ofJob(order *wire.StartShare, owner *user.User) []string {
-	task, start := order.Task, order.Setting.GetStart()
+	task := order.Task
 	env := []string{
 		fmt.Sprint("SLURM_JOB_ID=", order.Job), fmt.Sprint("SLURM_JOBID=", order.Job),
 		"SLURM_JOB_NAME=" + task.Name, "SLURM_CLUSTER_NAME=" + order.Setting.GetCluster(),
 		"SLURM_JOB_USER=" + owner.Username, "SLURM_JOB_UID=" + owner.Uid, "SLURM_JOB_GID=" + owner.Gid,
-		fmt.Sprint("SLURM_JOB_START_TIME=", start/int64(time.Second)),
-		fmt.Sprint("SLURM_JOB_END_TIME=", (start+task.Limit)/int64(time.Second)),
 		"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0", "SLURM_GTIDS=0", "SLURM_PRIO_PROCESS=0", "ENVIRONMENT=BATCH",
 	}
 	if task.Account != "" {
 		env = append(env, "SLURM_JOB_ACCOUNT="+task.Account)
 	}
-	return append(env, OfRestarts(order)...)
+	return slices.Concat(env, OfTimes(order), OfRestarts(order))
+}
+
+// OfTimes gives the script's start, and the end of its limit.
+func OfTimes(order *wire.StartShare) []string {
+	start := order.Setting.GetStart()
+	return []string{
+		fmt.Sprint("SLURM_JOB_START_TIME=", start/int64(time.Second)),
+		fmt.Sprint("SLURM_JOB_END_TIME=", (start+order.Task.Limit)/int64(time.Second)),
+	}
 }
 
 // ofNodes describes the piece's nodes. Given has what was asked for at submission.

@@ -193,13 +193,26 @@ func (c *Client) Cancel(j *bridge.Job) error {
 	return c.tell("scancel", "--name="+j.Name, "--user="+ownerOf(j), fmt.Sprint(j.ID))
 }
 
-// Prolong implements bridge.Slurm.
+// Prolong implements bridge.Slurm. Slurm stops a job at its end, but reckons the time left by its limit, which
+// follows a move of the end to the nearest minute. So an earlier end comes with a limit that does not reach past it.
 func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
-	return c.update(j, "EndTime="+stamp(end))
+	if end >= j.End {
+		return c.update(j, "EndTime="+stamp(end))
+	}
+	const unnoticed = 29 * time.Second
+	limit := max(time.Minute, end.Sub(j.Start).Truncate(time.Minute))
+	// The new limit moves the end too. What is then left to move must not add a minute to the limit.
+	for at := j.End; end.Sub(at.Add(limit-j.Limit)) > unnoticed; {
+		at = at.Add(unnoticed)
+		if err := c.update(j, "EndTime="+stamp(at)); err != nil {
+			return err
+		}
+	}
+	return c.update(j, fmt.Sprint("TimeLimit=", int64(limit/time.Minute)), "EndTime="+stamp(end))
 }
 
 // update changes a job if it is still the same. Unlike scancel, scontrol cannot check that itself.
-func (c *Client) update(j *bridge.Job, change string) error {
+func (c *Client) update(j *bridge.Job, changes ...string) error {
 	records, err := c.list("squeue", []string{"UserName", "Name"}, "--all", fmt.Sprint("--jobs=", j.ID))
 	if err != nil {
 		return err
@@ -207,7 +220,7 @@ func (c *Client) update(j *bridge.Job, change string) error {
 	if len(records) != 1 || records[0]["Name"] != j.Name || records[0]["UserName"] != ownerOf(j) {
 		return fmt.Errorf("job %d is no longer the bridge's", j.ID)
 	}
-	return c.tell("scontrol", "update", fmt.Sprint("JobId=", j.ID), change)
+	return c.tell("scontrol", append([]string{"update", fmt.Sprint("JobId=", j.ID)}, changes...)...)
 }
 
 func ownerOf(j *bridge.Job) string { return cmp.Or(j.User, root) }

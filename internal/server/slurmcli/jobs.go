@@ -28,11 +28,14 @@ const forEver = 365 * units.Day
 // manyTasks stands for the tasks of an array that has too many to print.
 const manyTasks = 1000
 
+// killedState stands for FAILED if the batch script itself died of SIGKILL, as by `scancel --batch`.
+const killedState = "KILLED"
+
 // verdicts has the states of the jobs that Slurm itself has ended.
 var verdicts = map[string]wire.Outcome{
 	"CANCELLED": wire.Outcome_OUTCOME_CANCELLED, "TIMEOUT": wire.Outcome_OUTCOME_TIMEOUT, "DEADLINE": wire.Outcome_OUTCOME_TIMEOUT,
 	"OUT_OF_MEMORY": wire.Outcome_OUTCOME_FAILED, "NODE_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE,
-	"BOOT_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE, "PREEMPTED": wire.Outcome_OUTCOME_NODE_FAILURE,
+	"BOOT_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE, "PREEMPTED": wire.Outcome_OUTCOME_NODE_FAILURE, killedState: wire.Outcome_OUTCOME_CANCELLED,
 }
 
 // waitsForNodes has the beginnings of the reasons of jobs that only the lack of nodes holds back.
@@ -65,7 +68,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	if receipt := r.receipt(j.Label); receipt != nil {
 		j.Receipt, j.PilotsVerdict = receipt, verdicts[r["admin_comment"]]
 	}
-	switch state := r["State"]; {
+	switch state := r.state(); {
 	case isPending(state):
 		readPending(r, &j, home.places)
 		matters = j.Label != "" || home.confine(&j, r)
@@ -138,8 +141,13 @@ func (r record) status() syscall.WaitStatus {
 	return status
 }
 
-// killed reports whether the batch script itself died of SIGKILL. One whose pilot did exits with a code.
-func (r record) killed() bool { return r.status().Signal() == syscall.SIGKILL }
+// state returns Slurm's, or killedState. A batch script whose pilot was killed exits with a code.
+func (r record) state() string {
+	if r["State"] == "FAILED" && r.status().Signal() == syscall.SIGKILL {
+		return killedState
+	}
+	return r["State"]
+}
 
 // exitCode returns a job's as a shell would.
 func (r record) exitCode() int32 {

@@ -207,7 +207,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 		return nil, err
 	}
 	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
-	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, "--all", "--states=all")
+	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt", "exit_code"}, "--all", "--states=all")
 	for _, r := range records {
 		if receipt := r.receipt(c.labelOf(r["Name"])); receipt != nil {
 			guests[receipt.Job] = true
@@ -222,7 +222,7 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 }
 
 func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
-	state := r["State"]
+	state := r.state()
 	if !isPending(state) {
 		j.State = bridge.Running
 	}

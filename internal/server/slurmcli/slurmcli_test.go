@@ -296,12 +296,12 @@ func TestReaperSweepsBehindASlowController(t *testing.T) {
 }
 
 func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
-	c := canned(t, "", `1¦RUNNING¦ann¦in a reservation¦(null)¦(null)¦OURS-1000-1-1¦0¦
-2¦COMPLETING¦ann¦named by a receipt¦(null)¦(null)¦(null)¦0¦
-3¦PENDING¦ann¦OURS-2000-1-1-0-end¦{"job":"2"}¦(null)¦(null)¦0¦
-4¦COMPLETING¦ann¦seen before¦(null)¦(null)¦(null)¦0¦
-5¦PENDING¦ann¦not started¦(null)¦(null)¦OURS-1000-1-1¦0¦
-6¦RUNNING¦ann¦no concern¦(null)¦(null)¦course¦0¦`, "")
+	c := canned(t, "", `1¦RUNNING¦ann¦in a reservation¦(null)¦(null)¦OURS-1000-1-1¦0¦0¦
+2¦COMPLETING¦ann¦named by a receipt¦(null)¦(null)¦(null)¦0¦0¦
+3¦PENDING¦ann¦OURS-2000-1-1-0-end¦{"job":"2"}¦(null)¦(null)¦0¦0¦
+4¦COMPLETING¦ann¦seen before¦(null)¦(null)¦(null)¦0¦0¦
+5¦PENDING¦ann¦not started¦(null)¦(null)¦OURS-1000-1-1¦0¦0¦
+6¦RUNNING¦ann¦no concern¦(null)¦(null)¦course¦0¦0¦`, "")
 	found, err := c.findLeftovers(map[uint64]bool{4: true})
 	if err != nil {
 		t.Fatal(err)
@@ -312,8 +312,8 @@ func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
 }
 
 func TestReaperTakesItsOwnCancelOfARequeuedPilotForNoVerdict(t *testing.T) {
-	found, err := canned(t, "", `1¦CANCELLED¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦1¦
-2¦CANCELLED¦ann¦OURS-2000-1-1-0¦(null)¦(null)¦(null)¦0¦`, "").findLeftovers(map[uint64]bool{})
+	found, err := canned(t, "", `1¦CANCELLED¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦1¦0¦
+2¦CANCELLED¦ann¦OURS-2000-1-1-0¦(null)¦(null)¦(null)¦0¦0¦`, "").findLeftovers(map[uint64]bool{})
 	if err != nil || found.ends[receiptKey{number: 1, user: "ann"}] != "" || found.ends[receiptKey{number: 2, user: "ann"}] != "CANCELLED" {
 		t.Errorf("it found %+v: %v", found, err)
 	}
@@ -324,7 +324,7 @@ func TestAPilotThatSlurmHoldsForItsReservationIsNotRunning(t *testing.T) {
 	if err != nil || s.Jobs[0].State != bridge.Deferred {
 		t.Errorf("the scan is %+v: %v", s, err)
 	}
-	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦0¦", "").findLeftovers(map[uint64]bool{})
+	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦0¦0¦", "").findLeftovers(map[uint64]bool{})
 	if err != nil || found.jobs[0].State == bridge.Running {
 		t.Errorf("the reaper would leave %+v: %v", found, err)
 	}
@@ -334,7 +334,10 @@ func TestABatchScriptThatSlurmKillsForItsMemoryHasFailed(t *testing.T) {
 	for _, test := range []struct {
 		settings, code string
 		want           wire.Outcome
-	}{{"JobAcctGatherParams = NoShared,OverMemoryKill", "9", wire.Outcome_OUTCOME_FAILED}, {"JobAcctGatherParams = OverMemoryKill", "35072", 0}, {"", "9", 0}} {
+	}{
+		{"JobAcctGatherParams = NoShared,OverMemoryKill", "9", wire.Outcome_OUTCOME_FAILED}, {"JobAcctGatherParams = OverMemoryKill", "35072", 0},
+		{"", "9", wire.Outcome_OUTCOME_CANCELLED}, {"", "35072", 0}, {"", "0:53", 0},
+	} {
 		c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦"+test.code+"¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦", "")
 		c.config = parse(c, test.settings, usualPartition)
 		if s, err := c.Scan(nil); err != nil || s.Jobs[0].Verdict != test.want {
