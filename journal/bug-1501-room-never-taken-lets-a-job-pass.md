@@ -7,7 +7,7 @@
 **Cause.** For the few milliseconds in which the parent compared quotes, the workflow's part kept its own earliest start. That pushed the wide job back, and the same pass found a gap before it. The room went, and the start stayed.
 The audit recomputes each sampled pass with that room in it, so it agreed.
 
-**Fix.** If a pass had any room that is kept only until the parent decides, a second pass without it must find the same start on the same nodes. That room is a quoted or offered start, a move's claim, a tentative hold, a booking that is not yet accepted, and a part with no joint start yet.
+**Fix.** If a pass had any room that is kept only until the parent decides, a second pass without it must have room for the start on the same nodes. [That took three more fixes](bug-1660-confirmation-starves-jobs.md). That room is a quoted or offered start, a move's claim, a tentative hold, a booking that is not yet accepted, and a part with no joint start yet.
 The last two were not in our first version, which therefore changed nothing: a new part is reserved from now until it is told otherwise.
 
 | Option | Why not |

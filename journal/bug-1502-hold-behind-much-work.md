@@ -6,10 +6,10 @@
 
 **Cause.** A pass looked for holds to move only through four horizons' worth of work, unless they had a priority or could start at once. That is counted in node-seconds, so one job could use it up.
 
-**Fix.** It also looks through the first 512 entries, as it did for a priority.
+**Fix.** It also looks for a sixteenth of a slice of work, which is some hundreds of entries. [Our first bound](bug-1661-costly-entries-hide-a-hold.md) was 512 entries, as for a priority.
 
 **Test.** `TestAHoldMovesBehindMuchWorkThatIsNotInItsWay`.
 
-**Cost.** A pass plans up to 512 entries in full while a hold that may move is behind them.
+**Cost.** Up to 0.3 ms more for each pass, while a hold that may move is that deep.
 
 **What stays.** A hold that is deeper than both bounds moves only if it can start at once. Lifting them would plan all 40,000 entries after each end. `TestKnownAHoldDeepInTheQueueDoesNotMove` is expected to fail.

@@ -85,3 +85,19 @@ func TestTheRoomThatAWorkflowHasMovedFromLetsNoLowerJobPass(t *testing.T) {
 	r.wantStart("w", minute, minute+10)
 	r.wantStart("wide", 3*hour, 3*hour+2*minute)
 }
+
+// Until the second workflow has a joint start, b's surveys count it from now, and push the first one back on c too.
+func TestAJointStartThatIsLaterForAMomentLetsNoLowerJobPass(t *testing.T) {
+	s := replicated(t)
+	for cluster, length := range map[string]float64{"a": 40 * hour, "b": hour} {
+		s.send(0, job("first"+cluster, "zed", length, on(cluster, 8)))
+		s.send(1, ranked(9, job("second"+cluster, "zed", hour, on(cluster, 8))))
+	}
+	s.send(2, job("w1", "ann", hour, on("b", 8), on("c", 8)))
+	s.send(6, job("low", "ann", 5*hour, on("c", 1)))
+	s.send(10, ranked(5, job("w2", "bob", 5*hour, on("a", 8), on("b", 8))))
+	s.RunUntil(20)
+	if low := s.get("low").Summary; low.State != pending {
+		t.Errorf("the lower job is %v", low.State)
+	}
+}

@@ -28,7 +28,7 @@ func (w waiter) settledFrom(now int64) int64 {
 	case w.from == 0 && !pt.spec.AtOnce, pt.spec.Booked && pt.spec.Priority != core.KeptPriority:
 		return plan.Never // The parent has yet to compare its start with its partners'.
 	case now < pt.former.until:
-		return max(w.from, pt.former.from)
+		return pt.former.from
 	}
 	return w.from
 }
@@ -65,31 +65,59 @@ func (p *Planner) laidInCase() (spans []Span) {
 	return spans
 }
 
-// confirm returns the starts up to the first that a settled pass does not find too, and the work that it took.
-// The rest are contenders again, so that none passes a higher one that waits.
+// A test is a start that a settled pass is asked about.
+type test struct {
+	take []int32
+	// fits is set if those nodes were free at the job's rank.
+	reached, fits bool
+}
+
+// confirm returns the starts that a settled pass has room for too, and the work that it took. The rest are contenders
+// again, as are later ones that could pass them. One that is too deep for it to reach stands, or it might never start.
 func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int) {
 	s := scope{settled: true, focus: make([]bool, len(p.pace.focus))}
+	pass, end := p.pace.second, tooBold
+	pass.tests = map[*Entry]*test{}
 	for _, start := range starts {
 		p.offer(start.Entry)
-		for _, lot := range start.Entry.family.lots {
-			s.focus[lot] = true
-		}
+		pass.tests[start.Entry] = &test{take: start.Take}
+		start.Entry.family.mark(s.focus)
 	}
-	pass, found := p.pace.second, map[*Entry][]int32{}
-	for end := tooBold; end == tooBold && work < sliceWork; work += pass.done() {
+	for ; end == tooBold && work < sliceWork; work += pass.done() {
 		pass.begin(p, now, s)
 		end = pass.run(sliceWork - work)
 		for _, start := range pass.starts {
-			found[start.Entry] = start.Take
 			p.offer(start.Entry)
 		}
 	}
+	waiting := make([]bool, len(s.focus))
 	for _, start := range starts {
-		if take, ok := found[start.Entry]; !ok || !slices.Equal(take, start.Take) {
-			break
+		if t, f := pass.tests[start.Entry], start.Entry.family; (t.fits || !t.reached && end != finished) && !f.inFocus(waiting) {
+			p.retract(start.Entry)
+			sure = append(sure, start)
+		} else {
+			f.mark(waiting)
 		}
-		p.retract(start.Entry)
-		sure = append(sure, start)
 	}
+	pass.tests = nil
 	return sure, work
+}
+
+func (f *family) mark(lots []bool) {
+	for _, lot := range f.lots {
+		lots[lot] = true
+	}
+}
+
+// spanToTest returns the room that a job would take at a start. That is the first pass's choice of nodes, if those are free now.
+func (p *pass) spanToTest(e *Entry, at int64) Span {
+	t := p.tests[e]
+	if t == nil {
+		return p.spanAt(e, at)
+	}
+	t.fits = at == p.now && slices.EqualFunc(t.take, p.line.Free(at, at+e.Length, nil), func(taken, free int32) bool { return taken == 0 || taken <= free })
+	if t.fits {
+		return Span{e.ID, at, at + e.Length, t.take}
+	}
+	return p.spanAt(e, at)
 }

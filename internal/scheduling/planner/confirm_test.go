@@ -1,20 +1,109 @@
 package planner
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
-// The quoted start changes which nodes the first job would take, and not the second's.
-func TestNoJobStartsAheadOfOneThatAwaitsConfirmation(t *testing.T) {
+func plain(nodes int32) *tuttiv1.Piece {
+	return &tuttiv1.Piece{Nodes: nodes, Features: []string{"plain"}}
+}
+
+// quoteEverySecond keeps a start quoted for a part of two plain nodes, until some time.
+func (r *rig) quoteEverySecond(from, until float64) {
+	spec := r.partOf(1_000_000, "w", 0, time.Hour)
+	spec.Pieces[0], spec.Priority = plain(2), 1
+	for now := from; now < until; now += 0.5 {
+		r.quote(spec)
+		r.until(now + 0.5)
+	}
+}
+
+// behindAWideJob has a job wait for all the plain nodes, of which 4 are idle.
+func behindAWideJob(t *testing.T) *rig {
 	r := newRig(t, twoKinds)
-	r.quote(r.partOf(1000, "w", 10, time.Hour))
-	first := r.add("", "u", &tuttiv1.Piece{Nodes: 4}, 0, 100, 100)
-	second := r.add("", "u", &tuttiv1.Piece{Nodes: 1, Gpus: 1}, 0, 100, 100)
-	r.until(5)
+	r.add("", "u", plain(8), 0, 1000, 1000)
+	r.add("", "u", plain(12), 0, 1000, 1000)
+	r.until(1)
+	return r
+}
+
+// Only the quoted start lets the first job have plain nodes. The second would take the others.
+func TestNoJobStartsAheadOfOneThatAwaitsConfirmation(t *testing.T) {
+	r := behindAWideJob(t)
+	first := r.add("", "u", &tuttiv1.Piece{Nodes: 2}, 0, 2000, 2000)
+	second := r.add("", "u", &tuttiv1.Piece{Nodes: 2}, 0, 2000, 2000)
+	r.quoteEverySecond(1, 2)
+	r.Withdraw(1_000_000)
+	r.until(10)
 	if r.started[first.ID] == 0 || r.started[second.ID] < r.started[first.ID] {
 		t.Errorf("they started at %v and %v", r.started[first.ID], r.started[second.ID])
+	}
+}
+
+func TestAJobStartsThoughAQuoteChangesWhichNodesItTakes(t *testing.T) {
+	r := newRig(t, twoKinds)
+	e := r.add("", "u", &tuttiv1.Piece{Nodes: 12}, 0, 100, 100)
+	if r.quoteEverySecond(0, 5); r.started[e.ID] == 0 {
+		t.Error("it has not started")
+	}
+}
+
+// withNoJointStart queues a part of one node at the front, which the parent tells nothing.
+func (r *rig) withNoJointStart(limit time.Duration) {
+	spec := r.partOf(1_000_000, "w", 1, limit)
+	spec.Pieces[0].Cpus, spec.Priority = 2, 1
+	r.partFor(spec)
+	r.Replan()
+}
+
+func TestAJobTooDeepToConfirmStillStarts(t *testing.T) {
+	r, last, _ := deepGap(t)
+	r.withNoJointStart(time.Hour)
+	if r.until(20); r.started[last.ID] == 0 {
+		t.Error("it has not started")
+	}
+}
+
+func TestKnownAJobTooDeepToConfirmDelaysAHigherOne(t *testing.T) {
+	r, last, add := deepGap(t)
+	r.Remove(last)
+	long := add(1, 1, 150_000)
+	if r.until(20); r.started[long.ID] != 0 {
+		t.Fatal("it fits the gap as it is")
+	}
+	r.withNoJointStart(100 * time.Hour)
+	var wrong error
+	if r.until(40); r.started[long.ID] != 0 {
+		wrong = errors.New("it has started, and delays the job that needs every node")
+	}
+	knownbug.Expect(t, "a job thousands deep", wrong)
+}
+
+func TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan(t *testing.T) {
+	text := "name = 'rig'\n[[cluster]]\nname = 'a'\n[[cluster.nodes]]\nnames = 'g[1-8]'\ncpus = 1\nmemory = '1G'\ngpus = 1\n"
+	for kind := range 40 {
+		text += fmt.Sprintf("[[cluster.nodes]]\nnames = 'k%dn[1-50]'\ncpus = 1\nmemory = '1G'\nfeatures = ['plain', 'k%[1]d']\n", kind)
+	}
+	r, random := newRig(t, text), rand.New(rand.NewPCG(1, 0))
+	r.add("", "w", &tuttiv1.Piece{Nodes: 8, Gpus: 1}, 0, 36000, 20)
+	spec := r.partOf(1_000_000, "w", 8, time.Hour)
+	spec.Pieces[0].Gpus = 1
+	r.until(1)
+	h := r.hold(spec, 36100)
+	for i := range 1600 {
+		limit := float64(3000 + random.IntN(77000))
+		r.add("", fmt.Sprint("u", i), plain(2+random.Int32N(250)*int32(i/1000)), 0, limit, limit)
+		r.Advance()
+	}
+	h.part.Owner.Spend(1e12)
+	if r.until(25); h.part.state == watching {
+		t.Error("it has not nudged")
 	}
 }

@@ -8,9 +8,10 @@ import (
 
 // The policy for moving a hold earlier.
 const (
-	// A pass looks for holds to move this many times as deep as the front, and among the first
-	// mostDisplacers entries. It goes deeper only for one that could start now.
+	// A pass looks for holds to move this many times as deep as the front, and for moveWork. It goes
+	// deeper only for one that could start now, or is urgent.
 	moveDepth = 4
+	moveWork  = sliceWork / 16
 	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
 	longestMoveRest = time.Minute
 	// mostLifts bounds the spans of lower holds that one pass lifts, to see whether higher ones could move.
@@ -45,6 +46,9 @@ func (p *pass) visitHeld(pt *part) {
 	movable := h.movable(p.now)
 	if movable && pt.family.inFocus(p.focus) {
 		p.movable--
+		if p.isUrgent(pt) {
+			p.urgent--
+		}
 	}
 	if p.settled || !pt.claimsRoom(p.now) && pt.state != asked {
 		return
@@ -103,6 +107,9 @@ func (p *pass) findMovers() {
 			continue
 		}
 		p.movable++
+		if p.isUrgent(h.part) {
+			p.urgent++
+		}
 		if h.part.state == watching && h.part.NotBefore <= p.now {
 			p.movers = append(p.movers, h)
 		}
@@ -110,9 +117,12 @@ func (p *pass) findMovers() {
 	p.work += len(p.planner.holds.placed)
 }
 
+// isUrgent reports whether a held part may be above some other hold, here or on another of its clusters.
+func (p *pass) isUrgent(pt *part) bool { return pt.Priority > 0 || p.outranks(pt.clout()) }
+
 // seeksMoves reports whether the pass is within the depth at which holds may move.
 func (p *pass) seeksMoves() bool {
-	near := p.ahead < moveDepth*p.frontWork || len(p.trail) < mostDisplacers
+	near := p.ahead < moveDepth*p.frontWork || p.done() < moveWork || p.urgent > 0 && len(p.trail) < mostDisplacers
 	return p.movable > 0 && near && len(p.cutoffs) == 0
 }
 

@@ -52,8 +52,8 @@ type pass struct {
 	movers []*Hold
 	// movable counts the holds that could move and have not been visited.
 	movable int
-	// lifts is how many lower spans they may yet lift.
-	lifts int
+	// urgent counts those of them that have an admin priority, and lifts is how many lower spans they may yet lift.
+	urgent, lifts int
 
 	skips   skipTable
 	pruning pruning
@@ -67,6 +67,8 @@ type pass struct {
 	provisional bool
 
 	starts []Start
+	// tests is a settled pass's.
+	tests map[*Entry]*test
 	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
 	arrivals    []*Entry
 	lastStarted fairshare.Mark
@@ -117,7 +119,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
 	p.keepStarts()
 	p.movable, p.lastKept, p.presumptions, p.arrivals = 0, nil, presumptions{}, nil
-	p.lifts, p.savedAhead = mostLifts, 0
+	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0
 	if !s.brief && !s.settled {
 		p.findMovers()
 	}

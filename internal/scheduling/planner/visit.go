@@ -32,7 +32,7 @@ func (p *pass) find(e *Entry, from int64) int64 {
 func (p *pass) place(e *Entry, from, at int64) Span {
 	reserved := Span{From: at}
 	if at >= 0 {
-		reserved = p.spanAt(e, at)
+		reserved = p.spanToTest(e, at)
 		if !p.sure(reserved) {
 			p.addRisk(e, at)
 			reserved = Span{From: leftOut}
@@ -74,6 +74,10 @@ func (p *pass) countAhead(e *Entry, at int64) {
 func (p *pass) visitJob(e *Entry) visit {
 	at := p.find(e, 0)
 	reserved := p.place(e, 0, at)
+	if t := p.tests[e]; t != nil {
+		// Where the cutoffs hide that, a more careful pass follows.
+		t.reached, t.fits = at != p.now || reserved.Take != nil, t.fits && reserved.From == p.now
+	}
 	switch {
 	case at != p.now || p.mayDelayUnsaved(e):
 		p.countAhead(e, at)

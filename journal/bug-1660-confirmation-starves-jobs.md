@@ -1,0 +1,16 @@
+# Jobs never started on idle nodes while workflows kept coming
+
+**Found by** a tester, which is a model, on real processes, as 1660 and 1662, in reading [the fix](bug-1501-room-never-taken-lets-a-job-pass.md) that caused both. Neither was released.
+
+**How it showed.** With one new workflow a second, a job stayed queued beside hundreds of idle nodes, with its start shown as now. It started 2 s after the last workflow.
+
+**Causes.** We had turned down a simpler fix because a stream of workflows would starve backfill, and then built the same fault twice.
+
+1. The second pass had to choose the very same nodes. A job that spans two kinds takes all that is free of the first, so one node's difference between the passes failed it every time.
+2. The second pass has one slice of work, and the first may have many. Not being reached counted as not fitting.
+
+**Fix.** The second pass asks whether the first one's choice of nodes is free at the job's rank. A start that it has no time to reach stands.
+
+**Tests.** `TestAJobStartsThoughAQuoteChangesWhichNodesItTakes` and `TestAJobTooDeepToConfirmStillStarts`.
+
+**What stays.** So a job that deep still has the old bug, which is less harm than never starting. `TestKnownAJobTooDeepToConfirmDelaysAHigherOne` is expected to fail.

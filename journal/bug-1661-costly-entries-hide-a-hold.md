@@ -1,0 +1,9 @@
+# A promised workflow no longer moved to idle nodes behind a queue of 600
+
+**Found by** a tester, which is a model, on real processes, in reading [the fix](bug-1502-hold-behind-much-work.md) that caused it. It was never released.
+
+**Cause.** That fix planned 512 entries in full before it cut the plan short. With 40 kinds of node they took more than a slice, and a pass that goes on from a copy moves no hold. Before, the pass had cut early and reached it.
+
+**Fix.** The bound is in work, and leaves most of the slice.
+
+**Test.** `TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan`.
