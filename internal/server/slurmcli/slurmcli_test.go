@@ -346,6 +346,19 @@ func TestABatchScriptThatSlurmKillsForItsMemoryHasFailed(t *testing.T) {
 	}
 }
 
+// With no verdict of Slurm's, the bridge takes a death by signal for a lost node.
+func TestKnownABatchScriptThatDiesOfSignal32HasNoVerdict(t *testing.T) {
+	c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦32¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦", "")
+	c.config = parse(c, "", usualPartition)
+	s, wrong := c.Scan(nil)
+	if wrong != nil {
+		t.Fatal(wrong)
+	} else if s.Jobs[0].Verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
+		wrong = errors.New("its workflow would run again")
+	}
+	knownbug.Expect(t, "signals 32 and 33", wrong)
+}
+
 func TestAProbeIsRefusedIfThePartitionWouldLeaveItPending(t *testing.T) {
 	c := canned(t, "", "Job's account not permitted to use this partition (batch allows chem not physics)", "")
 	if err := os.WriteFile(filepath.Join(c.Commands, "sbatch"), []byte("#!/bin/sh\necho 7\n"), 0o700); err != nil {
