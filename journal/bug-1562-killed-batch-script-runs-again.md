@@ -14,5 +14,5 @@ Only SIGKILL counts, since Slurm may show the error number of a failed launch as
 **Tests.** `TestBridgeCancelsAWorkflowWhoseBatchScriptIsKilled`, `TestBridgeLearnsOfAKilledBatchScriptThatSlurmHasForgotten` and `TestBridgePassesOnSignalsThatWouldKillAShell`, on real Slurm.
 A case of `TestABatchScriptThatSlurmKillsForItsMemoryHasFailed` had asserted the old reading.
 
-**Cost.** Anyone's SIGKILL of the shell cancels the workflow, since Slurm does not say whose it was. Under `OverMemoryKill` it fails it. Signals 32 and 33, which are the C library's own, cannot be trapped and still count as a loss.
+**Cost.** Anyone's SIGKILL of the shell cancels the workflow, since Slurm does not say whose it was. Under `OverMemoryKill` it fails it. Signals 32 and 33, which are the C library's own, cannot be trapped and still count as a loss (`TestKnownABatchScriptThatDiesOfSignal32HasNoVerdict` is expected to fail).
 Only `proctrack/linuxproc` was tried.

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
