@@ -759,7 +759,9 @@ type ChildUsage struct {
 	NodeSeconds float64                `protobuf:"fixed64,3,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	At          int64                  `protobuf:"varint,4,opt,name=at,proto3" json:"at,omitempty"`
 	// Sure is set while the clock is a guess, and is the row as it was before that. Node_seconds includes it.
-	Sure          *ChildUsage `protobuf:"bytes,5,opt,name=sure,proto3" json:"sure,omitempty"`
+	Sure *ChildUsage `protobuf:"bytes,5,opt,name=sure,proto3" json:"sure,omitempty"`
+	// HalfLife is the one in force when the row was saved. Older rows lack it.
+	HalfLife      int64 `protobuf:"varint,6,opt,name=half_life,json=halfLife,proto3" json:"half_life,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *ChildUsage) GetSure() *ChildUsage {
 		return x.Sure
 	}
 	return nil
+}
+
+func (x *ChildUsage) GetHalfLife() int64 {
+	if x != nil {
+		return x.HalfLife
+	}
+	return 0
 }
 
 // ChildHold is one attempt of a workflow on this cluster.
@@ -1201,14 +1210,15 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +
 	"\vslips_until\x18\x03 \x01(\x03R\n" +
-	"slipsUntil\"\x99\x01\n" +
+	"slipsUntil\"\xb6\x01\n" +
 	"\n" +
 	"ChildUsage\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12!\n" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
-	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\"\xc7\x06\n" +
+	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xc7\x06\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +

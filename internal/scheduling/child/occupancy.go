@@ -199,7 +199,7 @@ func (y *occupancy) spans() (spans []planner.Span) {
 
 func (y *occupancy) saveUsage(member *planner.Member) {
 	past, at := y.planner.Tree.Past(member)
-	row := &rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at)}
+	row := &rows.ChildUsage{Account: member.Account, User: member.User, NodeSeconds: past, At: int64(at), HalfLife: int64(y.planner.Tree.HalfLife())}
 	if y.env.Guessing() {
 		row.Sure = cmp.Or(y.sure[member], &rows.ChildUsage{})
 	}

@@ -3,9 +3,11 @@ package child
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/fleet"
 )
 
@@ -58,19 +60,24 @@ func (c *Child) redateHistory(j *job, setback core.Setback) {
 }
 
 // restoreUsage dates now what was used under a fast clock. What came before decays only by the time that has really passed.
+// A new half-life counts from now, so each row that was saved under another is brought up to date.
 func (c *Child) restoreUsage(row *rows.ChildUsage, now core.Time) {
 	tree, at := c.planner.Tree, core.Time(row.At)
 	member := tree.Member(row.Account, row.User)
+	halfLife := cmp.Or(time.Duration(row.HalfLife), tree.HalfLife())
 	if c.env.Guessing() {
 		c.occupancy.sure[member] = cmp.Or(row.Sure, row)
 	}
 	if at <= now.Add(core.LeastJump) {
-		tree.Restore(member, row.NodeSeconds, min(now, at))
+		tree.Restore(member, row.NodeSeconds, min(now, at), halfLife)
+		if row.HalfLife != int64(tree.HalfLife()) && !c.env.Guessing() {
+			c.occupancy.saveUsage(member)
+		}
 		return
 	}
 	sure, sureAt := row.Sure.GetNodeSeconds(), core.Time(row.Sure.GetAt())
-	tree.Restore(member, sure, min(now, sureAt))
-	tree.Restore(member, max(0, row.NodeSeconds-sure*tree.Factor(sureAt, at)), now)
+	tree.Restore(member, sure, min(now, sureAt), cmp.Or(time.Duration(row.Sure.GetHalfLife()), halfLife))
+	tree.Restore(member, max(0, row.NodeSeconds-sure*fairshare.Left(at.Sub(sureAt), halfLife)), now, halfLife)
 	c.occupancy.saveUsage(member)
 }
 

@@ -159,3 +159,29 @@ func TestAJobThatIsLostUnderAFastClockIsFencedAndRecordedByTheTrueOne(t *testing
 		t.Errorf("its history is %v", history)
 	}
 }
+
+func TestAnEditOfTheHalfLifeCountsFromThenOn(t *testing.T) {
+	for _, c := range []struct{ was, is time.Duration }{{100 * time.Second, 1000 * time.Second}, {1000 * time.Second, 100 * time.Second}} {
+		r := rigOf(t, fmt.Sprintf("%s[policy]\nhalf_life = '%gs'\n", rigSite, c.was.Seconds()))
+		r.submit(spec("ann", 16, 10, 10))
+		r.until(10 + 2*c.was.Seconds())
+		want := func(when string, usage float64) {
+			var got float64
+			for _, s := range call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "ann"}).Standings {
+				if s.User == "ann" {
+					got = s.Usage
+				}
+			}
+			if math.Abs(got-usage) > usage/20 {
+				t.Errorf("from %v to %v, %s: ann has used %g node-seconds, want %g", c.was, c.is, when, got, usage)
+			}
+		}
+		edited := *r.site
+		edited.Policy.HalfLife = c.is
+		r.lead(&edited)
+		want("at the edit", 40)
+		r.until(10 + 2*c.was.Seconds() + c.is.Seconds())
+		r.lead(&edited)
+		want("under the next leader", 20)
+	}
+}

@@ -125,15 +125,21 @@ func (t *Tree[T]) Decay(now core.Time) {
 
 // Factor returns the part of some usage that is left at a later time.
 func (t *Tree[T]) Factor(from, to core.Time) float64 {
-	return math.Exp2(-float64(to.Sub(from)) / float64(t.halfLife))
+	return Left(to.Sub(from), t.halfLife)
 }
+
+// Left returns the part of some usage that is left at an age.
+func Left(age, halfLife time.Duration) float64 { return math.Exp2(-float64(age) / float64(halfLife)) }
+
+// HalfLife is the time in which past usage halves.
+func (t *Tree[T]) HalfLife() time.Duration { return t.halfLife }
 
 // Past returns a member's past usage, and the time to which it has decayed.
 func (t *Tree[T]) Past(member *Node[T]) (float64, core.Time) { return member.past, t.decayedAt }
 
-// Restore gives a new member the usage that Past returned. Call Decay first.
-func (t *Tree[T]) Restore(member *Node[T], past float64, at core.Time) {
-	member.Spend(past * t.Factor(at, t.decayedAt))
+// Restore gives a new member the usage that Past returned, less what it has lost since by the half-life of that time. Call Decay first.
+func (t *Tree[T]) Restore(member *Node[T], past float64, at core.Time, halfLife time.Duration) {
+	member.Spend(past * Left(t.decayedAt.Sub(at), halfLife))
 }
 
 // AddRunning counts a running job's whole cost against a member. A negative cost

@@ -191,7 +191,7 @@ func TestUsageHalvesAndSurvivesARestart(t *testing.T) {
 
 	restarted := NewTree[struct{}](accounts, time.Hour)
 	restarted.Decay(core.Time(2 * time.Hour))
-	restarted.Restore(restarted.Member("climate", "a"), past, at)
+	restarted.Restore(restarted.Member("climate", "a"), past, at, restarted.HalfLife())
 	restarted.Member("climate", "b").AddRunning(50)
 	restarted.Decay(core.Time(3 * time.Hour))
 	standings := restarted.Standings()
