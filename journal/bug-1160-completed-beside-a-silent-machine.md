@@ -24,7 +24,7 @@ Word that the machine lasted completes it. Word that it failed, an admin's that 
 A run's status and a lost share's row each have one more optional field.
 
 **What is left** is [the old limit](bug-003-completed-but-unheard.md). A machine that is known to have died, and left no record of when, is taken to have done so as it fell silent.
-A workflow of which some node never confirmed its start runs again, as promise 1 has it.
+A workflow of which some node is known not to have started runs again, as promise 1 has it. One that is only unheard is [a doubt too](bug-1508-completed-with-an-unheard-start.md).
 
 **The outside check.** A second reader, a model, found that its releases made it less strict: nothing asked whether a hold was called for, the old excuse for any silent machine still stood, and a refused release crashed the judge.
 It now wants a completed attempt and a silent machine behind each such hold, and excuses a second run only for the script's own machine, a declaration or a release. It waits 20 s for machines that return before it releases anything.

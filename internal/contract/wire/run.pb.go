@@ -624,7 +624,9 @@ type RunStatus struct {
 	Fence int64 `protobuf:"varint,42,opt,name=fence,proto3" json:"fence,omitempty"`
 	// IfAlive is set while a loss is dated by their silence alone. It is the cause of the run's end if
 	// they lasted until they were given up.
-	IfAlive       *End `protobuf:"bytes,43,opt,name=if_alive,json=ifAlive,proto3" json:"if_alive,omitempty"`
+	IfAlive *End `protobuf:"bytes,43,opt,name=if_alive,json=ifAlive,proto3" json:"if_alive,omitempty"`
+	// StartUnheard goes with IfAlive, if only their word is missing for the run to have a start.
+	StartUnheard  bool `protobuf:"varint,44,opt,name=start_unheard,json=startUnheard,proto3" json:"start_unheard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -869,6 +871,13 @@ func (x *RunStatus) GetIfAlive() *End {
 	return nil
 }
 
+func (x *RunStatus) GetStartUnheard() bool {
+	if x != nil {
+		return x.StartUnheard
+	}
+	return false
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1036,7 +1045,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xe5\x06\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x8a\a\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1068,7 +1077,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\asilence\x18( \x01(\v2\x13.tutti.wire.SilenceR\asilence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12\x14\n" +
 	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +
-	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAliveB\x0f\n" +
+	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAlive\x12#\n" +
+	"\rstart_unheard\x18, \x01(\bR\fstartUnheardB\x0f\n" +
 	"\r_node_seconds\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +

@@ -113,6 +113,7 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	if whole := !row.Losses.Unstarted && !r.presumed.Unstarted; status.Started == 0 && r.unstarted == 0 && (whole || worked) {
 		status.Started = int64(r.lastStart)
 	}
+	status.StartUnheard = status.IfAlive != nil && status.Started == 0 && r.unstarted == 0 && r.presumed.Unstarted && !row.Losses.Unstarted
 	if status.Started == 0 && row.Stop.Ordered && row.Stop.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && cause.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
 		// A piece that never had its joint start is not held against its owner.
 		status.Outcome, status.CostsTry = r.killedAs(), false

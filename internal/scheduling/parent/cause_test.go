@@ -514,6 +514,35 @@ func TestAWorkflowThatHasCompletedUnlessASilentMachineFailedWaitsForWordOfThat(t
 	}
 }
 
+func TestAStartThatIsNotKnownIsADoubtAndOneKnownToBePartialIsNot(t *testing.T) {
+	unstarted := func(report *wire.Report, mayHave bool) *wire.Report {
+		report.Pieces[0].Started, report.Pieces[0].StartUnheard = 0, mayHave
+		return report
+	}
+	for name, c := range map[string]struct {
+		then  *wire.Report
+		state tuttiv1.State
+	}{
+		"it had started and lasted":  {stopped(a, completed, 103, 0), tuttiv1.State_STATE_COMPLETED},
+		"it never started":           {unstarted(stopped(a, nodeFailure, 100, 0), false), tuttiv1.State_STATE_WAITING},
+		"one of two had not started": {unstarted(doubtful(), false), tuttiv1.State_STATE_WAITING},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := scriptsGoing(t, false)
+			r.until(230)
+			r.report(a, unstarted(doubtful(), true))
+			r.report(b, stopped(b, completed, 102, 0))
+			if summary := r.job().Summary; !jobspec.Held(summary.Cause) {
+				t.Fatalf("before any word, it is %v", summary)
+			}
+			r.report(a, c.then)
+			if r.wantState(c.state, ""); jobspec.Held(r.job().Summary.Cause) {
+				t.Errorf("it is %v", r.job().Summary)
+			}
+		})
+	}
+}
+
 func TestADoubtThatEndsAsALossKeepsItsTry(t *testing.T) {
 	r := scriptsGoing(t, false)
 	lost := doubtful()

@@ -97,16 +97,19 @@ func (p *Parent) exitedInDoubt(w *workflow) bool {
 	return w.anyRun(unheard) && !slices.Contains(w.runs(), nil) && p.completedIfAlive(w, &rows.ParentLoss{Runs: w.runs()})
 }
 
-// completedIfAlive reports whether a loss had its joint start, and has completed if its silent machines were only cut off.
+// completedIfAlive reports whether a loss may have had its joint start, and has completed if its silent machines were only cut off.
 func (p *Parent) completedIfAlive(w *workflow, loss *rows.ParentLoss) bool {
 	hoped := proto.CloneOf(loss)
 	for _, run := range hoped.Runs {
 		if end := run.IfAlive; end != nil {
 			run.Outcome, run.Stopped, run.Released = end.Outcome, end.At, end.Ordered
+			if run.StartUnheard {
+				run.Started = end.At // It matters only that it has one.
+			}
 		}
 	}
 	_, bad := p.judgeLoss(w, hoped)
-	return !bad && !slices.ContainsFunc(loss.Runs, notStarted)
+	return !bad && !slices.ContainsFunc(hoped.Runs, notStarted)
 }
 
 // fencedLoss returns the loss that may still be running, or nil.
