@@ -1,6 +1,6 @@
 # Jobs never started on idle nodes while workflows kept coming
 
-**Found by** a tester, which is a model, on real processes, as 1660 and 1662, in reading [the fix](bug-1501-room-never-taken-lets-a-job-pass.md) that caused both. Neither was released.
+**Found by** a tester, which is a model, on real processes, as 1660, 1662, 1664 and 1665, in reading [the fix](bug-1501-room-never-taken-lets-a-job-pass.md) that caused them. None was released.
 
 **How it showed.** With one new workflow a second, a job stayed queued beside hundreds of idle nodes, with its start shown as now. It started 2 s after the last workflow.
 
@@ -11,6 +11,9 @@
 
 **Fix.** The second pass asks whether the first one's choice of nodes is free at the job's rank. A start that it has no time to reach stands.
 
-**Tests.** `TestAJobStartsThoughAQuoteChangesWhichNodesItTakes` and `TestAJobTooDeepToConfirmStillStarts`.
+The tester then showed that a wide job ahead, which spans two kinds, moves that difference onto every job behind it. So a job that both passes would start now, on different nodes, waits only for 2 s.
+We turned down taking the nodes that are free in both plans, since a job that just fits would still never start.
 
-**What stays.** So a job that deep still has the old bug, which is less harm than never starting. `TestKnownAJobTooDeepToConfirmDelaysAHigherOne` is expected to fail.
+**Tests.** `TestAJobStartsThoughAQuoteChangesWhichNodesItTakes`, `TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong` and `TestAJobTooDeepToConfirmStillStarts`.
+
+**What stays.** So a job that deep still has the old bug, as may one that has waited those 2 s. That is less harm than never starting. `TestKnownAJobTooDeepToConfirmDelaysAHigherOne` is expected to fail.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -86,9 +87,9 @@ func TestTheRoomThatAWorkflowHasMovedFromLetsNoLowerJobPass(t *testing.T) {
 	r.wantStart("wide", 3*hour, 3*hour+2*minute)
 }
 
-// Until the second workflow has a joint start, b's surveys count it from now, and push the first one back on c too.
-func TestAJointStartThatIsLaterForAMomentLetsNoLowerJobPass(t *testing.T) {
-	s := replicated(t)
+// passedOnAThirdCluster has a workflow come for a and b. Until it has a joint start, b's surveys
+// count it from now, and push an earlier workflow back on c too.
+func passedOnAThirdCluster(s *stage) bool {
 	for cluster, length := range map[string]float64{"a": 40 * hour, "b": hour} {
 		s.send(0, job("first"+cluster, "zed", length, on(cluster, 8)))
 		s.send(1, ranked(9, job("second"+cluster, "zed", hour, on(cluster, 8))))
@@ -96,8 +97,18 @@ func TestAJointStartThatIsLaterForAMomentLetsNoLowerJobPass(t *testing.T) {
 	s.send(2, job("w1", "ann", hour, on("b", 8), on("c", 8)))
 	s.send(6, job("low", "ann", 5*hour, on("c", 1)))
 	s.send(10, ranked(5, job("w2", "bob", 5*hour, on("a", 8), on("b", 8))))
-	s.RunUntil(20)
-	if low := s.get("low").Summary; low.State != pending {
-		t.Errorf("the lower job is %v", low.State)
+	s.RunUntil(45)
+	return s.get("low").Summary.State != pending
+}
+
+func TestAJointStartThatIsLaterForAMomentLetsNoLowerJobPass(t *testing.T) {
+	if passedOnAThirdCluster(replicated(t)) {
+		t.Error("the lower job has started")
 	}
+}
+
+func TestKnownAWorkflowForAClusterThatIsDownLetsALowerJobPass(t *testing.T) {
+	s := replicated(t)
+	s.send(9, fault(trace.Kill, "a", trace.AllReplicas, minute))
+	knownbug.Expect(t, "a workflow for a cluster that has just gone down", errorIf(passedOnAThirdCluster(s), "the lower job has started"))
 }

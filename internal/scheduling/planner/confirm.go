@@ -68,12 +68,25 @@ func (p *Planner) laidInCase() (spans []Span) {
 // A test is a start that a settled pass is asked about.
 type test struct {
 	take []int32
-	// fits is set if those nodes were free at the job's rank.
-	reached, fits bool
+	// due is set if the job had room now at its rank, and fits if that was on those nodes.
+	reached, due, fits bool
+}
+
+// passes gives the answer. A job that only needs other nodes waits for the plans to settle, but under a
+// stream of workflows they never do. One that is too deep to be reached might likewise never start.
+func (t *test) passes(e *Entry, end outcome, now core.Time) bool {
+	switch {
+	case !t.reached:
+		return end != finished
+	case t.due && !t.fits:
+		e.putOffAt = cmp.Or(e.putOffAt, now)
+		return now >= e.putOffAt.Add(aimSettles)
+	}
+	return t.due
 }
 
 // confirm returns the starts that a settled pass has room for too, and the work that it took. The rest are contenders
-// again, as are later ones that could pass them. One that is too deep for it to reach stands, or it might never start.
+// again, as are later ones that could pass them.
 func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int) {
 	s := scope{settled: true, focus: make([]bool, len(p.pace.focus))}
 	pass, end := p.pace.second, tooBold
@@ -92,7 +105,7 @@ func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int
 	}
 	waiting := make([]bool, len(s.focus))
 	for _, start := range starts {
-		if t, f := pass.tests[start.Entry], start.Entry.family; (t.fits || !t.reached && end != finished) && !f.inFocus(waiting) {
+		if f := start.Entry.family; pass.tests[start.Entry].passes(start.Entry, end, now) && !f.inFocus(waiting) {
 			p.retract(start.Entry)
 			sure = append(sure, start)
 		} else {

@@ -55,6 +55,15 @@ func TestAJobStartsThoughAQuoteChangesWhichNodesItTakes(t *testing.T) {
 	}
 }
 
+// Only the quoted start frees plain nodes for the job. It delays nobody on the others.
+func TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong(t *testing.T) {
+	r := behindAWideJob(t)
+	e := r.add("", "u", &tuttiv1.Piece{Nodes: 2}, 0, 2000, 2000)
+	if r.quoteEverySecond(1, 10); r.started[e.ID] == 0 {
+		t.Error("it has not started")
+	}
+}
+
 // withNoJointStart queues a part of one node at the front, which the parent tells nothing.
 func (r *rig) withNoJointStart(limit time.Duration) {
 	spec := r.partOf(1_000_000, "w", 1, limit)
@@ -87,6 +96,12 @@ func TestKnownAJobTooDeepToConfirmDelaysAHigherOne(t *testing.T) {
 }
 
 func TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan(t *testing.T) {
+	for priority := range int32(2) {
+		t.Run(fmt.Sprint("priority ", priority), func(t *testing.T) { findHoldBehindCostlyEntries(t, priority) })
+	}
+}
+
+func findHoldBehindCostlyEntries(t *testing.T, priority int32) {
 	text := "name = 'rig'\n[[cluster]]\nname = 'a'\n[[cluster.nodes]]\nnames = 'g[1-8]'\ncpus = 1\nmemory = '1G'\ngpus = 1\n"
 	for kind := range 40 {
 		text += fmt.Sprintf("[[cluster.nodes]]\nnames = 'k%dn[1-50]'\ncpus = 1\nmemory = '1G'\nfeatures = ['plain', 'k%[1]d']\n", kind)
@@ -94,12 +109,15 @@ func TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan(t *testing.T) {
 	r, random := newRig(t, text), rand.New(rand.NewPCG(1, 0))
 	r.add("", "w", &tuttiv1.Piece{Nodes: 8, Gpus: 1}, 0, 36000, 20)
 	spec := r.partOf(1_000_000, "w", 8, time.Hour)
-	spec.Pieces[0].Gpus = 1
+	spec.Pieces[0].Gpus, spec.Priority = 1, priority
 	r.until(1)
 	h := r.hold(spec, 36100)
 	for i := range 1600 {
 		limit := float64(3000 + random.IntN(77000))
-		r.add("", fmt.Sprint("u", i), plain(2+random.Int32N(250)*int32(i/1000)), 0, limit, limit)
+		e := r.add("", fmt.Sprint("u", i), plain(2+random.Int32N(250)*int32(i/1000)), 0, limit, limit)
+		r.Remove(e)
+		e.Priority = priority
+		r.Arrive(e, r.Replan)
 		r.Advance()
 	}
 	h.part.Owner.Spend(1e12)

@@ -34,6 +34,8 @@ type Entry struct {
 	begin          timers.Timer
 	// nearing ends its being deferred. Few entries have one.
 	nearing *timers.Timer
+	// putOffAt is when a settled pass first found that the job should start on other nodes.
+	putOffAt core.Time
 }
 
 // A Member is a user under an account, who owns entries and is charged for runs.

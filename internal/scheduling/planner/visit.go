@@ -76,7 +76,7 @@ func (p *pass) visitJob(e *Entry) visit {
 	reserved := p.place(e, 0, at)
 	if t := p.tests[e]; t != nil {
 		// Where the cutoffs hide that, a more careful pass follows.
-		t.reached, t.fits = at != p.now || reserved.Take != nil, t.fits && reserved.From == p.now
+		t.reached, t.due = at != p.now || reserved.Take != nil, reserved.From == p.now
 	}
 	switch {
 	case at != p.now || p.mayDelayUnsaved(e):
