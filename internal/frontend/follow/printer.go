@@ -22,6 +22,8 @@ import (
 // ErrNoSuchPiece is wrapped by the error for a piece that a job does not have.
 var ErrNoSuchPiece = errors.New("there is no such piece")
 
+const tailBytes = 1024
+
 // A printer copies what is new in some files.
 type printer struct {
 	Request
@@ -47,11 +49,11 @@ type file struct {
 	foreign bool
 	// writers are the unfinished jobs that have the file. It is read once more after the last.
 	writers map[uint64]bool
-	// named has every job that has had it.
-	named   map[uint64]bool
 	settled bool
 	offset  int64
-	err     error
+	// tail has the last bytes before offset.
+	tail []byte
+	err  error
 }
 
 // learn takes in a job's files.
@@ -112,23 +114,13 @@ func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
 			label = path
 		}
 		p.labels[label] = true
-		f = &file{path: path, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}, named: map[uint64]bool{}}
+		f = &file{path: path, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
 		p.byPath[path], p.files = f, append(p.files, f)
 	}
-	if !f.named[job.Id] && len(f.writers) == 0 && empties(whole) {
-		f.offset = 0 // It may already have written as much as the last job did.
-	}
-	f.settled, f.writers[job.Id], f.named[job.Id] = false, true, true
+	f.settled, f.writers[job.Id] = false, true
 	if jobspec.Finished(job.State) && !dying(whole) {
 		delete(f.writers, job.Id)
 	}
-}
-
-// empties reports whether a job's present run began by emptying its files.
-func empties(job *tuttiv1.Job) bool {
-	pieces := job.Spec.GetPieces()
-	script := pieces[0].Script
-	return jobspec.Restarts(job.Attempt, job.FalseStarts) == 0 && !script.GetAppend() && (len(pieces) == 1 || script.GetHetjob())
 }
 
 // copyAll returns only an error of writing. One of reading stays with its file.
@@ -157,8 +149,9 @@ func (p *printer) copy(f *file) error {
 		return nil
 	}
 	defer in.Close()
-	if size < f.offset {
-		f.offset = 0
+	// A job that empties the file may write as much again before the next look.
+	if n, _ := in.ReadAt(p.buffer[:len(f.tail)], f.offset-int64(len(f.tail))); !bytes.Equal(p.buffer[:n], f.tail) {
+		f.offset, f.tail = 0, nil
 	}
 	for f.offset < size {
 		n, err := in.ReadAt(p.buffer[:min(int64(len(p.buffer)), size-f.offset)], f.offset)
@@ -173,6 +166,8 @@ func (p *printer) copy(f *file) error {
 			return nil
 		}
 		f.offset += int64(len(data))
+		f.tail = append(f.tail, data[max(0, len(data)-tailBytes):]...)
+		f.tail = f.tail[max(0, len(f.tail)-tailBytes):]
 		if _, err := f.to.Write(p.show(f, data)); err != nil {
 			return err
 		}
