@@ -13,4 +13,6 @@
 | A folder of links that is put first after the profile, as on Tutti's own clusters | A pilot has only temporary folders. `PATH` travels to other nodes and later jobs, where anyone could make one of that name |
 | Hand over every command | A script may put Tutti's first on purpose, to submit or follow its next workflow |
 
-**Test.** `TestABridgedPieceThatFindsTuttisCommandsStillActsOnItsOwnSlurmJob`.
+At first any run of digits counted as that number. Another tester showed that `scancel 1001_7` then went to Slurm from its job 7, and cancelled nothing (1693).
+
+**Tests.** `TestABridgedPieceThatFindsTuttisCommandsStillActsOnItsOwnSlurmJob` and `TestOnlyAJobsIDNamesIt`.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -14,12 +15,23 @@ import (
 // handOver has a real Slurm's command take this process, if it is in a piece that Slurm runs, and is about that job.
 // A profile can put Tutti's commands first on PATH there, but SLURM_JOB_ID is Slurm's number, and names another job of Tutti's.
 func (c *command) handOver() error {
-	commands, own := os.Getenv(jobenv.SlurmsCommands), os.Getenv("SLURM_JOB_ID")
-	numbers := strings.FieldsFunc(strings.Join(c.args, " "), func(r rune) bool { return !strings.ContainsRune(digits, r) })
-	namesOwn := slices.Contains([]string{"scancel", "scontrol", "squeue", "sacct"}, c.name) && slices.Contains(numbers, own)
-	if commands == "" || c.name != "srun" && !namesOwn {
+	commands := os.Getenv(jobenv.SlurmsCommands)
+	takesIDs := slices.Contains([]string{"scancel", "scontrol", "squeue", "sacct"}, c.name)
+	if commands == "" || c.name != "srun" && (!takesIDs || !namesJob(c.args, os.Getenv("SLURM_JOB_ID"))) {
 		return nil
 	}
 	program := filepath.Join(commands, c.name)
 	return fmt.Errorf("this job is Slurm's, and %s cannot be run: %w", program, syscall.Exec(program, append([]string{program}, c.args...), os.Environ()))
+}
+
+// jobList matches an argument that is a list of jobs or their steps, alone or joined to its option.
+var jobList = regexp.MustCompile(`^(?:-[a-zA-Z]*j|(?i:--jobs?|jobid|job)=)?([\d,._+a-z]+)$`)
+
+func namesJob(args []string, id string) bool {
+	return slices.ContainsFunc(args, func(arg string) bool {
+		list := jobList.FindStringSubmatch(arg)
+		return list != nil && slices.ContainsFunc(strings.Split(list[1], ","), func(word string) bool {
+			return word == id || strings.HasPrefix(word, id+".")
+		})
+	})
 }
