@@ -8,6 +8,8 @@
 
 **Fix.** The folders that have another `srun` move to just behind Slurm's, and the rest keep their order. If Slurm's is not on `PATH`, it goes at the end.
 
+At first the pilot then always set `PATH`, which overrode the login shell's under `--export=NONE`. Another tester found that (1692), and `TestAPieceThatBringsNoPathKeepsItsLoginShells` shows it.
+
 **What stays.** A program of the user's that shares a folder with Tutti's `srun` moves with it. No order of those two folders is right for both.
 A folder of links to Slurm's commands alone would be, but the pilot's files are on its first node only, so tasks on the others would then call Tutti's commands with Slurm's job id. We did not build that.
 

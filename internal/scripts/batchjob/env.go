@@ -30,7 +30,10 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 		env = append(env, "SLURM_SUBMIT_DIR="+script.Dir)
 	}
 	path := jobenv.Value(jobenv.Merge([]string{"PATH=" + os.Getenv("PATH")}, script.Env), "PATH")
-	return append(env, "PATH="+findingSlurm(path, commands), jobenv.SlurmsCommands+"="+commands)
+	if mended := findingSlurm(path, commands); mended != path { // Any that is set here overrides a login shell's.
+		env = append(env, "PATH="+mended)
+	}
+	return append(env, jobenv.SlurmsCommands+"="+commands)
 }
 
 // findingSlurm returns a PATH whose first srun is Slurm's. Where the workflow was submitted, it may have been Tutti's.

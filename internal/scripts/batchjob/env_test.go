@@ -40,6 +40,17 @@ func TestAPieceFindsSlurmsSrunAndItsUsersOwnPrograms(t *testing.T) {
 	}
 }
 
+func TestAPieceThatBringsNoPathKeepsItsLoginShells(t *testing.T) {
+	commands := t.TempDir()
+	if err := os.WriteFile(filepath.Join(commands, "srun"), nil, 0o700); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PATH", commands)
+	if path := jobenv.Value(batchEnv(&wire.StartShare{Task: &wire.Task{Script: &tuttiv1.Script{Login: true}}}, commands), "PATH"); path != "" {
+		t.Errorf("it is given %q", path)
+	}
+}
+
 func TestKnownAProgramBesideTuttisSrunLosesItsPlaceOnASlurmCluster(t *testing.T) {
 	var wrong error
 	if finder(t, "both usr")("python") != "both" {
