@@ -14,3 +14,7 @@ Where the rest of the move would round the limit up, the end is first put off in
 
 **Cost.** One to three more updates for each piece. `%e` is 10 s late, and `%L` from 11 s long to a minute short, or longer for a limit under a minute. A script that asks in its first moment, or whose bridge
 has died since go, may still be told the old end. A script's own end that comes late now meets Slurm's limit as soon as it does after a fixed start.
+
+**A regression.** Another tester suspended such a job for a moment, and it was killed 21 s before its limit (1690). A resume makes Slurm reckon the end afresh, from the limit that we had rounded down.
+The bridge now takes that limit for its own, and puts the end back (`TestAnEndThatAResumeHasBroughtForwardIsPutBack`). Rounding up would be safer there, but would again tell every script of time that it does not have.
+So a resume can still cost up to a minute of the limit if the bridge is down from then on, or if it comes in that minute.

@@ -114,8 +114,8 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		switch j := p.job(); {
 		case j == nil && h.row.Phase == launched:
 			errands = append(errands, submit(p.pilot(), func(err error) { p.failure = err }, busyPeriod))
-		case j != nil && j.State == Running && p.endsTooSoon(j) && (h.row.Phase == launched || j.Limit == wholeMinutes(h.limit())):
-			// After go this only repairs a crash of Slurm. Any other limit is an admin's, or the owner's.
+		case j != nil && j.State == Running && p.endsTooSoon(j) && (h.row.Phase == launched || j.Limit == wholeMinutes(h.limit()) || j.Limit == j.LimitUpTo(h.lastEnd())):
+			// After go this only repairs a crash of Slurm, or a resume, which reckons the end from the limit. Any other limit is an admin's, or the owner's.
 			end := core.Time(h.row.Committed.Reservation.Until)
 			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }})
 		case j != nil && j.State == Running && p.endsTooLate(j):

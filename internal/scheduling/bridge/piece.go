@@ -166,6 +166,11 @@ func (p *piece) endsTooLate(j *Job) bool {
 	return h.row.Phase == going && asked && j.End > h.lastEnd() && h.env.Now() < h.start().Add(h.limit())
 }
 
+// LimitUpTo returns the longest limit of Slurm's that does not take a running job past some end, or else the shortest.
+func (j *Job) LimitUpTo(end core.Time) time.Duration {
+	return max(time.Minute, end.Sub(j.Start).Truncate(time.Minute))
+}
+
 // lastEnd is the first whole second at which the limit and the grace of every piece are surely over.
 func (h *hold) lastEnd() core.Time { return ceil(h.start().Add(h.limit() + tail)) }
 

@@ -200,7 +200,7 @@ func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
 		return c.update(j, "EndTime="+stamp(end))
 	}
 	const unnoticed = 29 * time.Second
-	limit := max(time.Minute, end.Sub(j.Start).Truncate(time.Minute))
+	limit := j.LimitUpTo(end)
 	// The new limit moves the end too. What is then left to move must not add a minute to the limit.
 	for at := j.End; end.Sub(at.Add(limit-j.Limit)) > unnoticed; {
 		at = at.Add(unnoticed)
