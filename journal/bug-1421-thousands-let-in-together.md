@@ -15,5 +15,5 @@ and 339 of 4,000. With the fix none was, and the last started sooner.
 
 **Cost.** A workflow may wait for a few seconds behind thousands of its priority on the same clusters, even another user's. It keeps its place.
 
-**What stays.** Separate workflows with alternatives are not paced, because they would have no place meanwhile. Thousands that already wait, behind a job that ends early, are paced too, and fewer are passed:
+**What stays.** Separate workflows with alternatives are not paced, because they would have no place meanwhile (`TestKnownSeparateWorkflowsWithAlternativesAllAskAtOnce` is expected to fail). Thousands that already wait, behind a job that ends early, are paced too, and fewer are passed:
 0 to 9 of 2,000 where it was 261, and 50 of 4,000. In the one run that we traced, a cluster put those off, which leaves them reserved at the old joint start. That is the known issue of a stale joint start.

@@ -12,5 +12,5 @@
 
 **Cost.** One optional field, and one write for each user after an edit or the upgrade.
 
-**What is left.** A row of an earlier version does not say, so it is taken to have the half-life of the first leader that loads it: an edit made in the upgrade itself still counts backwards.
+**What is left.** A row of an earlier version does not say, so it is taken to have the half-life of the first leader that loads it: an edit made in the upgrade itself still counts backwards (`TestKnownAnEditOfTheHalfLifeInAnUpgradeCountsBackwards` is expected to fail).
 A leader whose clock is a guess does not save the rows afresh, so an idle user's old half-life then counts until the next leader.

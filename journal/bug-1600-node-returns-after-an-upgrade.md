@@ -13,3 +13,5 @@
 **Test.** `TestANodeThatReturnsAfterAnUpgradeIsNotChargedForStandingBy`.
 
 **Cost.** Such a node's real grace, at most 5 s, is free.
+
+**Not explained.** Another tester's one run of the same case, on busy cores, was charged 21.9. The next, on idle ones, was charged 16.1. The script may really have taken longer.

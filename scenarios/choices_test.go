@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -267,4 +268,15 @@ func TestAChoiceThatIsMadeInAnOutageIsMadeAgainSoonAfterIt(t *testing.T) {
 	s.send(6, ranked(5, job("high", "ann", 600, either(on("a", 8), on("b", 8)))))
 	s.send(18, job("low", "bob", day, on("a", 4)))
 	s.wantAt(22, "low", pending)
+}
+
+func TestKnownALargeEnsembleTakesItsSecondAlternativesOnAnIdleSite(t *testing.T) {
+	s := newStage(t, 3000, sim.Options{Full: true})
+	piece := &tuttiv1.Piece{Cluster: "a", Nodes: 1, Or: []*tuttiv1.Piece{{Cluster: "b", Nodes: 1}}}
+	s.RunUntil(5)
+	ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{
+		User: "ann", Limit: hour, Runtime: new(hour - 1), Pieces: []*tuttiv1.Piece{piece, piece}, Array: &tuttiv1.Array{Indices: "1-600"},
+	}})
+	s.RunUntil(20)
+	knownbug.Expect(t, "hundreds of workflows with alternatives", errorIf(s.status("b").Running > 0, "%d run on their second choice", s.status("b").Running))
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -51,4 +52,14 @@ func TestASecondWorkflowKeepsNothingForTheAbsentNodeThatTheFirstAwaits(t *testin
 	s.send(4, job("low", "cy", 600, on("c", 32)))
 	s.wantAt(10, "second", tuttiv1.State_STATE_PROMISED)
 	s.wantAt(10, "low", running)
+}
+
+func TestKnownAJobIsShownAsDueOnNodesThatAHopeKeeps(t *testing.T) {
+	s := machines(t)
+	s.send(0, draining("b4"))
+	s.send(1, job("b", "ann", 3*day, on("b", 2)))
+	s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
+	s.send(3, job("low", "cy", hour, on("a", 4)))
+	s.RunUntil(30)
+	knownbug.Expect(t, "a reserved start of now", errorIf(s.shownStart("low", pending) < 31, "it is shown as due, and does not start"))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 )
 
 func TestOnlyAnEndThatTheBridgeAskedForIsBroughtForward(t *testing.T) {
@@ -33,4 +34,15 @@ func TestAnEndThatAResumeHasBroughtForwardIsPutBack(t *testing.T) {
 	if f.pass(5); j.End < h.lastEnd() {
 		t.Errorf("it ends at %v, before %v", j.End, h.lastEnd())
 	}
+}
+
+// Slurm reckons a resumed job's end from its limit.
+func TestKnownAPiecesLimitInSlurmFallsShortOfItsOwn(t *testing.T) {
+	f := started(t)
+	h, j := f.book.find(1000, 1), f.slurm.job(f.pilot)
+	var wrong error
+	if end := j.Start.Add(j.LimitUpTo(h.lastEnd())); end < h.start().Add(h.limit()) {
+		wrong = fmt.Errorf("after a resume it would end %v early", h.start().Add(h.limit()).Sub(end))
+	}
+	knownbug.Expect(t, "a piece that Slurm suspends", wrong)
 }

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/rows"
 )
 
 const yearFast = 365 * 24 * time.Hour
@@ -184,4 +185,25 @@ func TestAnEditOfTheHalfLifeCountsFromThenOn(t *testing.T) {
 		r.lead(&edited)
 		want("under the next leader", 20)
 	}
+}
+
+func TestKnownAnEditOfTheHalfLifeInAnUpgradeCountsBackwards(t *testing.T) {
+	r := rigOf(t, rigSite+"[policy]\nhalf_life = '100s'\n")
+	r.submit(spec("ann", 16, 10, 10))
+	r.until(210)
+	for _, row := range r.host.Rows {
+		if usage, ok := row.(*rows.ChildUsage); ok {
+			usage.HalfLife = 0 // The last release saved none.
+		}
+	}
+	edited := *r.site
+	edited.Policy.HalfLife = 1000 * time.Second
+	r.lead(&edited)
+	var wrong error
+	for _, s := range call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "ann"}).Standings {
+		if s.User == "ann" && s.Usage > 42 {
+			wrong = fmt.Errorf("her 40 node-seconds have become %g", s.Usage)
+		}
+	}
+	knownbug.Expect(t, "an edit of half_life", wrong)
 }

@@ -126,7 +126,8 @@ func (p *Parent) giveSlots(ln *lane) {
 func (p *Parent) weigh(w *workflow) int {
 	bytes := 0
 	for piece := range w.spec.Pieces {
-		bytes += proto.Size(p.task(w, piece).Script)
+		task := p.task(w, piece)
+		bytes += proto.Size(task.Script) + len(task.Array.GetIndices())
 	}
 	return 1 + bytes/slotBytes
 }

@@ -7,6 +7,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -147,4 +148,40 @@ func TestALargeScriptThatStartsAtOnceKeepsItsSlotUntilItHasStartedOrIsOverdue(t 
 			}
 		})
 	}
+}
+
+func TestAnArraysListOfIndicesCountsAsItsScriptDoes(t *testing.T) {
+	r, s := newRig(t), spec("a", "b")
+	var indices []string
+	for i := range 8000 {
+		indices = append(indices, fmt.Sprint(10000+2*i))
+	}
+	s.Array = &tuttiv1.Array{Indices: strings.Join(indices, ","), Throttle: 600}
+	for _, piece := range s.Pieces {
+		piece.Script = &tuttiv1.Script{Text: "#!/bin/sh", Dir: "/"}
+	}
+	response[*tuttiv1.SubmitResponse](t, r.submit(s))
+	r.until(0.1)
+	if asked := strings.Count(r.transcript(), "a ask"); asked == 0 || asked > maxAsking/4 {
+		t.Errorf("%d tasks ask at once", asked)
+	}
+}
+
+func TestKnownSeparateWorkflowsWithAlternativesAllAskAtOnce(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("a", "b"))
+	for range 2 * maxAsking {
+		s := spec("a", "b")
+		s.Pieces[1].Or = []*tuttiv1.Piece{{Cluster: "c", Nodes: 10}}
+		s.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: first}}
+		response[*tuttiv1.SubmitResponse](t, r.submit(s))
+	}
+	r.transcript()
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	r.until(0.1)
+	var wrong error
+	if asked := strings.Count(r.transcript(), "c ask"); asked > maxAsking {
+		wrong = fmt.Errorf("%d ask at once", asked)
+	}
+	knownbug.Expect(t, "thousands of workflows with alternatives", wrong)
 }

@@ -1,0 +1,11 @@
+# A circle through absent nodes was never found
+
+**Found by** a tester, which is a model, on real processes. The last release has it too.
+
+**How it showed.** With two drains and eight workflows, a reserved start went to and fro by hours, several times a second.
+
+**Cause.** A part that needs absent nodes has no room even without its rivals, so a survey named none, and the circle lacked an edge.
+
+**Fix.** That of [a circle through a job](bug-1580-circle-through-a-job.md), which has the same gap. The tester's script failed six times before it, and has passed twice since.
+
+**Test.** That bug's. None has absent nodes.

@@ -1,0 +1,9 @@
+# Tasks of a large ensemble take their second alternative on an idle site
+
+**Found by** a tester, which is a model, on real processes. A third of 600 did. The last release has it too, and it is open.
+
+**Cause.** With hundreds of parts ahead, a pass does not reach a question about an alternative, and answers with a rough estimate. The parent takes that for a later start, and the other cluster answers "now".
+
+**No fix was tried.** The parent would have to ask again where an answer is only a guess, and stop doing so on a cluster that is really busy.
+
+**Test.** `TestKnownALargeEnsembleTakesItsSecondAlternativesOnAnIdleSite` is expected to fail.
