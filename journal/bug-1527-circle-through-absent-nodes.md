@@ -6,6 +6,6 @@
 
 **Cause.** A part that needs absent nodes has no room even without its rivals, so a survey named none, and the circle lacked an edge.
 
-**Fix.** That of [a circle through a job](bug-1580-circle-through-a-job.md), which has the same gap. The tester's script failed six times before it, and has passed twice since.
+**Open.** The fix that we tried for [a circle through a job](bug-1580-circle-through-a-job.md), which has the same gap, passed the tester's script twice. It did more harm than good, and was taken out.
 
-**Test.** That bug's. None has absent nodes.
+**Test.** That bug's is expected to fail. None has absent nodes.

@@ -6,10 +6,9 @@
 
 **Cause.** One of them moved a job's reserved start, and the job took the next one's room. A survey names only the workflows that are themselves in the way, so the parent saw no circle to break.
 
-**Fix.** A part whose joint start comes back to an earlier value is wavering, and a survey names those that waver ahead of a part that has lost its room to jobs. With it 500 other tangles and this one settled.
+**Open.** One fix was built. A part whose joint start comes back to an earlier value is wavering, and a survey names those that waver ahead of a part that has lost its room to jobs.
+With it 500 other tangles and this one settled, and all our tests passed. Its wait ratios were 1.07, 1.10 and 1.04, which we took for noise, and we put it in.
+A tester, which is a model, then showed that on a busy site every joint start wavers, since jobs come and end early. Two workflows that shared no node were taken for a circle, and a lower job delayed one by 15 hours (1730). That is far commoner, so we took it out again.
+A fix must show that the waverer had something to do with the lost room.
 
-**A wrong guess.** We first held it back, since on seed 1101 the wait ratio was 1.07 with it, against 1.00 some changes earlier. Without it the ratio was 1.05, and [another bug](bug-1710-confirmed-start-passes-another.md) was found in that run.
-
-**Tests.** `TestTheJointStartsOfTangledCirclesSettle`. `TestAllInTangledCirclesRun` plays such tangles to their end.
-
-**Cost.** Such a circle is found only after 16 or more moves, which is a few seconds.
+**Test.** `TestKnownJointStartsChaseEachOtherThroughAJob` is expected to fail. `TestAllInTangledCirclesRun` plays such tangles to their end.

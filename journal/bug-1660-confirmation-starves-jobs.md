@@ -14,6 +14,8 @@
 The tester then showed that a wide job ahead, which spans two kinds, moves that difference onto every job behind it. So a job that both passes would start now, on different nodes, waits only for 2 s.
 We turned down taking the nodes that are free in both plans, since a job that just fits would still never start.
 
-**Tests.** `TestAJobStartsThoughAQuoteChangesWhichNodesItTakes`, `TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong` and `TestAJobTooDeepToConfirmStillStarts`.
+A further tester showed that some job is then always awaiting confirmation, though never the same one, and [held back all behind it](bug-1710-confirmed-start-passes-another.md) (1731). That wait now has the same bound.
+
+**Tests.** `TestAJobWaitsOnlySoLongBehindOneThatIsNeverConfirmed`, `TestAJobStartsThoughAQuoteChangesWhichNodesItTakes`, `TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong` and `TestAJobTooDeepToConfirmStillStarts`.
 
 **What stays.** So a job that deep still has the old bug, as may one that has waited those 2 s. That is less harm than never starting. `TestKnownAJobTooDeepToConfirmDelaysAHigherOne` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** The two passes gave the first job different kinds of node, so it was held back. The starts behind it were judged each by itself.
 
-**Fix.** A start that is held back holds back the later ones that could use its nodes. At first it held back all, [which made another bug worse](bug-1660-confirmation-starves-jobs.md).
+**Fix.** A start that is held back holds back the later ones that could use its nodes, for up to 2 s. At first it held back all, [which made another bug worse](bug-1660-confirmation-starves-jobs.md).
 
 **Test.** `TestNoJobStartsAheadOfOneThatAwaitsConfirmation`.
 

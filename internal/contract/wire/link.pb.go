@@ -1039,7 +1039,7 @@ type Openings struct {
 	// is not in it. If their number is odd, the last opening never ends.
 	Edges []int64 `protobuf:"varint,2,rep,packed,name=edges,proto3" json:"edges,omitempty"`
 	// Rivals are the waiting workflows without whose reservations the part would have room
-	// at its Aim, if it has none. If jobs have taken that room, they are those ahead of it whose Aims go to and fro.
+	// at its Aim, if it has none.
 	Rivals []uint64 `protobuf:"varint,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
 	// SlipsUntil is set if the openings count on absent nodes, and is when those are given up for gone.
 	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`

@@ -79,14 +79,19 @@ func (t *test) passes(e *Entry, end outcome, now core.Time) bool {
 	case !t.reached:
 		return end != finished
 	case t.due && !t.fits:
-		e.putOffAt = cmp.Or(e.putOffAt, now)
-		return now >= e.putOffAt.Add(aimSettles)
+		return e.hasWaited(now)
 	}
 	return t.due
 }
 
+// hasWaited reports whether a job that both passes would start has been put off for long enough.
+func (e *Entry) hasWaited(now core.Time) bool {
+	e.putOffAt = cmp.Or(e.putOffAt, now)
+	return now >= e.putOffAt.Add(aimSettles)
+}
+
 // confirm returns the starts that a settled pass has room for too, and the work that it took. The rest are contenders
-// again, as are later ones that could pass them.
+// again, as for a while are later ones that could pass them.
 func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int) {
 	s := scope{settled: true, focus: make([]bool, len(p.pace.focus))}
 	pass, end := p.pace.second, tooBold
@@ -105,8 +110,8 @@ func (p *Planner) confirm(starts []Start, now core.Time) (sure []Start, work int
 	}
 	waiting := make([]bool, len(s.focus))
 	for _, start := range starts {
-		if f := start.Entry.family; pass.tests[start.Entry].passes(start.Entry, end, now) && !f.inFocus(waiting) {
-			p.retract(start.Entry)
+		if e, f := start.Entry, start.Entry.family; pass.tests[e].passes(e, end, now) && (!f.inFocus(waiting) || e.hasWaited(now)) {
+			p.retract(e)
 			sure = append(sure, start)
 		} else {
 			f.mark(waiting)

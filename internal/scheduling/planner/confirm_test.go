@@ -64,6 +64,15 @@ func TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong(t *testing.T) {
 	}
 }
 
+// Only the quoted start makes room for the first job. The second ends before the wide one is due.
+func TestAJobWaitsOnlySoLongBehindOneThatIsNeverConfirmed(t *testing.T) {
+	r := behindAWideJob(t)
+	first, second := r.add("", "u", plain(1), 0, 2000, 2000), r.add("", "u", plain(1), 0, 100, 100)
+	if r.quoteEverySecond(1, 10); r.started[first.ID] != 0 || r.started[second.ID] == 0 {
+		t.Errorf("they started at %v and %v", r.started[first.ID], r.started[second.ID])
+	}
+}
+
 // withNoJointStart queues a part of one node at the front, which the parent tells nothing.
 func (r *rig) withNoJointStart(limit time.Duration) {
 	spec := r.partOf(1_000_000, "w", 1, limit)

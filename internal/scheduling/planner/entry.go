@@ -34,7 +34,7 @@ type Entry struct {
 	begin          timers.Timer
 	// nearing ends its being deferred. Few entries have one.
 	nearing *timers.Timer
-	// putOffAt is when a settled pass first found that the job should start on other nodes.
+	// putOffAt is when the job was first kept from a start that a settled pass had room for too.
 	putOffAt core.Time
 }
 

@@ -29,7 +29,6 @@ func (p *Planner) Aim(m *wire.Aim) {
 		pt.aimedAt = p.env.Now()
 	}
 	pt.noteAim(p.env.Now())
-	p.noteMove(pt, from)
 	pt.SetFrom(from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)

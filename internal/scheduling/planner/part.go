@@ -98,7 +98,6 @@ type part struct {
 	slipsUntil int64
 	// aimedAt is since when the parent has given it a joint start, or zero.
 	aimedAt core.Time
-	track   track
 	former  formerAim
 	// saved is set while the host keeps it for the next leader.
 	saved bool

@@ -16,8 +16,6 @@ type Snapshot struct {
 	onHeld func(waiter)
 	// unlent has the absent nodes that no entry so far would start on by themselves.
 	unlent *plan.Pass
-	// wavering is a survey's copy of the surveyor's.
-	wavering map[uint64]uint64
 }
 
 // Unplanned stands for the start of an entry that a plan had no time for.

@@ -52,8 +52,6 @@ type surveyor struct {
 	// begun counts the surveys.
 	begun uint64
 	timer timers.Timer
-	// wavering has, by job, the last survey for which a part counts as wavering.
-	wavering map[uint64]uint64
 }
 
 // A surveyLevel has when one depth was last surveyed, the queue's version then, and how long that took.
@@ -109,7 +107,6 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	*level = surveyLevel{at: now, version: p.version, running: true}
 	number, session, waiting, snapshot := p.surveyor.begun, p.parts.session, p.Waiting(), p.Snapshot(int64(now))
 	hopefuls := p.hopefuls(int64(now))
-	snapshot.wavering = p.surveyor.waverers()
 	whole := depth >= p.Tree.Len()
 	var found []*wire.Openings
 	var sent int
@@ -231,7 +228,7 @@ func (s *Snapshot) openingsOf(e *Entry) *wire.Openings {
 }
 
 // displacers returns the waiting workflows whose reservations alone keep a part from its
-// joint start. If it has no room there even without them, it returns those that waver.
+// joint start, or nil if it has no room there even without them.
 func (s *Snapshot) displacers(w waiter, rivals []Span) (jobs []uint64) {
 	from := max(w.from, w.NotBefore, s.now)
 	var overlapping []Span
@@ -244,7 +241,7 @@ func (s *Snapshot) displacers(w waiter, rivals []Span) (jobs []uint64) {
 	swap(line, overlapping, nil)
 	defer func() { swap(line, nil, overlapping) }()
 	if !s.line.Fits(w.Needs, from, w.Length) {
-		return s.waveringAmong(rivals)
+		return nil
 	}
 	// Each is put back, and stays back unless that takes the room away again.
 	var needed []Span
