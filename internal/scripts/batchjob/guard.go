@@ -23,7 +23,7 @@ const guardNap = 250 * time.Millisecond
 // when the pilot is gone. Slurm does none of that while its controller is down, and takes
 // KillWait over it otherwise.
 func guard(dir string) error {
-	node := ownNode()
+	node, daemon := ownNode(), os.Getppid()
 	ending := make(chan os.Signal, 1)
 	signal.Notify(ending, syscall.SIGTERM)
 	signal.Ignore(syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE)
@@ -84,9 +84,20 @@ func guard(dir string) error {
 	// It stays until Slurm ends the job. A controller or a slurmd that is away then finds the step
 	// when it is back, and ends it at once. With no step to find, Slurm keeps the node for a minute more.
 	if graceEnds == core.Never {
-		<-ending
+		awaitEnd(ending, daemon)
 	}
 	return nil
+}
+
+// awaitEnd returns once Slurm has signalled the guard, or the step's daemon, which would do that, has died.
+func awaitEnd(ending <-chan os.Signal, daemon int) {
+	for os.Getppid() == daemon {
+		select {
+		case <-ending:
+			return
+		case <-time.After(guardNap):
+		}
+	}
 }
 
 func scontrol(commands string, args ...string) ([]byte, error) {

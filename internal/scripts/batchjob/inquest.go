@@ -42,7 +42,23 @@ func (s *guardedScripts) openInquest() {
 		// A script that completes after the notice has made use of its grace, unless that killed its tasks.
 		if job.ended || job.preempted && (job.stepTerminated || s.state.Outcome != wire.Outcome_OUTCOME_COMPLETED) {
 			s.loss = cmp.Or(s.loss, "Slurm ended its job")
+		} else if job.preempted {
+			s.askAgainAboutSteps()
 		}
+	})
+}
+
+// stepNewsTime is how long after its srun has exited the controller may hear of a step's end.
+const stepNewsTime = 1500 * time.Millisecond
+
+func (s *guardedScripts) askAgainAboutSteps() {
+	s.asking = true
+	time.AfterFunc(stepNewsTime, func() {
+		s.askSlurm(func(job standing) {
+			if s.asking = false; job.stepTerminated {
+				s.loss = cmp.Or(s.loss, "Slurm ended its job")
+			}
+		})
 	})
 }
 
