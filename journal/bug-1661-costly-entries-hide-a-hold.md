@@ -4,6 +4,6 @@
 
 **Cause.** That fix planned 512 entries in full before it cut the plan short. With 40 kinds of node they took more than a slice, and a pass that goes on from a copy moves no hold. Before, the pass had cut early and reached it.
 
-**Fix.** The bound is in work, and leaves most of the slice. The tester then showed the same for a hold with a priority, whose bound of 512 entries was older (1666). That has a bound in work too.
+**Fix.** The bound is in work, and leaves most of the slice. The tester then showed the same for a hold with a priority, whose bound of 512 entries was older (1666). We gave that a quarter of a slice, and a further tester showed that this lost moves behind a queue of 80 (1732). It now has the whole slice, and a pass that uses that up is followed by one without the search.
 
-**Test.** `TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan`.
+**Tests.** `TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan` and `TestAnUrgentHoldIsLookedForWithAllOfASlice`.

@@ -106,11 +106,16 @@ func TestKnownAJobTooDeepToConfirmDelaysAHigherOne(t *testing.T) {
 
 func TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan(t *testing.T) {
 	for priority := range int32(2) {
-		t.Run(fmt.Sprint("priority ", priority), func(t *testing.T) { findHoldBehindCostlyEntries(t, priority) })
+		t.Run(fmt.Sprint("priority ", priority), func(t *testing.T) { findHoldBehindCostlyEntries(t, priority, 600, 0) })
 	}
 }
 
-func findHoldBehindCostlyEntries(t *testing.T, priority int32) {
+func TestAnUrgentHoldIsLookedForWithAllOfASlice(t *testing.T) {
+	findHoldBehindCostlyEntries(t, 1, 100, 3600)
+}
+
+// findHoldBehindCostlyEntries frees a hold's nodes at 20 s, for use after another job of some length.
+func findHoldBehindCostlyEntries(t *testing.T, priority int32, queue int, another float64) {
 	text := "name = 'rig'\n[[cluster]]\nname = 'a'\n[[cluster.nodes]]\nnames = 'g[1-8]'\ncpus = 1\nmemory = '1G'\ngpus = 1\n"
 	for kind := range 40 {
 		text += fmt.Sprintf("[[cluster.nodes]]\nnames = 'k%dn[1-50]'\ncpus = 1\nmemory = '1G'\nfeatures = ['plain', 'k%[1]d']\n", kind)
@@ -121,7 +126,13 @@ func findHoldBehindCostlyEntries(t *testing.T, priority int32) {
 	spec.Pieces[0].Gpus, spec.Priority = 1, priority
 	r.until(1)
 	h := r.hold(spec, 36100)
-	for i := range 1600 {
+	if another > 0 {
+		e := r.add("", "first", &tuttiv1.Piece{Nodes: 8, Gpus: 1}, 0, another, another)
+		r.Remove(e)
+		e.Priority = priority
+		r.Arrive(e, r.Replan)
+	}
+	for i := range 1000 + queue {
 		limit := float64(3000 + random.IntN(77000))
 		e := r.add("", fmt.Sprint("u", i), plain(2+random.Int32N(250)*int32(i/1000)), 0, limit, limit)
 		r.Remove(e)

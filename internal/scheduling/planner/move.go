@@ -12,8 +12,6 @@ const (
 	// deeper only for one that could start now, or is urgent.
 	moveDepth = 4
 	moveWork  = sliceWork / 16
-	// urgentWork leaves most of a slice for holds that could start now, since a copy moves none.
-	urgentWork = sliceWork / 4
 	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
 	longestMoveRest = time.Minute
 	// mostLifts bounds the spans of lower holds that one pass lifts, to see whether higher ones could move.
@@ -124,7 +122,8 @@ func (p *pass) isUrgent(pt *part) bool { return pt.Priority > 0 || p.outranks(pt
 
 // seeksMoves reports whether the pass is within the depth at which holds may move.
 func (p *pass) seeksMoves() bool {
-	near := p.ahead < moveDepth*p.frontWork || p.done() < moveWork || p.urgent > 0 && len(p.trail) < mostDisplacers && p.done() < urgentWork
+	urgent := p.urgent > 0 && len(p.trail) < mostDisplacers && !p.planner.pace.hasty
+	near := p.ahead < moveDepth*p.frontWork || p.done() < moveWork || urgent
 	return p.movable > 0 && near && len(p.cutoffs) == 0
 }
 

@@ -52,6 +52,10 @@ type pace struct {
 	caution []caution
 	retry   uint8
 
+	// hasty is set from when a pass has used its slice up on the way to an urgent hold, until a whole one
+	// has done without that search. A copy moves no hold, so even one that could start now would be missed.
+	hasty bool
+
 	frontier frontier
 
 	// quick is the pass that each batch may use. long is one that goes on from a copy, or nil,
@@ -183,6 +187,12 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 		p.replanIn(max(copyRest, c.patience()))
 	case roomNow:
 		p.replanIn(max(p.Tree.DecayStep(), afterStarts, c.patience()))
+	}
+	if end == outOfWork && pass.urgent > 0 && len(pass.cutoffs) == 0 && !c.hasty {
+		c.hasty = true
+		p.replanIn(copyRest)
+	} else if s.focus == nil {
+		c.hasty = false
 	}
 	cost := time.Duration(work) * workTime
 	if s.focus == nil {
