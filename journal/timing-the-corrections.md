@@ -33,3 +33,8 @@ Small changes have moved these figures as far before, so this shows only that no
 The fixes to order from 706 to 867 took the workflows' wait ratio from 0.90 to 0.95 on that seed, and from 0.91 to 0.89 on seed 1102. On 1101 the ensembles' went from 0.98 to 1.15. Each is one run.
 
 **A fourth set** of the first benchmark, with the fixes up to 1282, on a quiet host. `agree-far` took 14.3, 13.2 and 12.4 ms at 31ba74a, and 19.1, 14.5 and 19.7 at d59fd17. `sustained-far` took 24.5, 24.0 and 31.6, and then 37.4, 35.9 and 37.9.
+
+**A fifth set,** with the fixes up to 1732. `agree-far` took 85.2, 12.3 and 13.0 ms at 31ba74a, and 19.0, 17.0 and 18.7 at 08073dc. `sustained-far` took 23.6, 25.3 and 25.0, and then 37.5, 44.0 and 38.7.
+
+[Confirming starts](bug-1501-room-never-taken-lets-a-job-pass.md) holds backfill back under such a stream, which is 700 times the brief's rate. In 20 s of `agree-far`, 354, 355 and 328 queued jobs started at 8300999, and 197, 247 and 245 at 08073dc.
+Of the workflows, 238, 236 and 231 started, and then 236, 270 and 257. We did not look at how many nodes stood idle.
