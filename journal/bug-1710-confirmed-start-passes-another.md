@@ -18,4 +18,4 @@
 | 1102 | 0.92, 0.88 | 0.46, 0.65 |
 | 1103 | 0.90, 0.87 | 0.95, 0.76 |
 
-With all the later fixes, at 08073dc, the ratio was 1.06 on seed 1101 and 1.00 on 1103, and Basalt lost 0.37 and 0.72 points. Six builds gave from 1.00 to 1.10 on the first seed, so one run says little.
+With all the later fixes, at 08073dc, the ratio was 1.06, 0.85 and 1.00 on those seeds, and Basalt lost 0.37, 0.44 and 0.72 points. Six builds gave from 1.00 to 1.10 on the first seed, so one run says little.

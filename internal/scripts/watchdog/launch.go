@@ -45,7 +45,8 @@ func launch(spec *rows.WatchdogSpec) error {
 	case errors.Is(err, errUnsaved):
 		word = setback(err.Error())
 	case errors.Is(err, errTooLate):
-		word.Outcome = wire.Outcome_OUTCOME_NOT_STARTED
+		// An error would be printed in the job's output, which may by now be a later attempt's.
+		word.Outcome, err = wire.Outcome_OUTCOME_NOT_STARTED, nil
 	case errors.Is(err, syscall.EADDRINUSE):
 		word.Outcome, word.Detail = wire.Outcome_OUTCOME_NOT_STARTED, agent.PortTaken
 	}
