@@ -21,5 +21,5 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | What the corrections cost | [timing the corrections](timing-the-corrections.md) |
 | The code's shape | [folders](folders.md), [splitting the child](splitting-the-child.md), [vocabulary](vocabulary.md) |
 
-Each bug has an entry of its own, named `bug-NUMBER-…`. It says who found it, how it showed, the cause, the fix, what failed on the way, and which test shows it.
+[`bugs/`](bugs/) has an entry for each bug, named `bug-NUMBER-…`. It says who found it, how it showed, the cause, the fix, what failed on the way, and which test shows it.
 Those from 200 on were mostly caused by the fixes of earlier ones. The testers are models.

@@ -37,10 +37,10 @@ These also took 10 minutes each, with the seeds from above, on seven to ten core
 - **D. A cancelled job's charge differed after the restore.** Its agent was cut off until just after the backup, which therefore lacks it.
 - **E. A promise was given up.** A move met an outage, and the workflow was promised its old start again 0.7 s later, as the manual says. The rule does not know of that return.
 - **F. An undercharge.** A cancelled piece ended in an outage, and its agent lost its disk before that was over. It was charged to its last word. The rule allows that only for an attempt that ran again.
-- **G. A workflow ran again 37 s after its machine was declared dead.** It was requeued at once, and promised the first room. That is [a known issue](bug-030-late-rerun-after-dead.md).
-- **H. A window did not name a job.** Its script's machine was frozen, and ran on long afterwards, while the window's nodes had presumably been freed. That would be [a known issue](bug-004-nodes-reused-beside-a-script.md) too.
+- **G. A workflow ran again 37 s after its machine was declared dead.** It was requeued at once, and promised the first room. That is [a known issue](bugs/bug-030-late-rerun-after-dead.md).
+- **H. A window did not name a job.** Its script's machine was frozen, and ran on long afterwards, while the window's nodes had presumably been freed. That would be [a known issue](bugs/bug-004-nodes-reused-beside-a-script.md) too.
 
 We read B to F as right, and as gaps in the rules. We left the rules alone, so these plans can still fail.
 
-The job that was `running` too long ended 0.9 s before its machine froze, and its agent had not told of that. It is of the kind of [bug 1524](bug-1524-machine-hangs-by-steps.md).
+The job that was `running` too long ended 0.9 s before its machine froze, and its agent had not told of that. It is of the kind of [bug 1524](bugs/bug-1524-machine-hangs-by-steps.md).
 The five overcharges were all of real MPI ranks, of both libraries, within one minute in which builds shared the cores. In the second run we watched for ranks that were stuck in the kernel, and there was neither one of those nor an overcharge. So they are still not explained.

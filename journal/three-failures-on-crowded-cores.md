@@ -8,8 +8,8 @@
 | A charge of 12.4 for at least 12.5 | The same job. A grace is charged for at most 5 s, and the judge counts the task's whole life. The charge was right, given a kill in time. |
 | T was not kept | The promise was saved 0.6 s after its T, and its owner cancelled at T + 2.0 s, before the start had been ordered. Answers were then taking 1 to 5 s. |
 
-**The late kill** is most likely [a sweep of every process](bug-573-ends-on-a-crowded-machine.md), which was fixed just after that run. A watchdog then began one if 50 ms had passed since it set about killing, even before its first signal.
-With twelve agents and 40 busy loops on one core, that build killed one task of 36 after 6.7 s, and the present one none late. One in 36 is weak evidence, and the record has no trace of the watchdog. The same trial showed [another bug](bug-1161-late-sigterm-on-a-crowded-machine.md).
+**The late kill** is most likely [a sweep of every process](bugs/bug-573-ends-on-a-crowded-machine.md), which was fixed just after that run. A watchdog then began one if 50 ms had passed since it set about killing, even before its first signal.
+With twelve agents and 40 busy loops on one core, that build killed one task of 36 after 6.7 s, and the present one none late. One in 36 is weak evidence, and the record has no trace of the watchdog. The same trial showed [another bug](bugs/bug-1161-late-sigterm-on-a-crowded-machine.md).
 
 **The missed T** broke no promise that we can show. A start may come up to 5 s after T, nothing ran, and the job was cancelled as asked. The judge allows for a cancel only up to 1 s after T, which is stricter than the promise.
 We left it so: it fails only when a start is already slow.

@@ -16,18 +16,18 @@ The fixes of the `bug-` entries were made with no thought for speed. This checks
 On the quiet host the fixes cost about 3 ms at 400 workflows a second, and 1% of CPU. The second set's host was busy, and grew quieter as it went, so it shows only that nothing has collapsed.
 
 The third set has the fixes up to 894, and counts the workflows that were promised at once. The cost has grown to 3 ms at 60 workflows a second, and 14 ms at 400. We did not find which fix did that.
-In its `agree-far`, the median time from an end to the next start went from 123, 46 and 56 ms to 169, 466 and 125. [Lower jobs now wait for a promised workflow to claim freed nodes](bug-712-hold-misses-freed-room.md), which may be why.
+In its `agree-far`, the median time from an end to the next start went from 123, 46 and 56 ms to 169, 466 and 125. [Lower jobs now wait for a promised workflow to claim freed nodes](bugs/bug-712-hold-misses-freed-room.md), which may be why.
 
 **Waits and utilisation.** One simulated day of Harrowgate, seed 1101, beside the same trace uncoupled. It is one run each.
 
-| | 31ba74a | with one reserved start for a part | and with [idle clusters kept in use](bug-130-waiting-parts-idle-a-cluster.md) |
+| | 31ba74a | with one reserved start for a part | and with [idle clusters kept in use](bugs/bug-130-waiting-parts-idle-a-cluster.md) |
 | --- | --- | --- | --- |
 | workflows' wait ratio | 0.93 | 0.95 | 0.90 |
 | ensembles' | 0.98 | 1.17 | 0.94 |
 | points lost on the four clusters | 0.38, 0.63, 0.21, −0.05 | 0.42, 0.26, 0.54, 0.15 | 0.40, 0.48, 0.43, 0.36 |
 
-The same day was played just before and after the fixes to [drains](bug-275-draining-busy-nodes-idles-a-cluster.md), [moves](bug-276-promise-stays-behind-a-lower-hold.md) and
-[ranges](bug-277-range-displaces-a-hold.md). The workflows' wait ratio went from 0.95 to 0.90, the ensembles' from 1.24 to 0.98, and new ordinary jobs' from 0.91 to 0.92.
+The same day was played just before and after the fixes to [drains](bugs/bug-275-draining-busy-nodes-idles-a-cluster.md), [moves](bugs/bug-276-promise-stays-behind-a-lower-hold.md) and
+[ranges](bugs/bug-277-range-displaces-a-hold.md). The workflows' wait ratio went from 0.95 to 0.90, the ensembles' from 1.24 to 0.98, and new ordinary jobs' from 0.91 to 0.92.
 Small changes have moved these figures as far before, so this shows only that no harm was done.
 
 The fixes to order from 706 to 867 took the workflows' wait ratio from 0.90 to 0.95 on that seed, and from 0.91 to 0.89 on seed 1102. On 1101 the ensembles' went from 0.98 to 1.15. Each is one run.
@@ -36,5 +36,5 @@ The fixes to order from 706 to 867 took the workflows' wait ratio from 0.90 to 0
 
 **A fifth set,** with the fixes up to 1732. `agree-far` took 85.2, 12.3 and 13.0 ms at 31ba74a, and 19.0, 17.0 and 18.7 at 08073dc. `sustained-far` took 23.6, 25.3 and 25.0, and then 37.5, 44.0 and 38.7.
 
-[Confirming starts](bug-1501-room-never-taken-lets-a-job-pass.md) holds backfill back under such a stream, which is 700 times the brief's rate. In 20 s of `agree-far`, 354, 355 and 328 queued jobs started at 8300999, and 197, 247 and 245 at 08073dc.
+[Confirming starts](bugs/bug-1501-room-never-taken-lets-a-job-pass.md) holds backfill back under such a stream, which is 700 times the brief's rate. In 20 s of `agree-far`, 354, 355 and 328 queued jobs started at 8300999, and 197, 247 and 245 at 08073dc.
 Of the workflows, 238, 236 and 231 started, and then 236, 270 and 257. We did not look at how many nodes stood idle.

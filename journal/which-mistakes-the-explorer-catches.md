@@ -19,6 +19,6 @@ We did not replant the bugs. We copied the new seeds into the source of 31ba74a,
 The planted bug "a short booking keeps nothing" had gone unseen, and a sort of its own now catches it. `check/` is unchanged.
 
 **What they found in today's code.** Of about 28,000 seeds with priorities, 10 promised a workflow without end, and in 2 a hold shut out a start that fitted exactly before it. Testers had just found both, as 860 and
-[714](bug-714-hold-shuts-out-a-slipping-start.md). After those fixes the four seeds that we had kept passed, and so did the first 12,000 of the sort. The fix of 714 has since been undone.
+[714](bugs/bug-714-hold-shuts-out-a-slipping-start.md). After those fixes the four seeds that we had kept passed, and so did the first 12,000 of the sort. The fix of 714 has since been undone.
 
 **What failed.** A rule against a hold that outlasts a stalled partner's never failed on 31ba74a, and one against a stale `running` only repeated the audit's. Both were dropped.

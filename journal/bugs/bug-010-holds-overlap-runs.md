@@ -1,6 +1,6 @@
 # Holds seemed to overlap runs by 5 ms
 
-**Found by** the audit of [250,000 agents on many machines](relays.md), whose clocks had been set over round trips of 1 to 3 ms.
+**Found by** the audit of [250,000 agents on many machines](../relays.md), whose clocks had been set over round trips of 1 to 3 ms.
 
 **How it showed.** Nine holds were armed up to 5 ms before their nodes' last runs ended. An earlier run, with clocks tens of milliseconds apart, had 318, of up to 36 ms.
 

@@ -1,6 +1,6 @@
 # Known differences from Slurm
 
-**Found by** comparisons with the real Slurm, by models: see [scripts](slurm-scripts.md) and [assumptions](library-assumptions.md).
+**Found by** comparisons with the real Slurm, by models: see [scripts](../slurm-scripts.md) and [assumptions](../library-assumptions.md).
 
 | Difference | Now |
 | --- | --- |

@@ -1,6 +1,6 @@
 # A job that was cancelled just before a backup lost its charge
 
-**Found by** [the outside check](keeping-the-check.md), as a finished job that differed after a restore, and pinned down by a model tester on real processes.
+**Found by** [the outside check](../keeping-the-check.md), as a finished job that differed after a restore, and pinned down by a model tester on real processes.
 
 **How it showed.** A job and a workflow ran for 6 s, and were cancelled as a backup was taken. After the restore the job was charged for 4 s, and the workflow for nothing.
 A workflow that was simply running lost its whole attempt's charge too.

@@ -4,7 +4,7 @@
 
 **How it shows.** A leader is killed as arming begins, and the workflow is promised again. Nothing starts alone, and nothing is lost.
 
-**Cause.** The new leader has until T + 4 s to hear its agents, arm and pass on the go. In [those runs](transport.md) single batches took 2.6 to 2.8 s, which take milliseconds on a core of their own.
+**Cause.** The new leader has until T + 4 s to hear its agents, arm and pass on the go. In [those runs](../transport.md) single batches took 2.6 to 2.8 s, which take milliseconds on a core of their own.
 
 **Why it stays.** A process that gets no processor is a paused one, so these are several faults at once. No protocol can start work by a deadline if those who must agree do not run before it. To start later would break the
 bound of 5 s, and to start without agreeing would break "together or not at all". We did not look for further savings in a new leader's work.

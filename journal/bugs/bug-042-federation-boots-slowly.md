@@ -1,6 +1,6 @@
 # Agents of many clusters crowded each other out at a boot
 
-**Found by** a model helper's benchmark of [250,000 agents](booting-many-agents.md), of which 13,000 were still down after 150 s.
+**Found by** a model helper's benchmark of [250,000 agents](../booting-many-agents.md), of which 13,000 were still down after 150 s.
 
 **Cause.** Agents that are turned away come back over a round that gives a replica 3,300 tries a second. The round went by their own cluster. Each machine had 20 replicas, so its one link was offered 20 times
 that, and was full of tries that timed out.

@@ -1,6 +1,6 @@
 # Only one kind of answer had a cap on its size
 
-**Found by** a model helper, [checking our assumptions](library-assumptions.md) about Connect.
+**Found by** a model helper, [checking our assumptions](../library-assumptions.md) about Connect.
 
 **How it showed.** A summary has its job's host list, which can take a megabyte. A batch that repeats one key names that job in every result, so 5 kB of request gave 538 MB in the test, and could give 10 GB.
 A listing had no bound but the queue's, and the client would read anything.

@@ -1,6 +1,6 @@
 # The README's build used a Go with known flaws
 
-**Found by** a model helper, [with `govulncheck`](library-assumptions.md#known-flaws-in-what-we-build-with).
+**Found by** a model helper, [with `govulncheck`](../library-assumptions.md#known-flaws-in-what-we-build-with).
 
 **How it showed.** `go install` built with whichever Go 1.26 was there. Before 1.26.10 that has 13 flaws that Tutti can reach, one of which crashes an HTTP/2 server. Only the release script chose its Go.
 

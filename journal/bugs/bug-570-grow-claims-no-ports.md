@@ -2,7 +2,7 @@
 
 **Found by** the full test run. One test's `tutti up` failed with "address already in use", on two of its parent's three ports.
 
-**Cause.** We first suspected a program outside the tests. But the block's [claim](ports.md) pointed to the folder of another test, which grows its site by hand. `init`, `up` and `restore`
+**Cause.** We first suspected a program outside the tests. But the block's [claim](../ports.md) pointed to the folder of another test, which grows its site by hand. `init`, `up` and `restore`
 claim their ports, and `grow` did not. So between `grow` and the new replicas' start, the block looked free.
 
 **Fix.** `grow` claims them before it lets them go.

@@ -1,6 +1,6 @@
 # A folder of the first format had no guard against a gap
 
-**Found by** a model helper, reading Pebble's source for [the chain of writes](library-assumptions.md#a-gap-in-the-middle).
+**Found by** a model helper, reading Pebble's source for [the chain of writes](../library-assumptions.md#a-gap-in-the-middle).
 
 **How it showed.** Pebble can open a damaged folder with its latest writes and without some earlier ones. The chain catches that, but
 format 1 wrote none. Such a folder opened with rows missing, and could lead.

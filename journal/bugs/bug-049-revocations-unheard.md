@@ -10,7 +10,7 @@
 against it. A new user's credential carries the list too, and `backup` reads the folder's. A replica with no list and no data refuses metrics and profiles until a peer has filled it.
 
 **What is left cannot be fixed.** A client with an old credential, which has reached no honest replica since the revocation, sees exactly what it would if there had been none. Only
-certificates that expire could bound that, and they would make every process depend on wall clocks and on an authority that is online. `curl` reads no list. This touches none of the five promises, and [the manual](../docs/security.md) states it. It has no test that is expected to fail.
+certificates that expire could bound that, and they would make every process depend on wall clocks and on an authority that is online. `curl` reads no list. This touches none of the five promises, and [the manual](../../docs/security.md) states it. It has no test that is expected to fail.
 
 **Tests.** `TestAClientSendsNothingToARevokedReplica` and `TestAWhollyNewReplicaServesNothingToTheRevoked`.
 

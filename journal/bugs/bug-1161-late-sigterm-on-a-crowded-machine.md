@@ -1,6 +1,6 @@
 # On a crowded machine, SIGTERM came so late that most of the grace was gone
 
-**Found by** the developers, who are models, in repeating [a late kill](three-failures-on-crowded-cores.md). Twelve agents shared one core with 40 busy loops. Tasks had from 0.3 to 3.6 s between SIGTERM and SIGKILL, where 5 s are due.
+**Found by** the developers, who are models, in repeating [a late kill](../three-failures-on-crowded-cores.md). Twelve agents shared one core with 40 busy loops. Tasks had from 0.3 to 3.6 s between SIGTERM and SIGKILL, where 5 s are due.
 
 **Cause.** The grace counts from the stop, but the signal waited for a list of every process of the machine.
 

@@ -1,6 +1,6 @@
 # Listings took over 2 s
 
-**Found by** the outside check, on [separate machines](separate-machines.md) 40 ms apart.
+**Found by** the outside check, on [separate machines](../separate-machines.md) 40 ms apart.
 
 **How it showed.** Two listings took 2.09 and 2.18 s when every leader was restarted twice in 4 s. No answer was wrong.
 

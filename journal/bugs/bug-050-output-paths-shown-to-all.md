@@ -1,6 +1,6 @@
 # Anyone could read the paths of a started job's output
 
-**Found by** a model, while it wrote [the outside check](independent-check.md).
+**Found by** a model, while it wrote [the outside check](../independent-check.md).
 
 **How it showed.** `tutti show` gave any user the output and error files of anyone's job, and so its folder. `scontrol` and `Details` hid the same paths.
 
