@@ -65,11 +65,8 @@ func HoldLength(limit time.Duration) time.Duration {
 func MoveGain(wait time.Duration) time.Duration { return max(5*time.Second, wait/10) }
 
 // A booking asks for its start with BookingPriority. If it loses its holds it has KeptPriority,
-// so that nothing takes that start.
+// which is above any admin's, so that nothing takes that start.
 const (
 	BookingPriority = 1
-	KeptPriority    = 1<<31 - 1
+	KeptPriority    = 1 << 31
 )
-
-// Ranked returns the priority by which an admin's is planned. None is KeptPriority.
-func Ranked(priority int32) int32 { return min(priority, KeptPriority-1) }

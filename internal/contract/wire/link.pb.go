@@ -720,7 +720,7 @@ type Part struct {
 	Job        uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	User       string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Account    string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
-	Priority   int32                  `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority   int64                  `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
 	Submitted  int64                  `protobuf:"varint,5,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	Begin      int64                  `protobuf:"varint,6,opt,name=begin,proto3" json:"begin,omitempty"`
 	Limit      int64                  `protobuf:"varint,7,opt,name=limit,proto3" json:"limit,omitempty"`
@@ -803,7 +803,7 @@ func (x *Part) GetAccount() string {
 	return ""
 }
 
-func (x *Part) GetPriority() int32 {
+func (x *Part) GetPriority() int64 {
 	if x != nil {
 		return x.Priority
 	}
@@ -1307,7 +1307,7 @@ func (x *Withdraw) GetJob() uint64 {
 type Rank struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Job      uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Priority int32                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority int64                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Attempt is the current one. If it is running, its part has this priority should it wait again.
 	Attempt       uint32 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1351,7 +1351,7 @@ func (x *Rank) GetJob() uint64 {
 	return 0
 }
 
-func (x *Rank) GetPriority() int32 {
+func (x *Rank) GetPriority() int64 {
 	if x != nil {
 		return x.Priority
 	}
@@ -3307,7 +3307,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1a\n" +
-	"\bpriority\x18\x04 \x01(\x05R\bpriority\x12\x1c\n" +
+	"\bpriority\x18\x04 \x01(\x03R\bpriority\x12\x1c\n" +
 	"\tsubmitted\x18\x05 \x01(\x03R\tsubmitted\x12\x14\n" +
 	"\x05begin\x18\x06 \x01(\x03R\x05begin\x12\x14\n" +
 	"\x05limit\x18\a \x01(\x03R\x05limit\x12\x1f\n" +
@@ -3350,7 +3350,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"N\n" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x18\n" +
+	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xda\x02\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +

@@ -511,7 +511,7 @@ func (x *Pass_Need) GetClasses() []int32 {
 type Pass_Entry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Job      uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Priority int32                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority int64                  `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Standing is the usage for each share, at each level of the account tree
 	// from the top, as it will be once the entries before this one have
 	// started. Lower goes first.
@@ -569,7 +569,7 @@ func (x *Pass_Entry) GetJob() uint64 {
 	return 0
 }
 
-func (x *Pass_Entry) GetPriority() int32 {
+func (x *Pass_Entry) GetPriority() int64 {
 	if x != nil {
 		return x.Priority
 	}
@@ -696,7 +696,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\aclasses\x18\x02 \x03(\x05R\aclasses\x1a\xad\x02\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
-	"\bpriority\x18\x02 \x01(\x05R\bpriority\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1a\n" +
 	"\bstanding\x18\x03 \x03(\x01R\bstanding\x12\x14\n" +
 	"\x05owner\x18\x04 \x03(\tR\x05owner\x12\x1c\n" +
 	"\tsubmitted\x18\x05 \x01(\x03R\tsubmitted\x12+\n" +

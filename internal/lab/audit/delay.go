@@ -101,7 +101,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 			return never
 		}
 		for _, other := range front {
-			if other != high && other != low.job && slices.Max(other.priorities(-never, never)) >= high.submit.Priority {
+			if other != high && other != low.job && slices.Max(other.priorities(-never, never)) >= int64(high.submit.Priority) {
 				block(other.longest(nil))
 			}
 		}
@@ -226,8 +226,8 @@ func (h *history) crowdsOut(line *timeline, high *job, low *tenant, at float64) 
 // outranks reports whether high surely ranked above low. Two workflows of one priority may
 // go by an order for the whole site.
 func (h *history) outranks(line *timeline, high, low *job, now float64) bool {
-	if level := slices.Max(low.priorities(-never, never)); high.submit.Priority != level {
-		return high.submit.Priority > level
+	if level := slices.Max(low.priorities(-never, never)); int64(high.submit.Priority) != level {
+		return int64(high.submit.Priority) > level
 	}
 	earlier := high.submit.Replied < low.sent()
 	switch {

@@ -172,21 +172,21 @@ func (j *job) holdSent(after float64) float64 {
 }
 
 // priorities returns those that the job may have had at some moment of [from, until].
-func (j *job) priorities(from, until float64) (possible []int32) {
+func (j *job) priorities(from, until float64) (possible []int64) {
 	replaced := func(since float64) bool {
 		return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
 			return u.Priority != nil && u.Answer == record.OK && u.Sent > since && u.Replied < from
 		})
 	}
 	if !replaced(-never) {
-		possible = append(possible, j.submit.Priority)
+		possible = append(possible, int64(j.submit.Priority))
 	}
 	if j.keepsBooking(until) {
 		possible = append(possible, core.KeptPriority)
 	}
 	for _, u := range j.updates {
 		if u.Priority != nil && u.Sent <= until && (u.Answer == record.Unknown || !replaced(u.Replied)) {
-			possible = append(possible, *u.Priority)
+			possible = append(possible, int64(*u.Priority))
 		}
 	}
 	return possible

@@ -30,7 +30,7 @@ type roll struct {
 // A queue is the jobs that rank in the order of their numbers.
 type queue struct {
 	user, account string
-	priority      int32
+	priority      int64
 }
 
 // An enrolled job has at hand what every sample asks for. Reading it from each
@@ -43,17 +43,17 @@ type enrolled struct {
 	// It is surely an ordinary job in the queue, at its first priority, from joined until left.
 	joined, left float64
 	number       uint64
-	priority     int32
+	priority     int64
 	queue        int
 }
 
 func (r *roll) enrol(j *job) enrolled {
 	s := j.submit
-	q := queue{s.User, s.Account, s.Priority}
+	q := queue{s.User, s.Account, int64(s.Priority)}
 	if _, known := r.queues[q]; !known {
 		r.queues[q] = len(r.queues)
 	}
-	e := enrolled{job: j, overAt: j.over(), usesFrom: never, joined: r.letIn(j), number: s.Job, priority: s.Priority, queue: r.queues[q]}
+	e := enrolled{job: j, overAt: j.over(), usesFrom: never, joined: r.letIn(j), number: s.Job, priority: q.priority, queue: r.queues[q]}
 	if len(j.attempts) > 0 {
 		e.usesFrom = j.attempts[0].firstStart
 	}

@@ -53,8 +53,8 @@ type timeline struct {
 	runs    parade[*tenant]
 	holds   parade[*record.Hold]
 	// queues has the jobs that may be waiting, by the highest priority that each ever had.
-	queues map[int32]*parade[*job]
-	levels []int32 // the highest first
+	queues map[int64]*parade[*job]
+	levels []int64 // the highest first
 	usage  *roll
 	// ending is what lastToEnd returned for endingAt.
 	ending   []*tenant
@@ -101,7 +101,7 @@ func (h *history) newTimelines() (lines map[string]*timeline, starts []*tenant) 
 	}
 	lines = map[string]*timeline{}
 	for cluster := range h.kinds {
-		lines[cluster] = &timeline{cluster: cluster, queues: map[int32]*parade[*job]{}}
+		lines[cluster] = &timeline{cluster: cluster, queues: map[int64]*parade[*job]{}}
 	}
 	for _, j := range h.jobs {
 		if !j.described() || slices.ContainsFunc(j.wants(), func(s share) bool { return lines[s.cluster] == nil }) {

@@ -45,7 +45,7 @@ var bugs = []bug{
 	{"quotes are weighed before the submission is saved", "scheduling/parent/negotiate.go", "w.phase = filing", "w.phase = quoting"},
 	{"a move is committed before it is saved", "scheduling/parent/negotiate.go", "send := p.env.Send", "send := p.env.Advise"},
 	{"an unsaved decision keeps its holds", "scheduling/parent/negotiate.go", "pt.report.GetRevision() == 0", "true"},
-	{"clusters keep the old priority", "scheduling/parent/priority.go", "pt.wire.Priority = core.Ranked(priority)", ""},
+	{"clusters keep the old priority", "scheduling/parent/priority.go", "pt.wire.Priority = int64(priority)", ""},
 	{"a partial start is free", "scheduling/jobspec/summary.go", "return run.GetNodeSeconds()", "return 0"},
 	{"a lost agent's outage is charged", "scheduling/fleet/charge.go", "s.agent.lostAt.Sub(start)", "time.Hour+start.Sub(start)"},
 	{"a new leader forgets what was used", "scheduling/fleet/rows.go", "f.runs[r.ID] = r", "f.runs[r.ID], row.NodeSeconds = r, 0"},

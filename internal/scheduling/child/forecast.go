@@ -51,7 +51,7 @@ func (c *Child) conditions() *conditions {
 // A place is where an entry stands in the queue.
 type place struct {
 	fairshare.Ahead
-	priority int32
+	priority int64
 }
 
 // situationOf is for an entry that the nodes which are up can serve.

@@ -41,7 +41,7 @@ func (j *job) limit() time.Duration { return core.DurationOf(j.spec.Limit) }
 func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	spec := row.Spec
 	j := &job{row: row, spec: spec}
-	j.ID, j.Priority, j.Submitted = row.Id, core.Ranked(spec.Priority), core.Time(row.Submitted)
+	j.ID, j.Priority, j.Submitted = row.Id, int64(spec.Priority), core.Time(row.Submitted)
 	j.Describe(cluster, spec.Pieces, max(core.TimeOf(spec.Begin), core.Time(row.Fence)), j.limit(), j.limit()+core.KillGrace)
 	return j
 }

@@ -68,7 +68,7 @@ func (c host) SetTicket(id uint64, ticket *rows.Ticket) {
 func (c host) SetPriority(id uint64, priority int32) {
 	c.change(c.jobs.get(id), func(j *job) {
 		j.spec = proto.CloneOf(j.spec)
-		j.row.Spec, j.spec.Priority, j.Priority = j.spec, priority, core.Ranked(priority)
+		j.row.Spec, j.spec.Priority, j.Priority = j.spec, priority, int64(priority)
 	})
 }
 

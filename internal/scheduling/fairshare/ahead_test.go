@@ -8,7 +8,7 @@ import (
 func TestAheadAgreesWithAWalk(t *testing.T) {
 	tree := NewTree[int](nil, time.Hour)
 	var items []*Item[int]
-	add := func(user string, count int, length time.Duration, priority int32) {
+	add := func(user string, count int, length time.Duration, priority int64) {
 		for range count {
 			item := &Item[int]{ID: uint64(len(items) + 1), Cost: Cost(1, length), Length: int64(length), Priority: priority, Owner: tree.Member("", user)}
 			item.Enqueue()

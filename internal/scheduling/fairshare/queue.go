@@ -19,7 +19,7 @@ type Item[T any] struct {
 	// Length and Kind let a walk skip the item: see Walk.Keep.
 	Length   int64
 	Kind     int32
-	Priority int32
+	Priority int64
 	// Held puts the item before its owner's others of the same priority, so that they all count its cost.
 	// Deferred says that it will not start for a long time.
 	Held, Deferred bool
@@ -105,8 +105,8 @@ func (item *Item[T]) Queued() bool {
 }
 
 // TopPriority returns the highest priority of any item, or math.MinInt32.
-func (t *Tree[T]) TopPriority() int32 {
-	top := int32(math.MinInt32)
+func (t *Tree[T]) TopPriority() int64 {
+	top := int64(math.MinInt32)
 	for priority := range t.priorities { //nolint:gocritic // a maximum
 		top = max(top, priority)
 	}

@@ -11,7 +11,7 @@ type rank struct {
 	standing  float64
 	submitted core.Time
 	id        uint64
-	priority  int32
+	priority  int64
 }
 
 func (item *Item[T]) rankAt(standing float64) rank {

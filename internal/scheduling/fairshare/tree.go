@@ -20,10 +20,10 @@ type Tree[T any] struct {
 	halfLife  time.Duration
 	decayedAt core.Time
 	// priorities counts the items, and era the walks that have been detached.
-	priorities map[int32]int
+	priorities map[int64]int
 	era        uint64
 	// work is the cost of the items of each priority.
-	work map[int32]int64
+	work map[int64]int64
 }
 
 // noSlot is the slot of a node with no items below it.
@@ -59,8 +59,8 @@ type Node[T any] struct {
 // NewTree returns an empty tree.
 func NewTree[T any](accounts []site.Account, halfLife time.Duration) *Tree[T] {
 	t := &Tree[T]{
-		priorities: map[int32]int{},
-		work:       map[int32]int64{},
+		priorities: map[int64]int{},
+		work:       map[int64]int64{},
 		accounts:   map[string]*Node[T]{},
 		members:    map[[2]string]*Node[T]{},
 		config:     map[string]site.Account{},

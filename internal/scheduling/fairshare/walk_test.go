@@ -80,7 +80,7 @@ func TestWalkMatchesASearchOfTheWholeTree(t *testing.T) {
 		for id := range uint64(60) {
 			owner := tree.Member([]string{"", "climate", "fusion", "teaching", "science"}[r.IntN(5)], string(rune('a'+r.IntN(3))))
 			owner.Spend(float64(r.IntN(2) * r.IntN(50)))
-			it := &item{ID: id, Priority: int32(r.IntN(8) / 7), Submitted: core.Time(r.IntN(20)), Cost: r.Int64N(40), Length: int64(id % 3), Held: r.IntN(9) == 0, Owner: owner}
+			it := &item{ID: id, Priority: r.Int64N(8) / 7, Submitted: core.Time(r.IntN(20)), Cost: r.Int64N(40), Length: int64(id % 3), Held: r.IntN(9) == 0, Owner: owner}
 			it.Enqueue()
 			it.SetDeferred(id%7 == 0)
 			if id%20 == 19 {

@@ -205,7 +205,7 @@ func TestExtremeSituationsGiveOrderedFiniteWaits(t *testing.T) {
 	for job := range uint64(5000) {
 		s := &Situation{
 			Cluster: Cluster{Nodes: pick(1, 250_000), Idle: pick(0, 1), Left: pick(0, 1e15), Use: pick(1e-9, 1)},
-			Nodes:   1, Eligible: 1, Limit: pick(0.001, 1.5e9), LeadTime: pick(0, 2e9), Priority: int32(pick(math.MinInt32, 0, math.MaxInt32)),
+			Nodes:   1, Eligible: 1, Limit: pick(0.001, 1.5e9), LeadTime: pick(0, 2e9), Priority: int64(pick(math.MinInt32, 0, math.MaxInt32)),
 			Ahead: pick(0, 1e19), Own: pick(0, 1e19), Alike: pick(0, 1e19), Rehearsed: pick(NotRehearsed, 0, longestWait),
 		}
 		if likely, latest := w.Model().Waits(s); !(s.LeadTime <= likely && likely <= latest && latest <= longestWait) {

@@ -20,7 +20,7 @@ type Situation struct {
 	Nodes, Eligible, Limit float64
 	// LeadTime is the seconds until its begin time. Its wait counts from then.
 	LeadTime float64
-	Priority int32
+	Priority int64
 	// Part is set for a workflow's part, which also waits for its partners.
 	Part bool
 

@@ -19,7 +19,7 @@ type sentHold struct {
 	nodes  int32
 	pieces []*tuttiv1.Piece
 	// firmness is the priority above which it gives way.
-	firmness int32
+	firmness int64
 	// If kept is set, quotes with a serial above keptAs have already left the hold's nodes
 	// out: it lies within those that were kept for that quote, or was placed before them.
 	kept   bool
@@ -84,7 +84,7 @@ type change struct {
 
 // appendChanges describes the room that b really has: its quote, less the holds
 // that the child did not know of when it quoted, and that would not give way to some priority.
-func (b *bid) appendChanges(changes []change, index int, priority int32) []change {
+func (b *bid) appendChanges(changes []change, index int, priority int64) []change {
 	var room int32
 	for i, from := range b.quote.From {
 		changes = append(changes, change{core.Time(from), index, b.quote.Room[i] - room})

@@ -25,7 +25,7 @@ func (p *Parent) withdraw(l *link, job uint64) {
 }
 
 func (p *Parent) sendRank(w *workflow, pt *part) {
-	rank := &wire.Rank{Job: w.id, Attempt: w.row.Attempt, Priority: core.Ranked(w.spec.Priority)}
+	rank := &wire.Rank{Job: w.id, Attempt: w.row.Attempt, Priority: int64(w.spec.Priority)}
 	p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Rank{Rank: rank}})
 }
 

@@ -57,7 +57,7 @@ func (w *workflow) applyChanges() {
 	w.applyChoice()
 	for _, pt := range w.ways() {
 		pt.wire = proto.CloneOf(pt.wire)
-		pt.wire.Priority = core.Ranked(priority)
+		pt.wire.Priority = int64(priority)
 		if w.row.Limit != 0 {
 			pt.wire.Limit, pt.wire.Limits = int64(w.limit()), nil
 		}

@@ -126,7 +126,7 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.
 				Job:        id,
 				User:       spec.User,
 				Account:    spec.Account,
-				Priority:   core.Ranked(spec.Priority),
+				Priority:   int64(spec.Priority),
 				Submitted:  int64(submitted),
 				Begin:      int64(core.TimeOf(spec.Begin)),
 				AtOnce:     len(pieces) == 1 && !spec.Book,

@@ -105,7 +105,7 @@ func TestKnownAJobTooDeepToConfirmDelaysAHigherOne(t *testing.T) {
 }
 
 func TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan(t *testing.T) {
-	for priority := range int32(2) {
+	for priority := range int64(2) {
 		t.Run(fmt.Sprint("priority ", priority), func(t *testing.T) { findHoldBehindCostlyEntries(t, priority, 600, 0) })
 	}
 }
@@ -115,7 +115,7 @@ func TestAnUrgentHoldIsLookedForWithAllOfASlice(t *testing.T) {
 }
 
 // findHoldBehindCostlyEntries frees a hold's nodes at 20 s, for use after another job of some length.
-func findHoldBehindCostlyEntries(t *testing.T, priority int32, queue int, another float64) {
+func findHoldBehindCostlyEntries(t *testing.T, priority int64, queue int, another float64) {
 	text := "name = 'rig'\n[[cluster]]\nname = 'a'\n[[cluster.nodes]]\nnames = 'g[1-8]'\ncpus = 1\nmemory = '1G'\ngpus = 1\n"
 	for kind := range 40 {
 		text += fmt.Sprintf("[[cluster.nodes]]\nnames = 'k%dn[1-50]'\ncpus = 1\nmemory = '1G'\nfeatures = ['plain', 'k%[1]d']\n", kind)

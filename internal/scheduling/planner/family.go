@@ -18,7 +18,7 @@ type index struct {
 	active []*family
 	others []other
 	// priorities counts the entries of each priority that have no hold, and could displace one.
-	priorities map[int32]int
+	priorities map[int64]int
 	key        []byte
 }
 
@@ -113,8 +113,8 @@ func (x *index) count(e *Entry) {
 }
 
 // topPriority returns the highest of the priorities.
-func (x *index) topPriority() int32 {
-	top := int32(math.MinInt32)
+func (x *index) topPriority() int64 {
+	top := int64(math.MinInt32)
 	for priority := range x.priorities { //nolint:gocritic // a maximum
 		top = max(top, priority)
 	}

@@ -40,9 +40,9 @@ type holds struct {
 	placed, covered, armed []*Hold
 	fallbacks              []fallback
 	// No hold has a priority below floor, if it is placed or has a fallback.
-	floor int32
+	floor int64
 	// No placed hold that may move has a priority above ceiling.
-	ceiling int32
+	ceiling int64
 	// No hold may hope from hopeUntil on.
 	hopeUntil int64
 	rousing   rousing

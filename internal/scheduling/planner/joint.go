@@ -54,7 +54,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 type waiter struct {
 	*Entry
 	from  int64
-	clout int32
+	clout int64
 	// slipsUntil is the part's, if the plan has it.
 	slipsUntil int64
 }

@@ -20,7 +20,7 @@ type obstacle struct {
 	hold *Hold
 	kind obstacleKind
 	// It gives way to any entry above priority.
-	priority int32
+	priority int64
 	spans    []Span
 	// claim is the hold's committed one, or nil while the parent is deciding on another.
 	claim *Claim
@@ -36,10 +36,10 @@ const (
 )
 
 // neverYields is the priority of a booking's claim, and of an armed hold's spares.
-const neverYields = math.MaxInt32
+const neverYields = core.KeptPriority
 
 // firmness is the priority above which a hold's claims give way.
-func (h *Hold) firmness() int32 {
+func (h *Hold) firmness() int64 {
 	if h.Row.Part.Booked {
 		return neverYields
 	}
@@ -47,12 +47,12 @@ func (h *Hold) firmness() int32 {
 }
 
 // obstaclesFor lists all that padded has beyond running, or nothing if it is known that none of it is below a priority.
-func (p *Planner) obstaclesFor(clout int32) (list []obstacle) {
+func (p *Planner) obstaclesFor(clout int64) (list []obstacle) {
 	if clout <= p.holds.floor {
 		return nil
 	}
 	p.holds.floor, p.holds.ceiling = neverYields, math.MinInt32
-	add := func(h *Hold, kind obstacleKind, priority int32, spans []Span) {
+	add := func(h *Hold, kind obstacleKind, priority int64, spans []Span) {
 		o := obstacle{hold: h, kind: kind, priority: priority, spans: spans}
 		if h.Row.Tentative == nil {
 			o.claim = h.Row.Committed
@@ -77,7 +77,7 @@ func (p *Planner) obstaclesFor(clout int32) (list []obstacle) {
 }
 
 // topClout returns the most that any entry has. A part that has a hold has some only for a move.
-func (p *Planner) topClout() int32 {
+func (p *Planner) topClout() int64 {
 	top := max(p.index.topPriority(), p.holds.ceiling)
 	for _, pt := range p.parts.asks {
 		top = max(top, pt.clout())
@@ -87,17 +87,17 @@ func (p *Planner) topClout() int32 {
 
 // cloutOf returns the priority below which obstacles give way to an entry that has some priority. None
 // does to a booking that may yet be refused.
-func cloutOf(e *Entry, priority int32) int32 {
+func cloutOf(e *Entry, priority int64) int64 {
 	if e.part != nil && e.part.spec.Booked && priority != core.KeptPriority {
 		return math.MinInt32
 	}
 	return priority
 }
 
-func (e *Entry) clout() int32 { return cloutOf(e, e.Priority) }
+func (e *Entry) clout() int64 { return cloutOf(e, e.Priority) }
 
 // below returns the obstacles under a priority that have nodes at some time in [from, until).
-func below(obstacles []obstacle, clout int32, from, until int64) (lower []*obstacle) {
+func below(obstacles []obstacle, clout int64, from, until int64) (lower []*obstacle) {
 	overlaps := func(s Span) bool { return s.From < until && from < s.Until }
 	for i := range obstacles {
 		if o := &obstacles[i]; o.priority < clout && slices.ContainsFunc(o.spans, overlaps) {
@@ -166,7 +166,7 @@ func (s *sweep) jointOverLower(w waiter) (span Span, way []*obstacle) {
 }
 
 // outranks reports whether some obstacle may be below a priority.
-func (s *sweep) outranks(clout int32) bool { return len(s.obstacles) > 0 && clout > s.floor }
+func (s *sweep) outranks(clout int64) bool { return len(s.obstacles) > 0 && clout > s.floor }
 
 // without runs look while some spans are off the line.
 func (s *sweep) without(spans []Span, look func()) {
@@ -179,7 +179,7 @@ func (s *sweep) without(spans []Span, look func()) {
 }
 
 // lowerThan returns all that would give way to an entry with some clout.
-func (s *sweep) lowerThan(clout int32) []Span {
+func (s *sweep) lowerThan(clout int64) []Span {
 	if !s.outranks(clout) {
 		return nil
 	}

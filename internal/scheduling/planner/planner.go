@@ -95,7 +95,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 	p.Queue = &Queue{
 		Tree:    fairshare.NewTree[*Entry](s.Accounts, s.Policy.HalfLife),
 		cluster: cluster, planner: p,
-		index: index{families: map[string]*family{}, priorities: map[int32]int{}},
+		index: index{families: map[string]*family{}, priorities: map[int64]int{}},
 	}
 	return p
 }

@@ -27,7 +27,7 @@ type sweep struct {
 	lineUp lineUp
 	// obstacles may be nil if none gives way to any entry, and none is below floor.
 	obstacles []obstacle
-	floor     int32
+	floor     int64
 	// lots and capacity are the planner's.
 	lots     plan.Lots
 	capacity []int32

@@ -57,7 +57,7 @@ func (p *Planner) AwaitsTrial() bool {
 // A plaintiff is an entry, as it was when the trial opened.
 type plaintiff struct {
 	waiter
-	priority int32
+	priority int64
 	// An ordinary job displaces at its earliest start, wherever the job lives. Any other entry does at its joint start, if at all.
 	isJob bool
 	// displacesAt is when it may begin to, or plan.Never.
