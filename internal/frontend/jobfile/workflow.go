@@ -77,6 +77,7 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 			refuseKeys(other, []string{"or"}, "belongs to the piece: give each alternative a [[piece.or]] table")
 			piece.Or = append(piece.Or, readPiece(other, base))
 		}
+		PassOnSettings(piece)
 		spec.Pieces = append(spec.Pieces, piece)
 	}
 	if len(spec.Pieces) == 0 {

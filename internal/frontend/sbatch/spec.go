@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/frontend/jobfile"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/units"
 )
@@ -120,14 +121,7 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 	spec.Pieces = r.Pieces
 	if len(r.Pieces) > 0 {
 		script.Env, script.Warning = exported, warnings[0]
-		r.warn("", "--piece replaces what the script says about clusters, nodes, tasks, memory and GPUs")
-		for _, piece := range spec.Pieces {
-			r.lookFor(piece.Cluster)
-			if !slices.Contains(r.Site.Clusters, piece.Cluster) {
-				r.fail("", "unknown cluster %.40q", piece.Cluster)
-			}
-			piece.Script = cmp.Or(piece.Script, proto.CloneOf(script))
-		}
+		r.fillPieces(script)
 		return
 	}
 	placements := make([][]placement, len(parts))
@@ -165,6 +159,25 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 		}
 		piece.Script.Env, piece.Script.Hetjob = slices.Concat(exported, variables[i], groups), len(parts) > 1
 		piece.Script.Warning = warnings[i]
+	}
+}
+
+// fillPieces gives the script to those of the request's own pieces that have none.
+func (r *reader) fillPieces(script *tuttiv1.Script) {
+	r.warn("", "--piece replaces what the script says about clusters, nodes, tasks, memory and GPUs")
+	for _, piece := range r.Pieces {
+		r.lookFor(piece.Cluster)
+		if !slices.Contains(r.Site.Clusters, piece.Cluster) {
+			r.fail("", "unknown cluster %.40q", piece.Cluster)
+		}
+		if piece.Script != nil {
+			continue
+		}
+		if slices.ContainsFunc(piece.Or, func(other *tuttiv1.Piece) bool { return HasDirectives(other.Script.GetText()) }) {
+			r.warn("", "the #SBATCH lines of an alternative's own script are not read")
+		}
+		piece.Script = proto.CloneOf(script)
+		jobfile.PassOnSettings(piece)
 	}
 }
 
