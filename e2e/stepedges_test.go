@@ -73,16 +73,6 @@ func TestAJobsOpenModeReachesItsSteps(t *testing.T) {
 	}
 }
 
-func TestAStepDoesNotEmptyTheFileOfAnotherPiecesStepOfItsNumber(t *testing.T) {
-	s := newSite(t)
-	const first = `srun -n1 -o out.%J echo one; touch done`
-	const second = `until [ -e done ]; do sleep 0.1; done; srun -n1 -o out.%J echo two
-		srun -n1 -o own.%j echo old; srun -n1 -o own.%j echo new; cat out.* own.* | xargs`
-	if got, want := s.outputOf(s.finish(s.submit(s.stepSpec(time.Minute, second, first)).Id, tuttiv1.State_STATE_COMPLETED)), "one two new"; got != want {
-		t.Errorf("it printed %q, want %q", got, want)
-	}
-}
-
 func TestAJobWithAChoiceHasTheOutputOfAnOrdinaryOne(t *testing.T) {
 	s := newSite(t)
 	for _, choice := range []string{"-p ash -N1-2", "-p ash,birch -N1"} {

@@ -66,7 +66,7 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.StringArrayVar(&f.pieces, "piece", nil, "one `piece` of a workflow, as corvid:64[,gpus=4][,script=FILE][,or=fenwick:128]...; repeat it")
 	set.StringVar(&f.command, "command", "", "shell `commands` to run, in place of a script")
 	set.StringVarP(&f.job.Name, "name", "J", "", "the job's `name` (default: that of its file)")
-	set.StringVarP(&f.output, "output", "o", "", "the `file` for the script's output")
+	set.StringVarP(&f.output, "output", "o", "", "the `file` for the script's output, in which %j is the job's id")
 	set.StringVarP(&f.folder, "chdir", "D", "", "the `folder` to run in (default: the current one)")
 	set.StringArrayVar(&f.env, "env", nil, "set `NAME=value` for the script; may be repeated")
 	set.BoolVar(&f.cleanEnv, "clean-env", false, "do not pass your own variables and resource limits to the script")
@@ -260,8 +260,7 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 				script.Dir = folder
 			}
 			script.Output, script.Warning = cmp.Or(f.output, script.Output), cmp.Or(f.warning, script.Warning)
-			// Otherwise every task would write to the same file.
-			script.Patterns = script.Patterns || spec.Array != nil
+			script.Patterns = script.Patterns || spec.Array != nil || strings.Contains(script.Output, "%")
 			script.Env = append(script.Env, f.env...)
 		}
 	}

@@ -92,6 +92,8 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 		if err := cmp.Or(line.readJobVariables(env, group.Nodes()), line.inherit(env), line.serveLauncher(group), line.checkWireUp()); err != nil {
 			return badInput, err
 		}
+		least, most := group.NodeCPUs()
+		line.fill(env, least, most)
 		parts = append(parts, line.part(job, group))
 	}
 	return job.Run(parts...)

@@ -133,8 +133,8 @@ func (w *words) readModes() (err error) {
 	if !slices.Contains(sbatch.Orders, order) {
 		return fmt.Errorf("--distribution=%.40q cannot be honoured: give block or cyclic", w.distribution)
 	}
-	w.Append = w.openMode == "append"
-	if !slices.Contains([]string{"", "append", "truncate"}, w.openMode) {
+	w.OpenMode = step.OpenMode(w.openMode)
+	if !slices.Contains([]step.OpenMode{"", step.Append, step.Truncate}, w.OpenMode) {
 		return fmt.Errorf("--open-mode=%.40q is neither append nor truncate", w.openMode)
 	}
 	if strings.Contains(strings.ToLower(w.distribution), ",pack") {
@@ -180,4 +180,16 @@ func (w *words) inherit(env []string) error {
 	}
 	w.Cyclic = order == "cyclic"
 	return w.inheritGPUs(env)
+}
+
+// fill gives a step that has a size for its tasks, and no number, as many as fit in the job's CPUs. Those
+// are whole nodes, of least to most CPUs, unless the job asked for one task's worth of each.
+func (w *words) fill(env []string, least, most int) {
+	if w.Tasks+w.PerNode > 0 || w.CPUsPerTask == 0 {
+		return
+	}
+	w.PerNode = max(1, cmp.Or(jobenv.Count(env, "SLURM_CPUS_PER_TASK"), least)/w.CPUsPerTask)
+	if room := most / w.CPUsPerTask; room > w.PerNode && w.flags.Changed("cpus-per-task") {
+		w.warn(fmt.Sprintf("no number of tasks is given, so each node gets %d, where Slurm starts up to %d on a whole node; give --ntasks", w.PerNode, room))
+	}
 }

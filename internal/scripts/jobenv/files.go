@@ -29,6 +29,8 @@ type Place struct {
 	// Rank is the task's number in its step, and NodeID that of its Node.
 	Rank, NodeID int
 	Node         string
+	// Group is the het group, or 0 in any other job.
+	Group int
 }
 
 // PlaceOfScript returns the place of the script itself.
@@ -67,17 +69,17 @@ func FileName(pattern string, order *wire.StartShare, at Place) string {
 		width, _ := strconv.Atoi(field[1 : len(field)-1]) // No digits give 0, and too many the largest number.
 		digits := strconv.FormatUint(numbers[letter], 10)
 		digits = strings.Repeat("0", max(0, min(width, widestPadding)-len(digits))) + digits
-		if letter == 'J' && at.Step >= 0 {
+		switch {
+		case letter == 'J' && at.Step >= 0:
 			digits += "." + strconv.Itoa(at.Step)
+		case letter == 'j' || letter == 'A':
+			digits += groupSuffix(at.Group)
 		}
 		return digits
 	})
 }
 
-var (
-	jobField  = regexp.MustCompile(`%\d*[jJA]`)
-	stepField = regexp.MustCompile(`%\d*[Js]`)
-)
+var jobField = regexp.MustCompile(`%\d*[jJA]`)
 
 // Pieces returns how many an order's workflow has, or at most 1 for an ordinary job.
 func Pieces(order *wire.StartShare) int {
@@ -89,10 +91,9 @@ func HasPartnerScripts(order *wire.StartShare) bool {
 	return Pieces(order) > 1 && !order.Task.Script.GetHetjob()
 }
 
-// NamesOneStep reports whether a pattern has both the job and the step, so that in Slurm no other step has its files.
-func NamesOneStep(pattern string) bool {
-	fields := strings.ReplaceAll(pattern, "%%", "")
-	return !strings.Contains(pattern, `\`) && jobField.MatchString(fields) && stepField.MatchString(fields)
+// NamesTheJob reports whether a pattern has the job's id, so that no other job has its files.
+func NamesTheJob(pattern string) bool {
+	return !strings.Contains(pattern, `\`) && jobField.MatchString(strings.ReplaceAll(pattern, "%%", ""))
 }
 
 // ExpectedName is FileName for the script of a job that has not started, and so has no node.

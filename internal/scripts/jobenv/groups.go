@@ -29,7 +29,7 @@ func ofGroups(order *wire.StartShare, given []string) []string {
 		}
 	}
 	for group, size := range task.Sizes {
-		add(group, fmt.Sprint("SLURM_JOB_NUM_NODES=", size), "SLURM_JOB_ID="+groupID(order.Job, group))
+		add(group, fmt.Sprint("SLURM_JOB_NUM_NODES=", size), fmt.Sprint("SLURM_JOB_ID=", order.Job, groupSuffix(group)))
 		if Value(given, fmt.Sprint("SLURM_JOB_NAME", groupMark, group)) == "" {
 			add(group, "SLURM_JOB_NAME="+task.Name)
 		}
@@ -44,12 +44,12 @@ func ofGroups(order *wire.StartShare, given []string) []string {
 	return env
 }
 
-// groupID names a piece to Slurm's commands. As in Slurm, only the first has the id of the whole job.
-func groupID(job uint64, group int) string {
+// groupSuffix makes a piece's id of its job's. As in Slurm, only the first has the id of the whole job.
+func groupSuffix(group int) string {
 	if group == 0 {
-		return fmt.Sprint(job)
+		return ""
 	}
-	return fmt.Sprint(job, "+", group)
+	return fmt.Sprint("+", group)
 }
 
 // packNames repeats what an environment says of groups, under the older names that Slurm still sets.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -37,6 +38,11 @@ func (g *Group) CPUs() (total int) {
 	return total
 }
 
+// NodeCPUs returns how many the group's smallest node has, and its largest.
+func (g *Group) NodeCPUs() (least, most int) {
+	return int(slices.Min(g.layout.Roster.Cpus)), int(slices.Max(g.layout.Roster.Cpus))
+}
+
 // Piece returns the index of the group's piece, and how many pieces its script can
 // reach: all from the first piece of a hetjob, and otherwise none.
 func (g *Group) Piece() (piece, reachable int) {
@@ -45,6 +51,13 @@ func (g *Group) Piece() (piece, reachable int) {
 		reachable = len(task.Sizes)
 	}
 	return int(task.Piece), reachable
+}
+
+func (g *Group) hetGroup() int {
+	if task := g.layout.Order.Task; task.Script.GetHetjob() {
+		return int(task.Piece)
+	}
+	return 0
 }
 
 // Reach returns one of the job's groups, once all its nodes have started. Its error is for GiveUp.

@@ -124,7 +124,7 @@ func (j *Job) place(p *Part, firstRank, firstNode int) ([]*task, int, error) {
 	}
 	var tasks []*task
 	for id, node := range slices.Sorted(slices.Values(grant.Nodes)) {
-		place, siblings := jobenv.Place{NodeID: firstNode + id, Node: p.names[node]}, new([]string)
+		place, siblings := jobenv.Place{NodeID: firstNode + id, Node: p.names[node], Group: p.hetGroup()}, new([]string)
 		for local := range int(counts[turnOf[node]]) {
 			tasks = append(tasks, &task{Place: place, node: node, local: local, siblings: siblings, part: p, gpus: gpus[turnOf[node]]})
 		}

@@ -29,8 +29,9 @@ type Request struct {
 	SharedDir string
 	Shape
 	// Input is "all", "none", a rank or a file. Output and Error are patterns or "none".
-	Input, Output, Error      string
-	Append, Label, Unbuffered bool
+	Input, Output, Error string
+	OpenMode             OpenMode
+	Label, Unbuffered    bool
 	// KillOnBadExit stops the other tasks once one has failed.
 	KillOnBadExit bool
 	Limit         time.Duration

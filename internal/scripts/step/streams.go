@@ -102,9 +102,7 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 		if isTasks(pattern) {
 			defer syscall.Umask(syscall.Umask(int(t.part.umask())))
 		}
-		// Each script of a workflow numbers its steps from 0, so such a name may be a partner's too.
-		shared := jobenv.HasPartnerScripts(j.own.layout.Order) && jobenv.NamesOneStep(pattern)
-		file, err := jobenv.OpenOutput(name, t.part.Append || shared, true)
+		file, err := jobenv.OpenOutput(name, j.adds(t.part.OpenMode, pattern), true)
 		if err == nil {
 			sinks[name] = newSink(file)
 		}
@@ -119,6 +117,21 @@ func (j *Job) openStreams(parts []*Part, tasks []*task) (*streams, error) {
 		s.outputs, s.errors = append(s.outputs, output), append(s.errors, errors)
 	}
 	return s, nil
+}
+
+// An OpenMode says what becomes of that which a step's files already hold. It may be left empty.
+type OpenMode string
+
+// These are the values of --open-mode.
+const (
+	Append   OpenMode = "append"
+	Truncate OpenMode = "truncate"
+)
+
+// adds reports whether a file keeps what it holds. The scripts of a workflow have one id, so
+// a name that is meant to be the script's alone may be a partner's too.
+func (j *Job) adds(mode OpenMode, pattern string) bool {
+	return mode == Append || mode != Truncate && jobenv.HasPartnerScripts(j.own.layout.Order) && jobenv.NamesTheJob(pattern)
 }
 
 // isCallers reports whether a name stands for the caller's own stream.
