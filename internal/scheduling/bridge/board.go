@@ -77,7 +77,7 @@ func (b *board) gaps(n int, visit func(span)) {
 	if b.nodes[n].Down || b.nodes[n].Drained {
 		return
 	}
-	free := b.now
+	free := max(b.now, b.nodes[n].Blocked)
 	for _, s := range b.taken[n] {
 		if s.from > free {
 			visit(span{free, s.from})

@@ -6,9 +6,12 @@ import (
 	"tutti/api/tuttiv1"
 )
 
-// busy reports, for each node, whether a job is on it.
+// busy reports, for each node, whether a job is on it or blocks it.
 func (v *view) busy() []bool {
 	busy := make([]bool, len(v.Nodes))
+	for n, node := range v.Nodes {
+		busy[n] = node.Blocked != 0
+	}
 	for _, j := range v.Jobs {
 		for _, n := range j.Nodes {
 			busy[n] = busy[n] || j.State == Running || j.State == Completing

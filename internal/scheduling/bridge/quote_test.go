@@ -141,3 +141,10 @@ func TestNoStartIsOfferedInsideARepeatThatIsNotYetListed(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockedNodeIsPromisedOnlyForWhenItsBlockerMustHaveEnded(t *testing.T) {
+	r := newRig(t)
+	r.slurm.state.Nodes[3].Blocked = at(600)
+	r.until(11)
+	r.wantQuote(partOf(1000, 4), true, 600+75)
+}

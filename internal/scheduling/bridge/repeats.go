@@ -1,9 +1,12 @@
 package bridge
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/text/units"
 )
 
 // A scan lists a repeating reservation for a week, which is as far as Slurm itself looks. That serves to foresee
@@ -12,10 +15,23 @@ import (
 // foreseenRepeats is as many as a quote has steps for.
 const foreseenRepeats = maxSteps / 2
 
+// Later returns a reservation's times, moved on as Slurm does. Days are those of the calendar, whatever their hours.
+func (r *Reservation) Later(by time.Duration) (from, until core.Time) {
+	if by%units.Day != 0 {
+		return r.From.Add(by), r.Until.Add(by)
+	}
+	move := func(t core.Time) core.Time {
+		return core.Time(time.Unix(0, int64(t)).In(cmp.Or(r.Zone, time.UTC)).AddDate(0, 0, int(by/units.Day)).UnixNano())
+	}
+	return move(r.From), move(r.Until)
+}
+
 // repeatAfter returns the first repeat that ends after some time.
-func (r *Reservation) repeatAfter(t core.Time) span {
-	by := r.Every * (max(0, t.Sub(r.Until))/r.Every + 1) //nolint:durationcheck // The second is a count.
-	return span{r.From.Add(by), r.Until.Add(by)}
+func (r *Reservation) repeatAfter(t core.Time) (next span) {
+	for by := max(r.Every, t.Sub(r.Until).Truncate(r.Every)); next.until <= t; by += r.Every {
+		next.from, next.until = r.Later(by)
+	}
+	return next
 }
 
 // withRepeats returns a board that has the first repeats from some time on. Their nodes are never free after those.

@@ -48,7 +48,7 @@ func (b *Bridge) status() *tuttiv1.StatusResponse {
 	}
 	if b.fresh() {
 		b.view.count(status)
-		status.Warnings = slices.Clone(b.view.Obstacles)
+		status.Warnings = slices.Concat(b.view.Obstacles, b.view.Warnings)
 	} else {
 		status.Warnings = []string{b.obstacle()}
 	}

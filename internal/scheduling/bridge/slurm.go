@@ -54,6 +54,8 @@ type Scan struct {
 	Reservations []Reservation
 	// Islands, if there are any, are sets of nodes that no switch joins. No job spans two, and one on a node of none has only that.
 	Islands [][]int32
+	// Warnings name the states that the bridge does not know, and say what it does about them.
+	Warnings []string
 }
 
 // Settings are those of Slurm's that a bridge goes by.
@@ -89,6 +91,8 @@ type Node struct {
 	Reason        string
 	// Unheard marks a Down node that Slurm has yet to ask. Every idle one is, just after the controller starts.
 	Unheard bool
+	// Blocked, unless it is zero, is until when a job that runs elsewhere may keep this idle node from all others.
+	Blocked core.Time
 }
 
 // A JobState is where a Slurm job is in its life.
@@ -162,6 +166,8 @@ type Reservation struct {
 	Pause time.Duration
 	// Every is set on the last cycle that is listed of such a one. Each of those comes again after so long, for ever.
 	Every time.Duration
+	// Zone is that of the calendar by which it repeats.
+	Zone *time.Location
 	// Names is a host list. It takes the place of Nodes in a reservation that is to be made.
 	Names string
 	// Overlap lets it be made beside another. Slurm then checks it only against running jobs.

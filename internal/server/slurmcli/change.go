@@ -115,25 +115,6 @@ func (c *Client) Submit(s bridge.Submission) error {
 	return err
 }
 
-// checkAdmission returns a refusal if the partition is closed to a job's account or QOS. Slurm takes such a job, and
-// keeps that reason on show only if it is held. One that is left behind has a label that nobody wants.
-func (c *Client) checkAdmission(config *config, label string, job command) error {
-	if !config.selective {
-		return nil
-	}
-	job.args = slices.Concat(job.args, []string{"--hold", "--job-name=" + c.prefix + label + "-trial"})
-	id, err := c.submit(job)
-	if err != nil {
-		return nil //nolint:nilerr // The job itself will be told the same.
-	}
-	reason, err := c.ask("squeue", "--noheader", "--all", fmt.Sprint("--jobs=", id), "--format=%r")
-	_ = c.tell("scancel", "--name="+c.prefix+label+"-trial", fmt.Sprint(id)) // The next scan would find it.
-	if strings.Contains(reason, "not permitted to use this partition") {
-		return bridge.Refusal("Slurm says: " + strings.ToValidUTF8(strings.TrimSpace(reason), "?"))
-	}
-	return err
-}
-
 // memoryFor returns the option that gives a job all the memory that it may have on the nodes of a host list.
 func (c *Client) memoryFor(list string, asked int64) (string, error) {
 	config, err := c.readConfig()

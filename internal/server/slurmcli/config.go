@@ -19,14 +19,6 @@ const (
 	configLife = 30 * time.Second
 	// maxSkew is how far the controller's clock may be from the bridge's.
 	maxSkew = 5 * time.Second
-
-	// Slurm looks for jobs that have passed their limits every limitCheck.
-	limitCheck = 30 * time.Second
-	// Its settings do not say how long a prolog or an epilog takes, so scriptTime is allowed for one.
-	scriptTime = 15 * time.Second
-	// deferTime is allowed if jobs start only in periodic passes, and gateTime for the pilot.
-	deferTime = 15 * time.Second
-	gateTime  = 12 * time.Second
 )
 
 // config is what has been read of Slurm's settings.
@@ -45,11 +37,14 @@ type config struct {
 	memory memoryCap
 	// overheads has those of the nodes that have any, by name.
 	overheads map[string]overhead
-	// hasTree is set if Slurm keeps each job below one switch, and trees then has the host lists of the topmost.
-	hasTree bool
-	trees   []string
-	// selective is set if the partition takes only some accounts or QOSes, and killsForMemory if Slurm kills a step that uses too much.
-	selective, killsForMemory bool
+	// topology names the partition's own, or is "". Switches bind no job if they are optional.
+	topology         string
+	optionalSwitches bool
+	// trees has the host lists of the topmost switches, or of the blocks.
+	trees []string
+	admission
+	// killsForMemory is set if Slurm kills a step that uses too much.
+	killsForMemory bool
 	// excluded has the nodes that pending jobs rule out, by their numbers. The scan's form of squeue has no field for them.
 	excluded record
 }
@@ -82,13 +77,12 @@ func (c *Client) readConfig() (*config, error) {
 	read := c.parseConfig(settings, partitions, began, answered)
 	read.overheads, read.excluded = readOverheads(nodes), pairs(excluded)
 	read.checkCPUs(nodes)
-	if read.hasTree {
-		switches, err := c.ask("scontrol", "show", "topology")
-		if err != nil {
-			return nil, err
-		}
-		read.trees = readTrees(switches)
+	// The settings do not show a topology that comes from topology.yaml.
+	topology, err := c.ask("scontrol", strings.Fields("show topology "+read.topology)...)
+	if err != nil {
+		return nil, err
 	}
+	read.takeTopology(topology)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known != nil && known.booted != read.booted {
@@ -122,7 +116,8 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	if overTime := partition["OverTimeLimit"]; overTime != "" && overTime != "NONE" {
 		all["OverTimeLimit"] = overTime
 	}
-	tuning := pairs(strings.ReplaceAll(strings.ReplaceAll(all.text("SchedulerParameters")+",", "defer,", "defer=1,"), ",", " "))
+	all["ResumeTimeout"] = fmt.Sprint(resumeTimeout(all, partition, partitions))
+	tuning := readTuning(all.text("SchedulerParameters"))
 	read := &config{at: answered, booted: all["BOOT_TIME"], partition: partition["PartitionName"], partitions: nodes, Settings: bridge.Settings{
 		Cycle:    cmp.Or(tuning.seconds("bf_interval"), 30*time.Second),
 		MaxLimit: partition.limit("MaxTime"), MinNodes: int(partition.number("MinNodes")), MaxNodes: int(partition.number("MaxNodes")),
@@ -134,10 +129,8 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	if strings.HasPrefix(all["SelectType"], "select/cons_") {
 		read.MaxCPUs = int(partition.number("MaxCPUsPerNode"))
 	}
-	read.hasTree = all["TopologyPlugin"] == "topology/tree" && !strings.Contains(strings.ToLower(all["TopologyParam"]), "topooptional")
-	read.selective = slices.ContainsFunc([]string{"AllowAccounts", "DenyAccounts", "AllowQos", "DenyQos"}, func(name string) bool {
-		return partition.text(name) != "" && partition[name] != "ALL"
-	})
+	read.topology, read.optionalSwitches = partition.text("Topology"), strings.Contains(strings.ToLower(all["TopologyParam"]), "topooptional")
+	read.admission = readAdmission(all, partition)
 	read.killsForMemory = strings.Contains(strings.ToLower(all["JobAcctGatherParams"]), "overmemorykill")
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
@@ -178,30 +171,15 @@ func (c *config) checkCPUs(nodes string) {
 		}
 	}
 	if cpus != nil && slices.Min(cpus) > int64(c.MaxCPUs) {
-		why := fmt.Sprintf("Slurm's partition %s has MaxCPUsPerNode=%d, and pieces have whole nodes, of at least %d CPUs: give the bridge a partition without it",
+		c.refuse("Slurm's partition %s has MaxCPUsPerNode=%d, and pieces have whole nodes, of at least %d CPUs: give the bridge a partition without it",
 			c.partition, c.MaxCPUs, slices.Min(cpus))
-		c.Obstacles, c.unusable = append(c.Obstacles, why), append(slices.Clone(c.unusable), why)
 	}
 }
 
-// leadTime adds up what comes between one job's limit and the next job's being at its gate.
-func leadTime(all, tuning record) (overrun, leadTime time.Duration) {
-	overrun = limitCheck + all.seconds("KillWait") + time.Duration(all.number("OverTimeLimit"))*time.Minute
-	if all.text("Epilog") != "" || all.text("Epilog[0]") != "" {
-		overrun += scriptTime
-	}
-	leadTime = overrun + max(3*time.Second, tuning.seconds("batch_sched_delay")) + gateTime
-	if all.text("Prolog") != "" || all.text("Prolog[0]") != "" {
-		// It runs on the first node for the job, and on the others for the first step.
-		leadTime += 2 * scriptTime
-	}
-	if tuning["defer"] != "" {
-		leadTime += deferTime
-	}
-	if all.text("ResumeProgram") != "" {
-		leadTime += all.seconds("ResumeTimeout")
-	}
-	return overrun, leadTime
+// refuse adds an obstacle that keeps a replica from starting.
+func (c *config) refuse(format string, args ...any) {
+	why := fmt.Sprintf(format, args...)
+	c.Obstacles, c.unusable = append(c.Obstacles, why), append(slices.Clone(c.unusable), why)
 }
 
 // Check says all that would keep the bridge from working. A controller that is only down is

@@ -2,6 +2,8 @@ package slurmcli
 
 import (
 	"cmp"
+	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protojson"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/jobspec"
@@ -68,7 +71,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	if receipt := r.receipt(j.Label); receipt != nil {
 		j.Receipt, j.PilotsVerdict = receipt, verdicts[r["admin_comment"]]
 	}
-	switch state := r.state(); {
+	switch state := r.knownState(j.Label != "", home.scan); {
 	case isPending(state):
 		readPending(r, &j, home.places)
 		matters = j.Label != "" || home.confine(&j, r)
@@ -96,13 +99,43 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	return j, j.Label != "" || j.Nodes != nil
 }
 
-// isPending knows the states that squeue shows for a job that Slurm itself holds.
+// knownState returns a job's state. In place of one that is not known, it returns the one that takes least for
+// granted: another's job keeps its nodes or else waits for some, and the bridge's own has yet to show its end.
+func (r record) knownState(own bool, s *bridge.Scan) string {
+	state := r.state()
+	if isPending(state) || isOver(state) || slices.Contains(liveStates, state) {
+		return state
+	}
+	warn(s, fmt.Sprintf("Slurm shows a job as %q, which Tutti does not know, so holds keep clear of all that it may need", state))
+	switch {
+	case own:
+		return "COMPLETING"
+	case r.text("NodeList") != "":
+		return "RUNNING"
+	}
+	return "PENDING"
+}
+
+// liveStates has those of a job that has its nodes.
+var liveStates = []string{"RUNNING", "COMPLETING", "CONFIGURING", "SUSPENDED", "STOPPED", "RESIZING", "SIGNALING", "STAGE_OUT", "POWER_UP_NODE"}
+
+// isPending knows the states that squeue shows for a job that Slurm itself holds or has requeued.
 func isPending(state string) bool {
-	return slices.Contains([]string{"PENDING", "RESV_DEL_HOLD", "REQUEUE_HOLD", "SPECIAL_EXIT"}, state)
+	return slices.Contains([]string{"PENDING", "RESV_DEL_HOLD", "REQUEUE_HOLD", "SPECIAL_EXIT", "REQUEUED", "REQUEUE_FED", "EXPEDITING"}, state)
 }
 
 func isOver(state string) bool {
-	return state == "COMPLETED" || state == "FAILED" || verdicts[state] != 0
+	return state == "COMPLETED" || state == "FAILED" || state == "REVOKED" || verdicts[state] != 0
+}
+
+// lastEnd returns when every job that has nodes, in any partition, will have left them.
+func lastEnd(jobs []record) (last core.Time) {
+	for _, r := range jobs {
+		if r.text("NodeList") != "" && !isOver(r.state()) {
+			last = max(last, cmp.Or(r.time("EndTime"), r.time("StartTime").Add(forEver)))
+		}
+	}
+	return last
 }
 
 func isReceipt(label string) bool { return strings.HasSuffix(label, pilot.ReceiptSuffix) }
@@ -120,8 +153,11 @@ func readPending(r record, j *bridge.Job, places map[string]int32) {
 	if j.Start != 0 {
 		j.Nodes = r.nodes("SchedNodes", places)
 	}
+	if r["State"] == "EXPEDITING" && j.Label == "" {
+		j.Priority, j.Submitted = math.MaxInt64, 0 // It goes before all others, however they rank.
+	}
 	// A plan stays on show after its job has been held.
-	if j.Priority > 0 && (j.Nodes != nil || slices.ContainsFunc(waitsForNodes, func(reason string) bool { return strings.HasPrefix(j.Reason, reason) })) {
+	if j.Priority > 0 && (j.Nodes != nil || !isPending(r["State"]) || slices.ContainsFunc(waitsForNodes, func(reason string) bool { return strings.HasPrefix(j.Reason, reason) })) {
 		j.State = bridge.Queued
 	}
 	if tasks := r.text("ArrayTaskID"); tasks != "" {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 )
@@ -16,8 +17,9 @@ var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gr
 // gpuPattern matches "gpu:4" and "gpu:a100:4(S:0-1)" in a list of resources.
 var gpuPattern = regexp.MustCompile(`(?:^|,)gpu:(?:([^:,(]+):)?(\d+)(?:$|[,(])`)
 
-// addNodes fills in a scan's nodes and classes, and returns the nodes' places by name.
-func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead) map[string]int32 {
+// addNodes fills in a scan's nodes and classes, and returns the nodes' places by name. Slurm does not say
+// which job blocks a node, so that lasts until the last end of all that run.
+func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead, lastEnd core.Time) map[string]int32 {
 	places, classes := make(map[string]int32, len(records)), map[string]int{}
 	var kinds []site.Class
 	for _, r := range records {
@@ -33,8 +35,13 @@ func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead) m
 		switch state := strings.TrimRight(r["StateLong"], "*~#!%$@^-+"); {
 		case strings.HasPrefix(state, "drain"), strings.HasPrefix(state, "fail"):
 			node.Drained, node.Reason = true, r["Reason"]
-		case strings.Contains(r["StateLong"], "*"), !slices.Contains(usableStates, state):
+		case strings.Contains(r["StateLong"], "*"), slices.Contains(downStates, state):
 			node.Down, node.Unheard = true, state == "unknown" && !strings.Contains(r["StateLong"], "*")
+		case state == "blocked":
+			node.Blocked = lastEnd
+		case !slices.Contains(usableStates, state):
+			node.Drained, node.Reason = true, fmt.Sprintf("Slurm shows a node as %q, which Tutti does not know, so no piece gets it", state)
+			warn(s, node.Reason)
 		}
 		places[node.Name], s.Nodes = int32(len(s.Nodes)), append(s.Nodes, node)
 	}
@@ -46,7 +53,17 @@ func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead) m
 	return places
 }
 
-var usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}
+var (
+	usableStates = []string{"idle", "allocated", "mixed", "completing", "planned", "reserved", "maint"}
+	downStates   = []string{"down", "unknown", "future", "inval", "reboot", "perfctrs"}
+)
+
+// warn adds a warning to a scan, once.
+func warn(s *bridge.Scan, warning string) {
+	if !slices.Contains(s.Warnings, warning) {
+		s.Warnings = append(s.Warnings, warning)
+	}
+}
 
 // readClass returns what a job can have of a node.
 func readClass(r record, kept overhead) site.Class {

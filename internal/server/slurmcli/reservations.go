@@ -26,27 +26,32 @@ func (c *Client) readReservations(output string, places map[string]int32) (all [
 			// It moves with the clock, so it would come to overlap any hold behind it.
 			one.Until = core.Never
 		}
-		all = append(all, r.repeats(one)...)
+		// Slurm does not tell its time zone, which is taken to be the bridge's.
+		all = append(all, r.repeats(one, time.Local)...)
 	}
 	return all
 }
 
 // repeats returns a reservation, and each time that it comes again until a week is covered.
-func (r record) repeats(first bridge.Reservation) []bridge.Reservation {
+func (r record) repeats(first bridge.Reservation, zone *time.Location) []bridge.Reservation {
+	first.Zone = zone
 	all, pause := []bridge.Reservation{first}, time.Second
-	for last := first; r.period(last.Until) != 0; {
-		if last.From >= first.From.Add(lookAhead) {
-			all[len(all)-1].Pause = pause
-			for i := range all {
-				if all[i].From > last.From.Add(-r.cycle()) {
-					all[i].Every = r.cycle()
-				}
-			}
-			break
+	if r.cycle() == 0 {
+		return all
+	}
+	offsets := []time.Duration{0}
+	var by time.Duration
+	for last := first; by < lookAhead; {
+		by += r.period(time.Unix(0, int64(last.Until)).In(zone).Weekday())
+		next := bridge.Reservation{Nodes: first.Nodes, Zone: zone}
+		next.From, next.Until = first.Later(by)
+		all, offsets, pause, last = append(all, next), append(offsets, by), max(pause, next.From.Sub(last.Until)), next
+	}
+	all[len(all)-1].Pause = pause
+	for i, offset := range offsets {
+		if offset > by-r.cycle() {
+			all[i].Every = r.cycle()
 		}
-		period := r.period(last.Until)
-		next := bridge.Reservation{From: last.From.Add(period), Until: last.Until.Add(period), Nodes: first.Nodes}
-		all, pause, last = append(all, next), max(pause, next.From.Sub(last.Until)), next
 	}
 	return all
 }
@@ -56,13 +61,11 @@ func (r record) cycle() time.Duration {
 	if r.hasFlag("WEEKDAY") || r.hasFlag("WEEKEND") {
 		return 7 * units.Day
 	}
-	return r.period(0)
+	return r.period(time.Monday)
 }
 
-// period returns how far Slurm moves a reservation when it ends at some time, or zero. It goes
-// by the day of that end on the controller, whose time zone is taken to be the bridge's.
-func (r record) period(end core.Time) time.Duration {
-	day := time.Unix(0, int64(end)).Weekday()
+// period returns how far Slurm moves a reservation when it ends on some day, or zero.
+func (r record) period(day time.Weekday) time.Duration {
 	switch {
 	case r.hasFlag("HOURLY"):
 		return time.Hour

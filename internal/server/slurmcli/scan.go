@@ -59,7 +59,7 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 		return nil, err
 	}
 	s := &bridge.Scan{Settings: config.Settings}
-	places := addNodes(s, nodes, config.overheads)
+	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))
 	home := &partition{
 		name: config.partition, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
 	}

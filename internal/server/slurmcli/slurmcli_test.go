@@ -41,6 +41,7 @@ func TestLeadFollowsFromSlurmsSettings(t *testing.T) {
 		"OverTimeLimit = 2 min": 195,
 		"Prolog = /etc/slurm/prolog\nEpilog[0] = /etc/slurm/epilog":      120,
 		"SchedulerParameters = bf_continue,defer,batch_sched_delay=20":   107,
+		"SchedulerParameters = Defer_Batch":                              90,
 		"ResumeProgram = /usr/local/bin/wake\nResumeTimeout = 600 sec\n": 675,
 	} {
 		if read := parse(&Client{}, settings, usualPartition); read.LeadTime != time.Duration(want)*time.Second || read.Obstacles != nil {
@@ -361,7 +362,7 @@ func TestKnownABatchScriptThatDiesOfSignal32HasNoVerdict(t *testing.T) {
 }
 
 func TestAProbeIsRefusedIfThePartitionWouldLeaveItPending(t *testing.T) {
-	c := canned(t, "", "Job's account not permitted to use this partition (batch allows chem not physics)", "")
+	c := canned(t, "", "Job's account not permitted to use this partition (batch allows chem not physics)¦physics¦", "")
 	if err := os.WriteFile(filepath.Join(c.Commands, "sbatch"), []byte("#!/bin/sh\necho 7\n"), 0o700); err != nil {
 		t.Fatal(err)
 	}

@@ -8,6 +8,27 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
+// takeTopology takes scontrol's lines of switches or blocks. Slurm has rules for which blocks a job may span, and
+// any nodes of one block meet them. Any other kind of topology has rules that the bridge does not know.
+func (c *config) takeTopology(output string) {
+	var switches strings.Builder
+	for line := range strings.Lines(output) {
+		switch kind, _, found := strings.Cut(strings.TrimSpace(line), "="); {
+		case !found, kind == "AggregatedBlock":
+		case kind == "SwitchName":
+			switches.WriteString(line)
+		case kind == "BlockName":
+			c.trees = append(c.trees, pairs(line).text("Nodes"))
+		default:
+			c.refuse("Slurm's topology has a %s, and a bridge knows only switches and blocks: give it a partition with such a Topology, or a flat one", kind)
+			return
+		}
+	}
+	if !c.optionalSwitches {
+		c.trees = append(c.trees, readTrees(switches.String())...)
+	}
+}
+
 // readTrees takes scontrol's lines of switches, and returns the host lists of those that are below no other.
 func readTrees(output string) (trees []string) {
 	var switches []record

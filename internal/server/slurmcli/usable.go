@@ -155,7 +155,7 @@ func (p *partition) confine(j *bridge.Job, r record) (waits bool) {
 	// An array shows no start once one of its tasks falls beyond backfill's window, but still the nodes of an earlier one.
 	planned := p.among(r.text("SchedNodes"))
 	switch {
-	case p.closed[r["Reservation"]]:
+	case !slices.ContainsFunc(strings.Split(r["Reservation"], ","), func(name string) bool { return !p.closed[name] }):
 		return false
 	case j.Nodes != nil:
 	case planned.beyond:

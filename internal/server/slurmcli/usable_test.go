@@ -2,8 +2,6 @@ package slurmcli
 
 import (
 	"fmt"
-	"maps"
-	"strings"
 	"testing"
 )
 
@@ -38,21 +36,17 @@ n3¦idle¦4¦1000¦0¦gpu:a100:2¦nvme¦none¦n3¦`
 		"Partition=wide StartTime=900 tres-per-job=gres:gpu:1": "left out",
 
 		"Reservation=course StartTime=900 SchedNodes=n3": "left out",
-		"Reservation=loose": "any",
+		"Reservation=loose":         "any",
+		"Reservation=course,course": "left out",
+		"Reservation=course,loose":  "any",
 
 		// These are arrays whose later tasks are beyond backfill's window.
 		"SchedNodes=n1":                "[0 1]",
 		"Partition=wide SchedNodes=n1": "[0 1] and beyond",
 	} {
-		job := record{"JobID": "1", "State": "PENDING", "PriorityLong": "9", "NumNodes": "1", "Partition": "batch", "Reason": "Resources"}
-		maps.Copy(job, pairs(fields))
-		var line strings.Builder
-		for _, field := range jobFields {
-			line.WriteString(job[field] + "¦")
-		}
-		c := canned(t, nodes, line.String(), "ReservationName=course Nodes=n3 Flags=SPEC_NODES\nReservationName=loose Nodes=n3 Flags=FLEX")
+		c := canned(t, nodes, jobLine(fields), "ReservationName=course Nodes=n3 Flags=SPEC_NODES\nReservationName=loose Nodes=n3 Flags=FLEX")
 		c.config = parse(c, "", usualPartition+"PartitionName=wide Nodes=n[0-1],x1\n")
-		c.config.excluded = record{"1": job["ExcNodes"]}
+		c.config.excluded = record{"1": pairs(fields)["ExcNodes"]}
 		s, err := c.Scan(nil)
 		if err != nil {
 			t.Fatal(err)

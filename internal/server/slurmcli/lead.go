@@ -1,0 +1,65 @@
+package slurmcli
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"tutti/internal/text/hostlist"
+)
+
+const (
+	// Slurm looks for jobs that have passed their limits every limitCheck.
+	limitCheck = 30 * time.Second
+	// Its settings do not say how long a prolog or an epilog takes, so scriptTime is allowed for one.
+	scriptTime = 15 * time.Second
+	// deferTime is allowed if jobs start only in periodic passes, and gateTime for the pilot.
+	deferTime = 15 * time.Second
+	gateTime  = 12 * time.Second
+)
+
+// leadTime adds up what comes between one job's limit and the next job's being at its gate.
+func leadTime(all, tuning record) (overrun, leadTime time.Duration) {
+	overrun = limitCheck + all.seconds("KillWait") + time.Duration(all.number("OverTimeLimit"))*time.Minute
+	if all.text("Epilog") != "" || all.text("Epilog[0]") != "" {
+		overrun += scriptTime
+	}
+	leadTime = overrun + max(3*time.Second, tuning.seconds("batch_sched_delay")) + gateTime
+	if all.text("Prolog") != "" || all.text("Prolog[0]") != "" {
+		// It runs on the first node for the job, and on the others for the first step.
+		leadTime += 2 * scriptTime
+	}
+	if tuning["defer"]+tuning["defer_batch"] != "" {
+		leadTime += deferTime
+	}
+	if all.text("ResumeProgram") != "" {
+		leadTime += all.seconds("ResumeTimeout")
+	}
+	return overrun, leadTime
+}
+
+// readTuning reads SchedulerParameters, in any case. One that has no value gets "yes".
+func readTuning(list string) record {
+	tuning := record{}
+	for word := range strings.SplitSeq(strings.ToLower(list), ",") {
+		name, value, _ := strings.Cut(strings.TrimSpace(word), "=")
+		tuning[name] = cmp.Or(value, "yes")
+	}
+	return tuning
+}
+
+// resumeTimeout returns the most seconds that a node of a partition may take to wake. It has the longest of all its partitions'.
+func resumeTimeout(all, home record, partitions string) int64 {
+	names, _ := hostlist.Expand(home.text("Nodes")) // Slurm wrote it.
+	places := make(map[string]int32, len(names))
+	for n, name := range names {
+		places[name] = int32(n)
+	}
+	longest := cmp.Or(home.number("ResumeTimeout"), all.number("ResumeTimeout"))
+	for line := range strings.Lines(partitions) {
+		if other := pairs(line); other.number("ResumeTimeout") > longest && other.nodes("Nodes", places) != nil {
+			longest = other.number("ResumeTimeout")
+		}
+	}
+	return longest
+}
