@@ -43,7 +43,9 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 		all.Go(func() {
 			for len(queue) > 0 {
 				n := chunkLength(queue)
-				s.submitChunk(ctx, queue[:n])
+				for open := queue[:n]; len(open) > 0; {
+					open = s.submitChunk(ctx, open)
+				}
 				queue = queue[n:]
 			}
 		})
@@ -70,7 +72,8 @@ func chunkLength(queue []entry) int {
 	return len(queue)
 }
 
-func (s *scheduler) submitChunk(ctx context.Context, open []entry) {
+// submitChunk returns the entries that must be sent again, now that they know of their keys' refusals.
+func (s *scheduler) submitChunk(ctx context.Context, open []entry) []entry {
 	// An entry's own result tells of its try. Otherwise only the request's failure can.
 	itemized := false
 	err := s.repeatNoting(ctx, writes, func(ctx context.Context, replica api) error {
@@ -93,9 +96,13 @@ func (s *scheduler) submitChunk(ctx context.Context, open []entry) {
 			open[i].doubtful = open[i].doubtful || !itemized
 		}
 	})
+	if err == nil {
+		return open
+	}
 	for _, e := range open {
 		e.result.Err = withKey(err, e.spec.Key)
 	}
+	return nil
 }
 
 // settle records the final results, and returns the entries to send again with the gravest of their errors.
@@ -104,6 +111,10 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 		e := sent[i]
 		*e.result = Result{Job: result.Job}
 		if result.Job != nil {
+			continue
+		}
+		if later := afterRefusals(e.spec, result.Error); later != nil {
+			open = append(open, entry{spec: later, result: e.result})
 			continue
 		}
 		code := connect.CodeUnknown

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,9 +26,29 @@ func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Su
 // SubmitFrom is Submit for a spec that is worked out afresh for each try. Origin is a digest of what
 // it is worked out from. Tries with one key and one origin are the same job, even if their specs differ.
 func (c *Client) SubmitFrom(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64) (*tuttiv1.Summary, error) {
-	spec = keyed(spec)
-	response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
-	return response.GetJob(), withKey(err, spec.Key)
+	for spec = keyed(spec); ; {
+		response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
+		var later *tuttiv1.JobSpec
+		if failure, ok := errors.AsType[*Error](err); ok {
+			later = afterRefusals(spec, failure.Message)
+		}
+		if later == nil {
+			return response.GetJob(), withKey(err, spec.Key)
+		}
+		spec = later
+	}
+}
+
+// afterRefusals returns the spec to send if an answer asks for proof that a try is newer than its key's refusals, or else nil.
+// No earlier try of that spec has then made a job, or ever will.
+func afterRefusals(spec *tuttiv1.JobSpec, answer string) *tuttiv1.JobSpec {
+	refusals, asked := jobspec.RefusalsIn(answer)
+	if !asked {
+		return nil
+	}
+	later := proto.CloneOf(spec)
+	later.Refusals = refusals
+	return later
 }
 
 // Recall looks on the named schedulers for the job that a request's key has made, and submits nothing.

@@ -61,7 +61,7 @@ type Search struct {
 	// Since leaves out jobs that ended before it, in seconds since the Unix epoch.
 	Since float64
 	// ByRecorded has Since go by when a job entered the history, which may be long after its end.
-	// Periods that are told apart by Recorded then have each job once.
+	// Periods that are told apart by Recorded then have each job once. Since is refused without it.
 	ByRecorded bool
 	// Corrected also keeps the jobs whose charges have been corrected from Since on.
 	Corrected bool

@@ -59,7 +59,7 @@ func TestEveryJobIsInTheQueueOrTheHistory(t *testing.T) {
 	if min(longest[0], longest[1]) < 0.05 {
 		t.Errorf("scripts of 0.05 s are shown as lasting at most %v", longest)
 	}
-	later := client.Search{Since: float64(time.Now().Add(time.Hour).Unix())}
+	later := client.Search{Since: float64(time.Now().Add(time.Hour).Unix()), ByRecorded: true}
 	if jobs := must(s.client.History(s.ctx, later))(t); len(jobs) > 0 {
 		t.Errorf("these have ended in the future: %v", jobs)
 	}

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,7 +12,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
@@ -28,10 +26,11 @@ func TestAKeyedListOfClustersMakesOneJobWhicheverAnswer(t *testing.T) {
 	before := submit("before")
 	restart := s.kill(birch, trace.AllReplicas)
 	during, beforeAgain := submit("during"), submit("before")
+	unkeyed, _ := run("sbatch --parsable --wait list.sh | cut -d';' -f1")
 	check(t, restart())
 	must(s.client.Status(s.ctx, "birch"))(t)
-	if duringAgain, runs := submit("during"), s.read("runs"); beforeAgain != before || duringAgain != during || runs+"\n" != before+during {
-		t.Errorf("%q and %q were repeated as %q and %q, and ran as %q", before, during, beforeAgain, duringAgain, runs)
+	if after, runs := submit("during"), s.read("runs"); beforeAgain != before || during != "" || runs+"\n" != before+unkeyed+after || strings.Count(runs, "\n") != 2 {
+		t.Errorf("%q and %q were repeated as %q and %q, and ran with %q as %q", before, during, beforeAgain, after, unkeyed, runs)
 	}
 }
 
@@ -54,22 +53,6 @@ func TestAKeyedScriptFindsItsJobWhereTheSiteOncePutIt(t *testing.T) {
 	}
 }
 
-func TestAKeyIsFoundOnASilentClusterThatOnceAloneHadRoom(t *testing.T) {
-	sh, s := newOperatedSite(t, withFeatures("old", "fast"))
-	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -M ash,birch -C fast --hold\ntrue\n")
-	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
-	sh.run(0, "restart", "--site", writeFile(t, "site.toml", withFeatures("fast", "fast")))
-	s.signalBirch(syscall.SIGSTOP)
-	defer s.signalBirch(syscall.SIGCONT)
-	sh.shows(sh.run(5, "submit", "--key", "k", "--timeout", "6s", script), "may have gone there")
-	sh.shows(sh.run(0, "submit", "--key", "new", script), "Job 1000")
-	s.signalBirch(syscall.SIGCONT)
-	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
-	if jobs := must(s.client.List(s.ctx, client.Filter{}))(t); len(jobs) != 2 {
-		t.Errorf("two keys made %v", jobs)
-	}
-}
-
 func (s *site) signalBirch(signal syscall.Signal) {
 	for name, pid := range s.pids() {
 		if strings.HasPrefix(name, "birch-replica") && pid != 0 {
@@ -78,43 +61,44 @@ func (s *site) signalBirch(signal syscall.Signal) {
 	}
 }
 
-// The last release sent the job to the one cluster that had room, and told no other.
-func TestAKeyOfTheLastReleasesClientIsFoundOnASilentCluster(t *testing.T) {
+// The first try goes straight to the one cluster that has room, and no other scheduler hears of it.
+func TestAKeyMakesNoSecondJobWhileItsClusterIsSilent(t *testing.T) {
 	sh, s := newOperatedSite(t, withFeatures("old", "fast"))
 	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -M ash,birch -C fast --hold\ntrue\n")
 	sh.shows(sh.run(0, "submit", script), "Job 1002")
-	older := must(s.client.Get(s.ctx, 1002))(t).Spec
-	older.Key = "k"
-	first := s.submit(older).Id
+	spec := must(s.client.Get(s.ctx, 1002))(t).Spec
+	spec.Key = "k"
+	first := s.submit(spec).Id
 	sh.run(0, "restart", "--site", writeFile(t, "site.toml", withFeatures("fast", "fast")))
 	s.signalBirch(syscall.SIGSTOP)
 	defer s.signalBirch(syscall.SIGCONT)
-	out, _ := sh.command("submit", "--key", older.Key, script).CombinedOutput()
-	var wrong error
-	if strings.Contains(string(out), "Job 1000") {
-		wrong = fmt.Errorf("the key made job %d, and then: %s", first, out)
+	sh.shows(sh.run(5, "submit", "--key", "k", "--timeout", "6s", script), "may have gone there")
+	s.signalBirch(syscall.SIGCONT)
+	sh.shows(sh.run(2, "submit", "--key", "k", script), fmt.Sprint("belongs to job ", first))
+	if jobs := must(s.client.List(s.ctx, client.Filter{}))(t); len(jobs) != 2 {
+		t.Errorf("two keys made %v", jobs)
 	}
-	knownbug.Expect(t, "a key of the last release's client", wrong)
 }
 
-// The last release read a list of a cluster and other partitions as that cluster alone, and sent no origin.
-func TestAKeyedListOfPartitionsMakesOneJobAcrossTheReleases(t *testing.T) {
-	sh, s := newOperatedSite(t, smallSite)
-	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -p debug,birch -t 5 --hold\ntrue\n")
-	sh.shows(sh.run(0, "submit", writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -p birch -t 5 --hold\n")), "Job 1002")
-	older := must(s.client.Get(s.ctx, 1002))(t).Spec
-	older.Pieces[0].Script.Text = string(must(os.ReadFile(script))(t))
-	older.Key = "old first"
-	first := s.submit(older).Id
-	sh.shows(sh.run(0, "submit", "--key", older.Key, script), fmt.Sprint("Job ", first))
-
-	older.Key = "new first"
-	sh.shows(sh.run(0, "submit", "--key", older.Key, script), "Job 1000")
-	brief, cancel := context.WithTimeout(s.ctx, 3*time.Second)
-	defer cancel()
-	if job, err := s.client.Submit(brief, older); !errors.Is(err, client.ErrUnknown) {
-		t.Errorf("the older client's repeat got %v and %v", job, err)
+func TestAKeyThatWasRefusedMakesItsJobOnceThereIsRoom(t *testing.T) {
+	s := newSiteFrom(t, smallSite+"[policy]\nmax_jobs = 1\n")
+	spec := s.spec(1, time.Hour, "true")
+	spec.Held = true
+	blocker := s.submit(spec)
+	for key, submit := range map[string]func() (*tuttiv1.Summary, error){
+		"alone": func() (*tuttiv1.Summary, error) { return s.client.Submit(s.ctx, spec) },
+		"in a batch": func() (*tuttiv1.Summary, error) {
+			result := s.client.SubmitBatch(s.ctx, []*tuttiv1.JobSpec{spec})[0]
+			return result.Job, result.Err
+		},
+	} {
+		spec.Key = key
+		for range 3 {
+			if _, err := submit(); !errors.Is(err, client.ErrRefused) || !strings.Contains(err.Error(), "max_jobs") {
+				t.Fatalf("%s, over the limit, it got %v", key, err)
+			}
+		}
+		must(s.client.Cancel(s.ctx, blocker.Id))(t)
+		blocker = must(submit())(t)
 	}
-	older.Pieces[0].Script.Text += "another job\n"
-	s.submit(older)
 }

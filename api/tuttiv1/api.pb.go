@@ -323,9 +323,11 @@ type JobSpec struct {
 	// Book asks for a start at exactly begin, for an account that has the right. The job goes to the
 	// parent. Submit promises it, or fails with FailedPrecondition if its nodes are not free then.
 	Book bool `protobuf:"varint,90,opt,name=book,proto3" json:"book,omitempty"`
-	// ForParent sends a job to the parent even if it has one piece and no choice. The commands set it
-	// when a list of clusters comes to one, so that every try with a key goes to the same scheduler.
-	ForParent     bool `protobuf:"varint,100,opt,name=for_parent,json=forParent,proto3" json:"for_parent,omitempty"`
+	// ForParent sends a job to the parent even if it has one piece and no choice.
+	ForParent bool `protobuf:"varint,100,opt,name=for_parent,json=forParent,proto3" json:"for_parent,omitempty"`
+	// Refusals is how often the scheduler has turned this key away. A try with another number may have been
+	// delayed, so it fails with FailedPrecondition, and a message that ends in the right number.
+	Refusals      uint32 `protobuf:"varint,101,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +486,13 @@ func (x *JobSpec) GetForParent() bool {
 		return x.ForParent
 	}
 	return false
+}
+
+func (x *JobSpec) GetRefusals() uint32 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
 }
 
 // Array is a set of like jobs. It has an id of its own, which stands for all of
@@ -1998,8 +2007,8 @@ type SubmitRequest struct {
 	// Recall makes no job, and any scheduler takes it. It gives the job that the key has made there, or
 	// fails with NotFound if there is none, and with AlreadyExists if that is a different job.
 	Recall bool `protobuf:"varint,3,opt,name=recall,proto3" json:"recall,omitempty"`
-	// Bound for, with recall, names the scheduler to which the job will go if none is found. This one
-	// remembers that. If it has been told of others before, it lists them in place of NotFound.
+	// Bound for, with recall, names the scheduler to which the job will go if none is found. Any other
+	// counts that as a refusal of the key, and gives elsewhere in place of NotFound.
 	BoundFor      string `protobuf:"bytes,4,opt,name=bound_for,json=boundFor,proto3" json:"bound_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2066,7 +2075,7 @@ func (x *SubmitRequest) GetBoundFor() string {
 type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
-	// Elsewhere, in place of a job, has the other schedulers for which the key has been bound.
+	// Elsewhere, in place of a job, has the site's other schedulers. Any to which a try may have gone must be asked.
 	Elsewhere     []string `protobuf:"bytes,2,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3202,12 +3211,12 @@ type HistoryRequest struct {
 	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	Name    string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	// Since keeps jobs that ended at that time or later.
+	// Since keeps jobs that ended, or were recorded, at that time or later.
 	Since float64 `protobuf:"fixed64,4,opt,name=since,proto3" json:"since,omitempty"`
 	// Page is the last answer's next_page.
 	Page []byte `protobuf:"bytes,5,opt,name=page,proto3" json:"page,omitempty"`
 	// ByRecorded has since go by recorded, so that no job is ever added to a period that is past.
-	// Without it, a workflow's ended is given as its recorded, as earlier versions gave it.
+	// A request with since must set it, to say that its sender tells periods apart in that way.
 	ByRecorded bool `protobuf:"varint,6,opt,name=by_recorded,json=byRecorded,proto3" json:"by_recorded,omitempty"`
 	// Corrected also keeps the jobs that have a correction from since or later.
 	Corrected     bool `protobuf:"varint,7,opt,name=corrected,proto3" json:"corrected,omitempty"`
@@ -4436,7 +4445,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x8a\x04\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xa6\x04\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4459,7 +4468,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"no_requeue\x18\x10 \x01(\bR\tnoRequeue\x12\x12\n" +
 	"\x04book\x18Z \x01(\bR\x04book\x12\x1d\n" +
 	"\n" +
-	"for_parent\x18d \x01(\bR\tforParentB\n" +
+	"for_parent\x18d \x01(\bR\tforParent\x12\x1a\n" +
+	"\brefusals\x18e \x01(\rR\brefusalsB\n" +
 	"\n" +
 	"\b_runtime\"=\n" +
 	"\x05Array\x12\x18\n" +

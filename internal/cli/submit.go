@@ -97,10 +97,14 @@ func (v *userVerb) submitAndPrint(ctx context.Context, try once.Try, wait, quiet
 func (v *userVerb) submit(ctx context.Context, try once.Try) (*tuttiv1.Summary, error) {
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
-	try.Reused, try.Unanswered = try.Spec.Key != "", once.LooksDrawn(try.Spec.Key)
-	try.Spec.Key = cmp.Or(try.Spec.Key, rand.Text())
+	given := try.Spec.Key
+	try.Spec.Key = cmp.Or(given, rand.Text())
 	note := once.Take(v.User(), try.Spec.User, try.Spec.Key)
-	try.Unanswered = try.Unanswered || note.Earlier
+	if note.Earlier || once.LooksDrawn(given) {
+		try.Past = once.Unanswered
+	} else if given != "" {
+		try.Past = once.Chosen
+	}
 	job, err := try.Submit(ctx, v.Client)
 	if !errors.Is(err, client.ErrUnknown) {
 		note.Drop()

@@ -25,20 +25,19 @@ const (
 type UsedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	// Digest is all that formats 1 to 3 kept: FNV-1a of the job's name, limit, sizes and scripts.
-	Digest uint64 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Environment is a digest of the scripts' environments, and settings one of the rest.
-	Settings    uint64 `protobuf:"fixed64,3,opt,name=settings,proto3" json:"settings,omitempty"`
-	Environment uint64 `protobuf:"fixed64,4,opt,name=environment,proto3" json:"environment,omitempty"`
+	// Settings is a digest of all but the scripts' environments.
+	Settings uint64 `protobuf:"fixed64,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Begin is the job's, if it has one, and at is then when it was submitted.
 	Begin float64 `protobuf:"fixed64,5,opt,name=begin,proto3" json:"begin,omitempty"`
 	At    float64 `protobuf:"fixed64,6,opt,name=at,proto3" json:"at,omitempty"`
-	// Variables takes the place of environment, which only format 4 wrote, and covers other variables.
+	// Variables is a digest of those environments.
 	Variables uint64 `protobuf:"fixed64,7,opt,name=variables,proto3" json:"variables,omitempty"`
 	// Origin is that of the request.
 	Origin uint64 `protobuf:"fixed64,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Home is the account that the job was given, if it named none.
-	Home          *string `protobuf:"bytes,9,opt,name=home,proto3,oneof" json:"home,omitempty"`
+	Home *string `protobuf:"bytes,9,opt,name=home,proto3,oneof" json:"home,omitempty"`
+	// Refusals is all that a key has which has made no job here.
+	Refusals      uint32 `protobuf:"varint,10,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,23 +79,9 @@ func (x *UsedKey) GetJob() uint64 {
 	return 0
 }
 
-func (x *UsedKey) GetDigest() uint64 {
-	if x != nil {
-		return x.Digest
-	}
-	return 0
-}
-
 func (x *UsedKey) GetSettings() uint64 {
 	if x != nil {
 		return x.Settings
-	}
-	return 0
-}
-
-func (x *UsedKey) GetEnvironment() uint64 {
-	if x != nil {
-		return x.Environment
 	}
 	return 0
 }
@@ -136,56 +121,9 @@ func (x *UsedKey) GetHome() string {
 	return ""
 }
 
-// A Signpost says where else a key that has made no job here may have made one.
-type Signpost struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Schedulers []string               `protobuf:"bytes,1,rep,name=schedulers,proto3" json:"schedulers,omitempty"`
-	// Script is a digest of what the latest such try would run.
-	Script        uint64 `protobuf:"fixed64,2,opt,name=script,proto3" json:"script,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Signpost) Reset() {
-	*x = Signpost{}
-	mi := &file_tutti_rows_key_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Signpost) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Signpost) ProtoMessage() {}
-
-func (x *Signpost) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_key_proto_msgTypes[1]
+func (x *UsedKey) GetRefusals() uint32 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Signpost.ProtoReflect.Descriptor instead.
-func (*Signpost) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_key_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Signpost) GetSchedulers() []string {
-	if x != nil {
-		return x.Schedulers
-	}
-	return nil
-}
-
-func (x *Signpost) GetScript() uint64 {
-	if x != nil {
-		return x.Script
+		return x.Refusals
 	}
 	return 0
 }
@@ -195,23 +133,18 @@ var File_tutti_rows_key_proto protoreflect.FileDescriptor
 const file_tutti_rows_key_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/rows/key.proto\x12\n" +
-	"tutti.rows\"\xef\x01\n" +
+	"tutti.rows\"\xdd\x01\n" +
 	"\aUsedKey\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x16\n" +
-	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1a\n" +
-	"\bsettings\x18\x03 \x01(\x06R\bsettings\x12 \n" +
-	"\venvironment\x18\x04 \x01(\x06R\venvironment\x12\x14\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
+	"\bsettings\x18\x03 \x01(\x06R\bsettings\x12\x14\n" +
 	"\x05begin\x18\x05 \x01(\x01R\x05begin\x12\x0e\n" +
 	"\x02at\x18\x06 \x01(\x01R\x02at\x12\x1c\n" +
 	"\tvariables\x18\a \x01(\x06R\tvariables\x12\x16\n" +
 	"\x06origin\x18\b \x01(\x06R\x06origin\x12\x17\n" +
-	"\x04home\x18\t \x01(\tH\x00R\x04home\x88\x01\x01B\a\n" +
-	"\x05_home\"B\n" +
-	"\bSignpost\x12\x1e\n" +
-	"\n" +
-	"schedulers\x18\x01 \x03(\tR\n" +
-	"schedulers\x12\x16\n" +
-	"\x06script\x18\x02 \x01(\x06R\x06scriptB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x04home\x18\t \x01(\tH\x00R\x04home\x88\x01\x01\x12\x1a\n" +
+	"\brefusals\x18\n" +
+	" \x01(\rR\brefusalsB\a\n" +
+	"\x05_homeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_key_proto_rawDescOnce sync.Once
@@ -225,10 +158,9 @@ func file_tutti_rows_key_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_key_proto_rawDescData
 }
 
-var file_tutti_rows_key_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_tutti_rows_key_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_tutti_rows_key_proto_goTypes = []any{
-	(*UsedKey)(nil),  // 0: tutti.rows.UsedKey
-	(*Signpost)(nil), // 1: tutti.rows.Signpost
+	(*UsedKey)(nil), // 0: tutti.rows.UsedKey
 }
 var file_tutti_rows_key_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -250,7 +182,7 @@ func file_tutti_rows_key_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_key_proto_rawDesc), len(file_tutti_rows_key_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   1,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -286,7 +286,8 @@ func (x *Task) GetLimits() []int64 {
 type Signals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Count is how many have been sent in all.
-	Count  uint32            `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Count uint32 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// Latest has the last 64 in a row of format 5 or earlier, and is otherwise empty.
 	Latest []*tuttiv1.Signal `protobuf:"bytes,2,rep,name=latest,proto3" json:"latest,omitempty"`
 	// Earlier has those before the latest. An attempt from format 4 or earlier may lack its first ones.
 	Earlier       []*Signals_Streak `protobuf:"bytes,3,rep,name=earlier,proto3" json:"earlier,omitempty"`

@@ -10,10 +10,6 @@ import (
 	"strings"
 	"syscall"
 	"time"
-
-	"google.golang.org/protobuf/proto"
-
-	"tutti/api/tuttiv1"
 )
 
 // A Note is an empty file in the user's cache that stands for a try with no answer yet. It is written
@@ -34,10 +30,10 @@ type Note struct {
 
 // Take returns a note of an earlier try on some subject, if no other command has it, or else a new one.
 func Take(subject ...string) *Note {
-	n := &Note{Key: rand.Text()}
+	n := &Note{host: hostMark()}
 	dir, prefix, err := placeOf(subject)
-	if n.host = hostMark(); err != nil || n.host == "" {
-		return n
+	if err != nil || n.host == "" {
+		return New(subject...)
 	}
 	entries, _ := os.ReadDir(dir) // There may be no such folder yet.
 	for _, entry := range entries {
@@ -48,6 +44,16 @@ func Take(subject ...string) *Note {
 			n.Key, n.Earlier, n.Old = key, true, isOld(n.stem+n.host)
 			return n
 		}
+	}
+	return New(subject...)
+}
+
+// New returns a note with a key of its own.
+func New(subject ...string) *Note {
+	n := &Note{Key: rand.Text(), host: hostMark()}
+	dir, prefix, err := placeOf(subject)
+	if err != nil || n.host == "" {
+		return n
 	}
 	// It is locked under a name that nobody looks for, or an equal command could take it for an earlier try's.
 	n.stem = filepath.Join(dir, prefix+n.Key+".")
@@ -102,25 +108,6 @@ func isOld(path string) bool {
 	return err == nil && time.Since(info.ModTime()) > time.Hour
 }
 
-// Adopt files under a subject the notes that the last release's sbatch left for a job. It kept
-// them for an hour, each named by its key, in a folder that is named by a digest of the command.
-func Adopt(spec *tuttiv1.JobSpec, user string, args []string, subject ...string) {
-	dir, prefix, err := placeOf(subject)
-	if err != nil {
-		return
-	}
-	timeless := proto.CloneOf(spec)
-	timeless.Begin, timeless.ForParent = 0, false
-	text, _ := proto.MarshalOptions{Deterministic: true}.Marshal(timeless) // What cannot be encoded was never sent.
-	folder := filepath.Join(dir, fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(text, "%q %q", user, args))))
-	notes, _ := os.ReadDir(folder) // Nearly always there is none.
-	for _, note := range notes {
-		if path := filepath.Join(folder, note.Name()); !isOld(path) {
-			_ = os.Rename(path, filepath.Join(dir, prefix+note.Name()+".")) // Another command may have taken it.
-		}
-	}
-}
-
 // claim locks a file and makes it the note's. The renaming fails if its last holder has removed it meanwhile.
 func (n *Note) claim(path string, flag int) bool {
 	file, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
@@ -139,6 +126,12 @@ func (n *Note) claim(path string, flag int) bool {
 	}
 	file.Close()
 	return false
+}
+
+// Lost reports whether another host has taken this command for dead, so that a command there may have its key.
+func (n *Note) Lost() bool {
+	_, err := os.Stat(n.stem + n.host)
+	return n.file != nil && errors.Is(err, os.ErrNotExist)
 }
 
 // Drop ends the note, once the outcome is known.

@@ -1,13 +1,10 @@
 package once
 
 import (
-	"errors"
 	"os"
 	"sync"
 	"testing"
 	"time"
-
-	"tutti/internal/contract/knownbug"
 )
 
 func TestANoteGoesToTheNextCommandOnlyIfItsTryHadNoAnswer(t *testing.T) {
@@ -84,22 +81,4 @@ func TestANoteThatAnotherHostTookForLeftGoesWithItsAnswer(t *testing.T) {
 	if slow.Drop(); Take("job").Earlier {
 		t.Error("the next command counts as the repeat of one that had its answer")
 	}
-}
-
-// The second file is the first's note as another host sees it, where the lock does not reach.
-func TestKnownACommandThatIsStuckOnAnotherHostSharesItsKey(t *testing.T) {
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	stuck := Take("job")
-	defer stuck.Drop()
-	if err := errors.Join(os.Remove(stuck.stem+stuck.host), os.WriteFile(stuck.stem+"other", nil, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	Outwait(time.Millisecond, func() {}, "job")
-	second := Take("job")
-	defer second.Drop()
-	var wrong error
-	if second.Key == stuck.Key {
-		wrong = errors.New("two live commands have one key, and so make one job")
-	}
-	knownbug.Expect(t, "an sbatch that is stuck", wrong)
 }

@@ -43,9 +43,22 @@ type Try struct {
 	Origin uint64
 	// Trail has the schedulers to which the command could lead.
 	Trail sbatch.Trail
-	// Reused is set if an earlier command may have had the key, and Unanswered if one is known to have had no answer.
-	Reused, Unanswered bool
+	Past  Past
 }
+
+// A Past is what is known of a key's earlier use.
+type Past int
+
+const (
+	// Unused is a key that this command has drawn.
+	Unused Past = iota
+	// Chosen is the user's own, which an earlier command may have had.
+	Chosen
+	// Unanswered is that of a command which had no answer, and which this one is meant to repeat.
+	Unanswered
+	// Inherited is that of an equal command which had no answer. This one may be meant as a new job.
+	Inherited
+)
 
 // Submit returns the try's job, or that of an earlier try.
 func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, error) {
@@ -57,7 +70,7 @@ func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 		return job, nil
 	}
 	failure, ok := errors.AsType[*client.Error](err)
-	if !ok || !t.Unanswered || !t.leavesOpen(failure) {
+	if !ok || t.Past < Unanswered || !t.leavesOpen(failure) {
 		return nil, cmp.Or(err, t.Misfit)
 	}
 	unknown := *failure

@@ -1,7 +1,6 @@
 package sbatch
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
@@ -25,20 +24,5 @@ func TestAnEnclosingStepsOptionsAreNotInherited(t *testing.T) {
 	const labels = "SLURM_LABELIO=1"
 	if slices.Contains(Inheritable([]string{"SLURM_STEP_ID=0", labels}), labels) || !slices.Contains(Inheritable([]string{"SLURM_JOB_ID=7", labels}), labels) {
 		t.Error("it is passed on from a step, or not from a script")
-	}
-}
-
-func TestAListThatComesToOneClusterIsTheParentsOnlyIfAnotherIsSilent(t *testing.T) {
-	for silent, want := range map[string]bool{"": false, "basalt": true} {
-		r := request("-t 1 -M basalt,corvid -G 1")
-		r.Site.Glance = func(name string) (Cluster, error) {
-			if name == silent {
-				return Cluster{}, errors.New("no answer")
-			}
-			return r.Site.Describe(name)
-		}
-		if spec := mustRead(t, r).Spec; jobspec.ForParent(spec) != want {
-			t.Errorf("with %q silent, it is %v", silent, spec)
-		}
 	}
 }

@@ -44,11 +44,12 @@ const (
 	noNaming   = "Tutti chooses the nodes; ask for a kind of node with --constraint, or have an admin drain a bad one"
 	noBuffers  = "Tutti stages no files"
 	noImages   = "Tutti starts no containers; start one from the script"
+	onlyFirst  = "it counts only as the first word after sbatch"
 	noIdentity = "a job runs as its owner, with the owner's groups"
 )
 
 // options has every option of Slurm 24.11's sbatch, so that an abbreviation is
-// ambiguous here only if it is there. Only --book is Tutti's own.
+// ambiguous here only if it is there. Only --book, --new and --repeat are Tutti's own.
 var options = []option{
 	{name: "account", short: 'A', takes: text, variable: "SBATCH_ACCOUNT"},
 	{name: "acctg-freq", takes: text, variable: "SBATCH_ACCTG_FREQ", ignored: noProfiles},
@@ -110,6 +111,7 @@ var options = []option{
 	{name: "mem-per-gpu", takes: amount, variable: "SBATCH_MEM_PER_GPU"},
 	{name: "mincpus", takes: amount},
 	{name: "network", takes: text, variable: "SBATCH_NETWORK", ignored: noTopology},
+	{name: "new", refused: onlyFirst},
 	{name: "nice", takes: optional, ignored: noOrdering},
 	{name: "no-kill", short: 'k', takes: optional, variable: "SBATCH_NO_KILL", ignored: "a job that loses a node is stopped and requeued"},
 	{name: "no-requeue", variable: "SBATCH_NO_REQUEUE"},
@@ -137,6 +139,7 @@ var options = []option{
 	{name: "qos", short: 'q', takes: text, variable: "SBATCH_QOS", ignored: noOrdering},
 	{name: "quiet", short: 'Q'},
 	{name: "reboot", refused: "Tutti restarts no nodes"},
+	{name: "repeat", refused: onlyFirst},
 	{name: "requeue", variable: "SBATCH_REQUEUE"},
 	{name: "reservation", takes: text, variable: "SBATCH_RESERVATION", refused: "Tutti has no reservations for jobs; for a firm start, use --book with --begin"},
 	{name: "resv-ports", takes: optional, ignored: "Tutti reserves no ports"},

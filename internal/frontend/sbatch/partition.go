@@ -47,10 +47,6 @@ func (r *reader) clusters(p part) (clusters, partitions []string) {
 	}
 	partitions = list(partition.value)
 	named := among(partitions, r.Site.Clusters)
-	if len(named) > 0 && r.onlyClusters {
-		partitions = named
-	}
-	r.mixed = r.mixed || 0 < len(named) && len(named) < len(partitions)
 	switch both := among(named, clusters); {
 	case len(named) > 0 && len(named) < len(partitions) && len(both) == 0 && partition.source > given.source:
 		return r.Site.Clusters, partitions

@@ -36,15 +36,13 @@ func (r *reader) place(p part, a ask) []placement {
 	isCluster := func(name string) bool { return slices.Contains(r.Site.Clusters, name) }
 	named := p.has("clusters") || p.has("partition") && len(partitions) == 0 || slices.ContainsFunc(partitions, isCluster)
 	several := named && len(clusters) > 1 || len(partitions) > 1 || len(constraints) > 1
-	var silence error
-	if named && len(clusters) > 1 {
-		listed := clusters
-		clusters, silence = r.inReach(clusters)
-		r.Trail.Silent = slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return slices.Contains(clusters, name) })
-	}
-	r.Trail.Schedulers, r.Trail.Listed = slices.Clone(clusters), named && several
+	r.Trail.Schedulers = slices.Clone(clusters)
 	if several || a.widest > a.least || r.parents {
 		r.Trail.Schedulers = append(r.Trail.Schedulers, site.ParentName)
+	}
+	var silence error
+	if named && len(clusters) > 1 {
+		clusters, silence = r.inReach(clusters)
 	}
 	found := r.choose(p, r.choices(a, clusters, partitions, p.has("clusters")), constraints, named, several)
 	switch {

@@ -22,8 +22,6 @@ type reader struct {
 	settings int
 	// parents is set if the job is the parent's wherever it runs.
 	parents bool
-	// mixed is set once a list of partitions has a cluster beside other names, which onlyClusters drops.
-	mixed, onlyClusters bool
 }
 
 // located puts a place, if there is one, before a message.

@@ -5,7 +5,6 @@ package sbatch
 
 import (
 	"cmp"
-	"errors"
 	"io"
 	"maps"
 	"path/filepath"
@@ -45,14 +44,8 @@ type Request struct {
 type Trail struct {
 	// Script is the text that was read.
 	Script string
-	// Schedulers are those that the job could go to, if that depends on the site's nodes.
+	// Schedulers are those that the job could go to, if that depends on the site's nodes or on which clusters answer.
 	Schedulers []string
-	// Listed is set if the job names where it may run, and that leaves a choice.
-	Listed bool
-	// Silent are the clusters of a list that were left out.
-	Silent []string
-	// Former, if it is set, has the pieces that the last release made of the request. Their scripts have only the variables.
-	Former []*tuttiv1.Piece
 }
 
 // A Job is a request as it was understood. The scheduler has yet to check it.
@@ -98,25 +91,8 @@ func Read(request Request) (*Job, error) {
 	if r.err != nil {
 		return job, r.err
 	}
-	// With all its clusters the job might have been the parent's, so a later try looks there.
-	spec.ForParent = len(r.Trail.Silent) > 0 && !jobspec.ForParent(spec)
-	if r.mixed {
-		r.Trail.Former = r.formerPieces(whole, parts)
-	}
 	job.Spec, job.Warnings = spec, r.warnings
 	return job, nil
-}
-
-// formerPieces places a job with only the clusters of a list of partitions that has other names too.
-// It asks the site nothing more, and returns nil if the job cannot be placed so.
-func (r *reader) formerPieces(whole part, parts []part) []*tuttiv1.Piece {
-	former, spec := &reader{Request: r.Request, described: maps.Clone(r.described), onlyClusters: true}, &tuttiv1.JobSpec{}
-	unknown := func(string) (Cluster, error) { return Cluster{}, errors.ErrUnsupported }
-	former.Trail, former.Site.Describe, former.Site.Glance, former.Site.Recount = &Trail{}, unknown, unknown, nil
-	if former.addPieces(spec, whole, parts, &tuttiv1.Script{}); former.err != nil {
-		return nil
-	}
-	return spec.Pieces
 }
 
 // load returns the script, and what to call it.

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect/v2"
@@ -69,7 +70,8 @@ func TestRepeatingAnUnansweredSbatchMakesOneJob(t *testing.T) {
 	r.refuse = nil
 	r.mu.Unlock()
 	r.prints(line+" -J other", "2001")
-	r.prints(line, "1001")
+	r.fails(line, 1, "made job 1001")
+	r.prints(strings.Replace(line, " ", " --repeat ", 1), "1001")
 	r.prints(line, "3001")
 }
 

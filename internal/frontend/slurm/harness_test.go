@@ -85,7 +85,9 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 		r.cancelled = append(r.cancelled, request.Id)
 		return &tuttiv1.CancelResponse{}, nil
 	case *tuttiv1.SubmitRequest:
-		return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: core.JobID(1, uint64(slices.Index(r.keys, request.Spec.Key)+1))}}, nil
+		made := &tuttiv1.Summary{Id: core.JobID(1, uint64(slices.Index(r.keys, request.Spec.Key)+1))}
+		known := r.matching(call, func(job *tuttiv1.Summary) bool { return job.Id == made.Id })
+		return &tuttiv1.SubmitResponse{Job: append(known, made)[0]}, nil
 	case *tuttiv1.StatusRequest:
 		return &tuttiv1.StatusResponse{MaxLimit: cmp.Or(r.maxLimits[call.Group], 7*24*3600), LacksAccount: request.Account != "Bio"}, nil
 	case *tuttiv1.ShareRequest:

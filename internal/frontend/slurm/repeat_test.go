@@ -1,9 +1,7 @@
 package slurm
 
 import (
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"os"
@@ -12,9 +10,11 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/apitest"
 )
 
 func TestAnIDUnderOneOfItsClustersIsTheWholeWorkflow(t *testing.T) {
@@ -44,43 +44,6 @@ func TestAnArraysLimitChangesOnlyForItsQueuedTasks(t *testing.T) {
 	}
 }
 
-func TestSbatchTakesTheLastReleasesNoteAndIsNotSwallowedByAnOldOne(t *testing.T) {
-	const options = "--parsable -t 1 -N1 -p basalt"
-	r, notes := newRig(t), filepath.Join(os.Getenv("XDG_CACHE_HOME"), "tutti", "unanswered")
-	var last *tuttiv1.JobSpec
-	var name string
-	r.intercept(func(request proto.Message) proto.Message {
-		submission, ok := request.(*tuttiv1.SubmitRequest)
-		if !ok {
-			return nil
-		}
-		if files, _ := filepath.Glob(notes + "/*.*"); len(files) == 1 {
-			name = files[0]
-		}
-		if last = submission.Spec; last.Key == "EARLIER" {
-			return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 1001, State: tuttiv1.State_STATE_COMPLETED}}
-		}
-		return &tuttiv1.SubmitResponse{Job: &tuttiv1.Summary{Id: 2001, State: tuttiv1.State_STATE_PENDING}}
-	})
-	r.prints("sbatch "+options, "2001")
-	r.mu.Lock()
-	unkeyed, subject := proto.CloneOf(last), strings.Split(filepath.Base(name), ".")[0]
-	r.mu.Unlock()
-	unkeyed.Key = ""
-	text, _ := proto.MarshalOptions{Deterministic: true}.Marshal(unkeyed)
-	folder := fmt.Sprintf("%s/%.16x", notes, sha256.Sum256(fmt.Appendf(text, "%q %q", "ann", strings.Fields(options))))
-	if err := errors.Join(os.Mkdir(folder, 0o700), os.WriteFile(folder+"/EARLIER", nil, 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	r.prints("sbatch "+options, "1001")
-	old, yesterday := notes+"/"+subject+".EARLIER.", time.Now().Add(-24*time.Hour)
-	if err := errors.Join(os.WriteFile(old, nil, 0o600), os.Chtimes(old, yesterday, yesterday)); err != nil {
-		t.Fatal(err)
-	}
-	r.fails("sbatch "+options, 1, "made job 1001")
-	r.prints("sbatch "+options, "2001")
-}
-
 func TestAJobDoesNotTakeTheNoteOfTheJobThatSubmittedIt(t *testing.T) {
 	r, notes := newRig(t), filepath.Join(os.Getenv("XDG_CACHE_HOME"), "tutti", "unanswered")
 	subjects := map[string]bool{}
@@ -105,14 +68,71 @@ func TestAJobDoesNotTakeTheNoteOfTheJobThatSubmittedIt(t *testing.T) {
 	}
 }
 
-func TestAnSbatchThatCannotPrintItsIDIsFoundByItsRepeat(t *testing.T) {
-	const options = "--parsable -t 1 -N1 -p basalt"
+const sameOptions = "--parsable -t 1 -N1 -p basalt"
+
+func onlyNote(t *testing.T) string {
+	notes, _ := filepath.Glob(filepath.Join(os.Getenv("XDG_CACHE_HOME"), "tutti", "unanswered", "*.*"))
+	if len(notes) != 1 {
+		t.Errorf("the notes are %v", notes)
+	}
+	return strings.Join(notes, "")
+}
+
+// afterAnUnprintedID returns a site on which an sbatch has made job 1001, and could not say so.
+func afterAnUnprintedID(t *testing.T) *rig {
 	r := newRig(t)
 	reader, gone := io.Pipe()
 	reader.Close()
-	if code := Main("sbatch", strings.Fields(options), strings.NewReader("#!/bin/sh\ntrue\n"), gone, io.Discard); code == 0 {
+	if code := Main("sbatch", strings.Fields(sameOptions), strings.NewReader("#!/bin/sh\ntrue\n"), gone, io.Discard); code == 0 {
 		t.Error("it succeeded")
 	}
-	r.prints("sbatch "+options, "1001")
-	r.prints("sbatch "+options, "2001")
+	return r
+}
+
+func TestAnEqualSbatchClaimsNoEarlierJobUnlessItIsToldTo(t *testing.T) {
+	for meant, ids := range map[string][2]string{"--repeat ": {"1001", "2001"}, "--new ": {"2001", "3001"}} {
+		r := afterAnUnprintedID(t)
+		for range 2 {
+			r.fails("sbatch "+sameOptions, 1, "made job 1001")
+		}
+		r.fails("sbatch "+sameOptions+" "+meant, 1, "first word")
+		r.prints("sbatch "+meant+sameOptions, ids[0])
+		r.prints("sbatch "+sameOptions, ids[1])
+	}
+}
+
+func TestAnEqualSbatchMakesTheJobThatTheFirstDidNot(t *testing.T) {
+	r := afterAnUnprintedID(t)
+	r.refuse = func(call apitest.Call) error {
+		if request, ok := call.Request.(*tuttiv1.SubmitRequest); ok && request.Recall {
+			return connect.NewError(connect.CodeNotFound, "none")
+		}
+		return nil
+	}
+	r.prints("sbatch "+sameOptions, "1001")
+}
+
+func TestAnOldNoteOfAFinishedJobFailsOneCommand(t *testing.T) {
+	r, yesterday := afterAnUnprintedID(t), time.Now().Add(-24*time.Hour)
+	r.jobs = append(r.jobs, ended(1001, tuttiv1.State_STATE_COMPLETED, noon))
+	if err := os.Chtimes(onlyNote(t), yesterday, yesterday); err != nil {
+		t.Fatal(err)
+	}
+	r.fails("sbatch "+sameOptions, 1, "made job 1001")
+	r.prints("sbatch "+sameOptions, "2001")
+}
+
+// While the first waits for its answer, another host takes it for dead, and its note for one that was left.
+func TestAStuckSbatchAndAnEqualOneDoNotBothClaimOneJob(t *testing.T) {
+	r := newRig(t)
+	r.refuse = func(call apitest.Call) error {
+		if _, ok := call.Request.(*tuttiv1.SubmitRequest); !ok {
+			return nil
+		}
+		note := onlyNote(t)
+		r.refuse = nil
+		return errors.Join(os.Remove(note), os.WriteFile(strings.TrimSuffix(note, filepath.Ext(note))+".", nil, 0o600))
+	}
+	r.fails("sbatch "+sameOptions, 1, "job 1001")
+	r.fails("sbatch "+sameOptions, 1, "made job 1001")
 }

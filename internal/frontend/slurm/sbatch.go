@@ -8,9 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -27,6 +25,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	meant := c.takeIntent()
 	asking, clock, stop := timed(ctx)
 	defer stop()
 	request := sbatch.Request{Args: c.args, Stdin: untimed{c.stdin, clock}, Env: os.Environ(), Process: jobenv.Self(), Dir: dir, Now: c.now}
@@ -61,7 +60,7 @@ func (c *command) sbatch(ctx context.Context) error {
 	} else if job.TestOnly {
 		return c.testOnly(asking, job.Spec)
 	}
-	submitted, note, err := c.submitOnce(asking, clock, try)
+	submitted, note, err := c.submitOnce(asking, clock, try, meant)
 	if err != nil {
 		return err
 	}
@@ -113,55 +112,6 @@ func (c *command) announce(job *sbatch.Job, submitted *tuttiv1.Summary) {
 	default:
 		c.printf("Submitted batch job %d\n", submitted.Id)
 	}
-}
-
-// noteLifetime is longer than any sbatch that is not killed or stopped has its note.
-const noteLifetime = patience + 2*time.Second
-
-// submitOnce makes sure that a command which is repeated because it got no answer makes no second
-// job. Sbatch has no option for a key, and two equal commands are otherwise meant to make two jobs.
-// With the job comes the note, which must stay until the user has the id.
-func (c *command) submitOnce(ctx context.Context, clock *time.Timer, try once.Try) (*tuttiv1.Summary, *once.Note, error) {
-	try.Origin = once.Origin(append([]string{try.Trail.Script}, c.args...)...)
-	// Two jobs that give the same command each mean a job of their own.
-	subject := []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), os.Getenv("TUTTI_JOB_ID"), fmt.Sprint(try.Origin)}
-	once.Adopt(try.Former(), c.User(), c.args, subject...)
-	once.Outwait(noteLifetime, func() { clock.Reset(patience) }, subject...)
-	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	note := once.Take(subject...)
-	try.Spec.Key, try.Reused, try.Unanswered = note.Key, note.Earlier, note.Earlier
-	submitted, err := try.Submit(ctx, c.Client)
-	switch {
-	case err == nil:
-	case note.Earlier || errors.Is(err, client.ErrUnknown):
-		err = unanswered(note, err)
-	default:
-		note.Drop()
-	}
-	switch {
-	case try.Misfit != nil && errors.Is(err, try.Misfit):
-		return nil, nil, err
-	case err != nil:
-		return nil, nil, fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Slurm's words
-	case note.Old && jobspec.Finished(submitted.State):
-		// By now the command may be meant as a new job, or as a repeat. Only its user knows.
-		note.Drop()
-		return nil, nil, fmt.Errorf("this command had no answer over an hour ago, and made job %d, which is %s; nothing was submitted, so repeat it for a new job",
-			submitted.Id, jobspec.Word(submitted.State))
-	case note.Earlier:
-		c.say("warning", fmt.Sprintf("this command had no answer before, so both make one job, which was submitted at %s and is %s; repeat it for another",
-			moments("")(submitted.Submitted), jobspec.Word(submitted.State)))
-	}
-	return submitted, note, nil
-}
-
-// unanswered leaves the note of a command that fails though it may have made its job, and says what to do.
-func unanswered(note *once.Note, err error) error {
-	if note.Leave() != nil {
-		return fmt.Errorf("%w\nLook for the job with sacct before you submit it again", err)
-	}
-	return fmt.Errorf("%w\nRepeating this command makes no second job", err)
 }
 
 func (c *command) testOnly(ctx context.Context, spec *tuttiv1.JobSpec) error {

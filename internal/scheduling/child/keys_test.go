@@ -32,7 +32,7 @@ func (r *rig) send(c *core.Call, request *tuttiv1.SubmitRequest) *submitted {
 	result := &submitted{}
 	c.User, c.Request, c.Done = "ann", request, func(build func() proto.Message, err error) {
 		if result.err = err; err == nil {
-			result.id = build().(*tuttiv1.SubmitResponse).Job.Id
+			result.id = build().(*tuttiv1.SubmitResponse).Job.GetId()
 		}
 	}
 	r.Serve(c)
@@ -99,23 +99,15 @@ func TestAJobIsKnownByItsOriginAndRecallMakesNone(t *testing.T) {
 	}
 }
 
-func TestAKeyOfAnyFormatCountsTheSameThings(t *testing.T) {
-	moved := keyedSpec()
-	moved.Pieces[0].Script.Dir = "/scratch"
-	for format, used := range map[int]*rows.UsedKey{3: {Digest: 0x6b29617c0b29befd}, 4: {Settings: 0xce93086a63a4a8fc, Environment: 0xbcd3c59280ef8136}, 5: nil} {
-		r := newRig(t)
-		first := r.sendSpec(keyedSpec())
-		if used != nil {
-			used.Job = first.id
-			r.host.Put(core.TextKey('K', "ann", "k"), used)
-		}
-		if again := r.sendSpec(keyedSpec("HOSTNAME=a02", "TUTTI_ATTEMPT=2", "CUDA_VISIBLE_DEVICES=1")); again.id != first.id {
-			t.Errorf("format %d: a retry from another node got %v", format, again)
-		}
-		for _, other := range []*tuttiv1.JobSpec{keyedSpec("CASE=2"), keyedSpec("TUTTI_CASE=2"), moved} {
-			if r.sendSpec(proto.CloneOf(other)).err == nil {
-				t.Errorf("format %d: %v was taken for the first job", format, other)
-			}
+func TestAKeyCountsTheUsersVariablesAndNotTheRuns(t *testing.T) {
+	r := newRig(t)
+	first := r.sendSpec(keyedSpec())
+	if again := r.sendSpec(keyedSpec("HOSTNAME=a02", "TUTTI_ATTEMPT=2", "CUDA_VISIBLE_DEVICES=1")); again.id != first.id {
+		t.Errorf("a retry from another node got %v", again)
+	}
+	for _, other := range []string{"CASE=2", "TUTTI_CASE=2"} {
+		if r.sendSpec(keyedSpec(other)).err == nil {
+			t.Errorf("one with %s was taken for the first job", other)
 		}
 	}
 }
@@ -166,14 +158,14 @@ func TestKnownAJobIsPassedThoughItsDependencyEndedLongAgo(t *testing.T) {
 	knownbug.Expect(t, "a dependency on another scheduler", wrong)
 }
 
-func TestKnownAKeyOfFormat3IgnoresTheBeginTime(t *testing.T) {
+func TestAKeyThatIsTooOldToJudgeIsRefusedAndNamesItsJob(t *testing.T) {
 	r, later := newRig(t), keyedSpec()
 	first := r.sendSpec(keyedSpec())
-	r.host.Put(core.TextKey('K', "ann", "k"), &rows.UsedKey{Digest: 0x6b29617c0b29befd, Job: first.id})
+	r.host.Put(core.TextKey('K', "ann", "k"), &rows.UsedKey{Job: first.id})
 	later.Begin = zero.Seconds() + 7200
-	var wrong error
-	if r.sendSpec(later).err == nil {
-		wrong = errors.New("a job with another begin time was taken for the first")
+	for _, repeat := range []*tuttiv1.JobSpec{later, keyedSpec()} {
+		if got := r.sendSpec(repeat); got.err == nil || !strings.Contains(got.err.Error(), "job 1001, and an older version") {
+			t.Errorf("%v got %v", repeat, got)
+		}
 	}
-	knownbug.Expect(t, "a key from before an upgrade", wrong)
 }

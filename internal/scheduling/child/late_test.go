@@ -1,7 +1,6 @@
 package child
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
@@ -193,8 +191,8 @@ func TestAJobWhoseEndIsHeardLateIsInOneOfTwoAdjoiningHistories(t *testing.T) {
 	if both := slices.Concat(before, history(cut)); len(both) != 1 || both[0].Ended >= cut || both[0].Recorded < cut {
 		t.Errorf("with a cut at %f, the two have %v", cut, both)
 	}
-	if byEnd := call[*tuttiv1.HistoryResponse](r, &tuttiv1.HistoryRequest{Since: cut}).Jobs; len(byEnd) > 0 {
-		t.Errorf("a client that goes by ends is given %v", byEnd)
+	if byEnd := coretest.Call(r.Child, "u", &tuttiv1.HistoryRequest{Since: cut}); byEnd.Err == nil || !strings.Contains(byEnd.Err.Error(), "upgrade") {
+		t.Errorf("a client that goes by ends, and would miss it, is given %v", byEnd)
 	}
 }
 
@@ -341,21 +339,6 @@ func TestAJobThatItsOwnerHoldsSaysThatItMayHaveCompleted(t *testing.T) {
 	if got := r.stored(id).Summary; got.Reason != "it is held" {
 		t.Errorf("once its second attempt is known to have begun, it is %v", got)
 	}
-}
-
-func TestAClientThatGoesByEndsHasALateJobInOneOfTwoAdjoiningHistories(t *testing.T) {
-	r := withTwoAgents(t, halved, nil)
-	r.submit(spec("u", 8, 30, 10))
-	r.Disconnected(agentPeer)
-	r.untilAlone(20)
-	cut := r.host.Time.Seconds()
-	before := coretest.Call(r.Child, "u", &tuttiv1.HistoryRequest{})
-	r.hearFirstAgent()
-	var wrong error
-	if len(before.Response.(*tuttiv1.HistoryResponse).Jobs)+len(call[*tuttiv1.HistoryResponse](r, &tuttiv1.HistoryRequest{Since: cut}).Jobs) == 0 {
-		wrong = errors.New("it is in neither")
-	}
-	knownbug.Expect(t, "the last release's history and usage", wrong)
 }
 
 func TestACorrectionThatLowersAChargeLowersUsage(t *testing.T) {

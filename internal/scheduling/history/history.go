@@ -44,6 +44,10 @@ func (t Table) Put(env core.SchedulerEnv, id uint64, row proto.Message) {
 
 // Serve answers a History call.
 func (t Table) Serve(env core.SchedulerEnv, call *core.Call, request *tuttiv1.HistoryRequest) error {
+	if request.Since > 0 && !request.ByRecorded {
+		return connect.NewError(connect.CodeInvalidArgument, "a period that goes by ends would miss jobs whose ends are heard late; "+
+			"upgrade tutti on this machine, or set by_recorded and go by each job's recorded")
+	}
 	var from uint64
 	if len(request.Page) == 8 {
 		from = binary.BigEndian.Uint64(request.Page)
@@ -118,9 +122,6 @@ func (s *search) visit(key, value []byte) bool {
 	if s.err != nil {
 		return false
 	}
-	if !s.request.ByRecorded && core.GroupOf(job.Id) == core.ParentGroup {
-		job.Ended = jobspec.Recorded(job) // Such a client may count on no workflow being added to a past period.
-	}
 	if s.recent(job) && jobspec.Matches(s.request, job) {
 		s.page.Jobs = append(s.page.Jobs, job)
 	}
@@ -129,6 +130,6 @@ func (s *search) visit(key, value []byte) bool {
 
 func (s *search) recent(job *tuttiv1.Summary) bool {
 	since := s.request.Since
-	return job.Ended >= since || s.request.ByRecorded && job.Recorded >= since ||
+	return job.Ended >= since || job.Recorded >= since ||
 		s.request.Corrected && slices.ContainsFunc(job.Corrections, func(c *tuttiv1.Correction) bool { return c.At >= since })
 }

@@ -54,7 +54,7 @@ func TestPagesHoldExactlyTheMatchingJobs(t *testing.T) {
 				want = append(want, job.Id)
 			}
 		}
-		decoded = 0
+		decoded, request.ByRecorded = 0, true
 		call := &core.Call{Done: func(build func() proto.Message, _ error) {
 			page := build().(*tuttiv1.HistoryResponse)
 			for _, job := range page.Jobs {

@@ -76,7 +76,7 @@ func TestAKeyCoversTheChoices(t *testing.T) {
 	} {
 		spec := withChoice()
 		change(spec.Pieces[0].Or[0])
-		if got := difference(first, digested(spec), spec, nil); got != want {
+		if got := difference(first, digested(spec), spec); got != want {
 			t.Errorf("the difference is %q, want %q", got, want)
 		}
 	}

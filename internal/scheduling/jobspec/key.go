@@ -6,7 +6,6 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 )
@@ -15,22 +14,29 @@ import (
 const keyTable = 'K'
 
 // Earlier returns the job that the submission's key has made, or zero. It comes before every refusal,
-// since a retry must find its job whatever has changed. SpecOf gives a job's spec with its scripts.
-func (s *Submission) Earlier(env core.SchedulerEnv, specOf func(id uint64) *tuttiv1.JobSpec) (uint64, error) {
+// since a retry must find its job whatever has changed.
+func (s *Submission) Earlier(env core.SchedulerEnv) (uint64, error) {
 	used := &rows.UsedKey{}
 	if s.Spec.Key == "" || !env.Get(s.row, used) {
 		return 0, nil
 	}
-	what := difference(used, s.usedAt(env.Now()), s.Spec, specOf)
-	if what == "" {
+	var why string
+	switch what := difference(used, s.usedAt(env.Now()), s.Spec); {
+	case used.Job == 0:
+		s.refusals = used.Refusals
+		return 0, nil
+	case used.Variables == 0:
+		why = "and an older version saved too little to tell whether this is the same job"
+	case what == "":
 		return used.Job, nil
+	default:
+		why = "which is a different job: it differs in its " + what
 	}
 	code := connect.CodeInvalidArgument
 	if s.recall {
 		code = connect.CodeAlreadyExists
 	}
-	return 0, connect.Errorf(code,
-		"the key %q belongs to job %d, which is a different job: it differs in its %s; nothing was submitted", s.Spec.Key, used.Job, what)
+	return 0, connect.Errorf(code, "the key %q belongs to job %d, %s; nothing was submitted", s.Spec.Key, used.Job, why)
 }
 
 // Made notes the job that a submission with no earlier one has made.

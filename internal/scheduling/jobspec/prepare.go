@@ -2,6 +2,7 @@ package jobspec
 
 import (
 	"cmp"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -19,8 +20,10 @@ type Submission struct {
 	// Refusal is why it can make no new job. A job that its key has made is found all the same.
 	Refusal error
 	recall  bool
-	// boundFor is the request's, if that is one of the site's schedulers.
-	boundFor string
+	// Elsewhere is set for a recall that is bound for another scheduler. It names the site's others, which may have the job.
+	Elsewhere []string
+	// stated is how many refusals the try knows of, and refusals how many there have been.
+	stated, refusals uint32
 	// row and digests are set if the spec has a key.
 	row     core.Key
 	digests *rows.UsedKey
@@ -41,17 +44,18 @@ func Prepare(s *site.Site, group int, call *core.Call) *Submission {
 	}
 	request := call.Request.(*tuttiv1.SubmitRequest)
 	spec := cmp.Or(request.Spec, &tuttiv1.JobSpec{})
-	homely := spec.Account == ""
+	homely, stated := spec.Account == "", spec.Refusals
+	spec.Refusals = 0 // It describes the try, and not the job.
 	refusal := Check(s, group, spec, call.User, call.Admin)
 	if refusal != nil {
 		settle(s, spec, call)
 	}
 	done := newSubmission(spec)
-	done.Refusal, done.recall = refusal, request.Recall
+	done.Refusal, done.recall, done.stated = refusal, request.Recall, stated
 	if request.Recall {
 		done.Refusal = connect.NewError(connect.CodeNotFound, "the key has made no job here")
-		if name := request.BoundFor; name == site.ParentName || s.Cluster(name) != nil {
-			done.boundFor = name
+		if name := request.BoundFor; name != "" && name != s.GroupName(group) {
+			done.Elsewhere = slices.DeleteFunc(append(s.ClusterNames(), site.ParentName), func(other string) bool { return other == s.GroupName(group) })
 		}
 	}
 	if done.digests != nil {

@@ -18,9 +18,8 @@ const (
 	maxSignal = 64
 	// maxBefore and usualBefore are Slurm's, in seconds.
 	maxBefore, usualBefore = 65535, 60
-	// latestSignals is how many signals are listed one by one, which is all that a watchdog of format 4
-	// reads. Before them, keptStreaks streaks of one signal can wait for a node that is out of touch.
-	latestSignals, keptStreaks = 64, 4096
+	// keptStreaks is how many streaks of one signal can wait for a node that is out of touch.
+	keptStreaks = 4096
 )
 
 // signalNames is indexed by Linux's numbers, whatever system a client runs on.
@@ -112,23 +111,28 @@ func Crowded(sent *wire.Signals) bool { return len(sent.GetEarlier()) >= keptStr
 
 // WithSignal returns a new list that has one more than sent, which may be nil.
 func WithSignal(sent *wire.Signals, signal *tuttiv1.Signal) *wire.Signals {
-	earlier, latest := slices.Clone(sent.GetEarlier()), append(slices.Clone(sent.GetLatest()), signal)
-	if len(latest) > latestSignals {
-		streak := &wire.Signals_Streak{Signal: latest[0], Times: 1}
-		if last := len(earlier) - 1; last >= 0 && proto.Equal(earlier[last].Signal, streak.Signal) {
-			streak.Times, earlier = earlier[last].Times+1, earlier[:last]
-		}
-		earlier, latest = append(earlier, streak), latest[1:]
+	streaks, streak := streaksOf(sent), &wire.Signals_Streak{Signal: signal, Times: 1}
+	if last := len(streaks) - 1; last >= 0 && proto.Equal(streaks[last].Signal, signal) {
+		streak.Times, streaks = streaks[last].Times+1, streaks[:last]
 	}
-	return &wire.Signals{Count: sent.GetCount() + 1, Earlier: earlier[max(0, len(earlier)-keptStreaks):], Latest: latest}
+	streaks = append(streaks, streak)
+	return &wire.Signals{Count: sent.GetCount() + 1, Earlier: streaks[max(0, len(streaks)-keptStreaks):]}
+}
+
+// streaksOf returns a copy of a list's streaks, with the signals that formats up to 5 saved one by one.
+func streaksOf(sent *wire.Signals) []*wire.Signals_Streak {
+	streaks := slices.Clone(sent.GetEarlier())
+	for _, signal := range sent.GetLatest() {
+		streaks = append(streaks, &wire.Signals_Streak{Signal: signal, Times: 1})
+	}
+	return streaks
 }
 
 // SignalsAfter returns those of the signals that come after so many, in order.
 func SignalsAfter(sent *wire.Signals, had uint32) []*tuttiv1.Signal {
 	wanted := int(max(sent.Count, had) - had)
-	signals := slices.Clone(sent.Latest[max(0, len(sent.Latest)-wanted):])
-	slices.Reverse(signals)
-	for _, streak := range slices.Backward(sent.Earlier) {
+	var signals []*tuttiv1.Signal
+	for _, streak := range slices.Backward(streaksOf(sent)) {
 		for range min(int(streak.Times), wanted-len(signals)) {
 			signals = append(signals, streak.Signal)
 		}

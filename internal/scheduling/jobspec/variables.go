@@ -25,13 +25,12 @@ var (
 		"SLURMD_NODENAME=", "SLURM_JOB_ID=", "SLURM_JOBID=", "SLURM_JOB_NODELIST", "SLURM_NODELIST=", "SLURM_RESTART_COUNT=",
 		"SLURM_JOB_START_TIME=", "SLURM_JOB_END_TIME=", "SLURM_TASK_PID=", "SLURM_TOPOLOGY_ADDR=",
 	}
-	incidental        = slices.Concat(ofLogin, ofRun)
-	format4Incidental = slices.Concat(ofLogin, []string{"TUTTI_"})
+	incidental = slices.Concat(ofLogin, ofRun)
 )
 
 // ownVariables returns, by name, the entries of an environment that do not change by themselves between two tries.
 func ownVariables(env []string) map[string]string {
-	entries := lastEntries(env, incidental)
+	entries := lastEntries(env)
 	// A job's PATH begins with the folder in which its machine has Tutti's srun.
 	if first, rest, ok := strings.Cut(entries["PATH"], ":"); ok && (strings.HasSuffix(first, "/links/plain") || strings.HasSuffix(first, "/links/slurm")) {
 		entries["PATH"] = "PATH=" + rest
@@ -39,12 +38,10 @@ func ownVariables(env []string) map[string]string {
 	return entries
 }
 
-func format4Variables(env []string) map[string]string { return lastEntries(env, format4Incidental) }
-
-func lastEntries(env, except []string) map[string]string {
+func lastEntries(env []string) map[string]string {
 	entries := make(map[string]string, len(env))
 	for _, entry := range env {
-		if !slices.ContainsFunc(except, func(start string) bool { return strings.HasPrefix(entry, start) }) {
+		if !slices.ContainsFunc(incidental, func(start string) bool { return strings.HasPrefix(entry, start) }) {
 			name, _, _ := strings.Cut(entry, "=")
 			entries[name] = entry
 		}

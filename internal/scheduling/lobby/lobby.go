@@ -49,8 +49,6 @@ type Host interface {
 	Unfinished(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
-	// Spec returns that of any job but a task, with its scripts, or nil.
-	Spec(id uint64) *tuttiv1.JobSpec
 	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
 	// That of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)

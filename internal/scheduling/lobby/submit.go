@@ -19,15 +19,17 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		return 0, nil
 	}
 	submission := jobspec.Prepare(l.site, l.group, call)
-	if id, err := submission.Earlier(l.env, l.submitted); id != 0 || err != nil {
+	if id, err := submission.Earlier(l.env); id != 0 || err != nil {
 		return id, err
 	}
-	elsewhere, err := submission.Elsewhere(l.env, call.NoRoom == nil)
-	if len(elsewhere) > 0 {
-		l.env.Reply(call, &tuttiv1.SubmitResponse{Elsewhere: elsewhere}, nil)
+	if submission.Elsewhere != nil {
+		if call.NoRoom == nil {
+			submission.Refuse(l.env)
+		}
+		l.env.Reply(call, &tuttiv1.SubmitResponse{Elsewhere: submission.Elsewhere}, nil)
 		return 0, nil
 	}
-	if err := cmp.Or(err, submission.Refusal, call.NoRoom); err != nil {
+	if err := cmp.Or(submission.Refusal, call.NoRoom, submission.Stale()); err != nil {
 		return 0, err
 	}
 	spec := submission.Spec
@@ -39,19 +41,12 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		return 0, nil
 	}
 	if err := l.refusal(spec); err != nil {
+		submission.Refuse(l.env)
 		return 0, err
 	}
 	id := l.create(spec)
 	submission.Made(l.env, id)
 	return id, nil
-}
-
-// submitted returns the spec of a job or an array, with its scripts.
-func (l *Lobby) submitted(id uint64) *tuttiv1.JobSpec {
-	if a := l.find(id); a != nil {
-		return l.specOf(a)
-	}
-	return l.host.Spec(id)
 }
 
 // numberWait returns how long it is until a checked spec's ids may be given out.

@@ -385,12 +385,10 @@ func TestAWorkflowEndsWithItsLastPieceHoweverLateThatIsHeard(t *testing.T) {
 			if ended := since(int64(core.TimeOf(job.Ended))); math.Abs(ended-103) > 1 {
 				t.Errorf("it ended at %v", ended)
 			}
-			// It must be in the period after a report that was made meanwhile, and a client that goes by ends must think so too.
-			for byRecorded, want := range map[bool]float64{true: job.Ended, false: core.Time(at(230)).Seconds()} {
-				answer := r.call("ann", &tuttiv1.HistoryRequest{Since: core.Time(at(200)).Seconds(), ByRecorded: byRecorded})
-				if jobs := answer.Response.(*tuttiv1.HistoryResponse).Jobs; len(jobs) != 1 || jobs[0].Ended != want {
-					t.Errorf("by recorded: %v, the history has %v", byRecorded, jobs)
-				}
+			// It must be in the period after a report that was made meanwhile.
+			answer := r.call("ann", &tuttiv1.HistoryRequest{Since: core.Time(at(200)).Seconds(), ByRecorded: true})
+			if jobs := answer.Response.(*tuttiv1.HistoryResponse).Jobs; len(jobs) != 1 || jobs[0].Ended != job.Ended {
+				t.Errorf("the history has %v", jobs)
 			}
 		})
 	}

@@ -1,0 +1,97 @@
+package slurm
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/frontend/once"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// noteLifetime is longer than any sbatch that is not killed or stopped has its note.
+const noteLifetime = patience + 2*time.Second
+
+// An intent says how an sbatch stands to an equal one that had no answer. Only its user knows.
+type intent string
+
+const (
+	unsaid   intent = ""
+	asRepeat intent = "--repeat"
+	asNew    intent = "--new"
+)
+
+// takeIntent removes it from the arguments, so that the command stays equal to one without it.
+func (c *command) takeIntent() intent {
+	for _, meant := range []intent{asRepeat, asNew} {
+		if len(c.args) > 0 && c.args[0] == string(meant) {
+			c.args = c.args[1:]
+			return meant
+		}
+	}
+	return unsaid
+}
+
+// takeNote returns that of an equal command which had no answer, or else a new one.
+func (c *command) takeNote(clock *time.Timer, origin uint64, meant intent) (*once.Note, once.Past) {
+	// Two jobs that give the same command each mean a job of their own.
+	subject := []string{c.User(), os.Getenv("TUTTI_DIR"), os.Getenv("TUTTI_CREDENTIAL"), os.Getenv("TUTTI_JOB_ID"), fmt.Sprint(origin)}
+	once.Outwait(noteLifetime, func() { clock.Reset(patience) }, subject...)
+	switch note := once.Take(subject...); {
+	case !note.Earlier:
+		return note, once.Unused
+	case meant == asNew:
+		note.Drop()
+		return once.New(subject...), once.Unused
+	case meant == asRepeat:
+		return note, once.Unanswered
+	default:
+		return note, once.Inherited
+	}
+}
+
+// submitOnce makes sure that a command which is repeated because it got no answer makes no second
+// job. Sbatch has no option for a key, and two equal commands are otherwise meant to make two jobs.
+// With the job comes the note, which must stay until the user has the id.
+func (c *command) submitOnce(ctx context.Context, clock *time.Timer, try once.Try, meant intent) (*tuttiv1.Summary, *once.Note, error) {
+	try.Origin = once.Origin(append([]string{try.Trail.Script}, c.args...)...)
+	note, past := c.takeNote(clock, try.Origin, meant)
+	try.Spec.Key, try.Past = note.Key, past
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	submitted, err := try.Submit(ctx, c.Client)
+	switch equal, ambiguous := errors.AsType[*once.AmbiguousError](err); {
+	case err == nil && note.Lost():
+		return nil, nil, fmt.Errorf("this command stalled, so an equal one on another machine may have taken job %d for its own", submitted.Id)
+	case err == nil:
+		return submitted, note, nil
+	case ambiguous && note.Old && jobspec.Finished(equal.Job.State):
+		// A command that runs every night, with nobody to answer for it, must not fail for ever.
+		note.Drop()
+		return nil, nil, fmt.Errorf("%w\nThat was over an hour ago, so the next such command makes a new job", err)
+	case ambiguous:
+		return nil, nil, unanswered(note, fmt.Errorf("%w\nBegin the command with `sbatch --repeat` to take that job, or with `sbatch --new` for another", err))
+	case note.Earlier || errors.Is(err, client.ErrUnknown):
+		err = unanswered(note, err)
+	default:
+		note.Drop()
+	}
+	if try.Misfit != nil && errors.Is(err, try.Misfit) {
+		return nil, nil, err
+	}
+	return nil, nil, fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Slurm's words
+}
+
+// unanswered leaves the note of a command that fails though it may have made its job, and says what to do.
+func unanswered(note *once.Note, err error) error {
+	if note.Leave() != nil {
+		return fmt.Errorf("%w\nLook for the job with sacct before you submit it again", err)
+	}
+	return fmt.Errorf("%w\nRepeating this command, without --new, makes no second job", err)
+}
