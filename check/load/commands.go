@@ -95,7 +95,7 @@ func (p *player) viaSlurm(who *person, call *record.Call) {
 		script = p.batchScript(call.Ask)
 	}
 	command := map[string][]string{
-		record.Submit: {"sbatch", "--parsable"},
+		record.Submit: {"sbatch", "--repeat", "--parsable"},
 		record.Cancel: {"scancel", fmt.Sprint(call.ID)},
 		record.Queue:  {"squeue", "-h", "-r", "-o", "%A|%T|%r|%j"},
 		record.All:    {"sacct", "-a", "-n", "-P", "-X", "--array", "-S", "2000-01-01", "-o", "JobIDRaw,State,Reason,JobName"},

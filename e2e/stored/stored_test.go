@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"math"
 	"os"
@@ -52,7 +53,7 @@ func TestEveryFixtureOpensWhole(t *testing.T) {
 				check(protojson.Unmarshal(text, job))
 				jobs = append(jobs, job)
 				checkJob(ctx, t, c, job)
-				checkKey(ctx, t, c, job, said.Requests[job.Spec.Key])
+				checkKey(ctx, t, c, job, said.Requests[job.Spec.Key], filepath.Base(path) < "format-5")
 			}
 			checkListings(ctx, t, c, jobs)
 			for cluster, want := range said.Usage {
@@ -125,7 +126,8 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 }
 
 // checkKey repeats a job's submission. Without a record of that, the job's spec stands for it.
-func checkKey(ctx context.Context, t *testing.T, c *client.Client, job *tuttiv1.Job, submitted json.RawMessage) {
+// A key that is too old to be judged must still name its job.
+func checkKey(ctx context.Context, t *testing.T, c *client.Client, job *tuttiv1.Job, submitted json.RawMessage, tooOld bool) {
 	if job.Summary.ArrayId != 0 {
 		return
 	}
@@ -133,8 +135,10 @@ func checkKey(ctx context.Context, t *testing.T, c *client.Client, job *tuttiv1.
 	if submitted != nil {
 		check(protojson.Unmarshal(submitted, request))
 	}
-	if again := must(c.Submit(ctx, request)); again.Id != job.Summary.Id {
-		t.Errorf("the key of job %d made job %d", job.Summary.Id, again.Id)
+	again, err := c.Submit(ctx, request)
+	named := errors.Is(err, client.ErrRefused) && strings.Contains(err.Error(), fmt.Sprintf("belongs to job %d,", job.Summary.Id))
+	if named != tooOld || !tooOld && again.GetId() != job.Summary.Id {
+		t.Errorf("the key of job %d got %v, %v", job.Summary.Id, again, err)
 	}
 }
 
