@@ -34,3 +34,24 @@ func TestAWorkflowHasItsPlaceBackOnceItsCircleIsGone(t *testing.T) {
 		})
 	}
 }
+
+// On a the order is Bob, Cy, Ann, and on b it is Ann, Bob.
+func TestTheWorkflowOfACircleWithLessWorkAheadOfItLeads(t *testing.T) {
+	s := machines(t)
+	s.send(0, job("ann-a", "ann", 20, on("a", 4)))
+	s.send(0, job("bob-b", "bob", 5, on("b", 4)))
+	s.send(22, job("cy-a", "cy", 10, on("a", 4)))
+	s.send(35, job("busy", "zed", 1000, on("b", 4)))
+	s.send(36, ranked(9, job("next", "zed", 1000, on("b", 4))))
+	older := job("older", "ann", 3000, on("a", 4), on("b", 4))
+	older.Held = new(true)
+	s.send(37, older)
+	s.send(38, job("w", "bob", 3000, on("a", 4), on("b", 4)))
+	s.RunUntil(40)
+	ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: s.get("older").Summary.Id, Held: new(false)})
+	s.send(45, job("low", "cy", day, on("a", 1)))
+	s.wantAt(50, "low", pending)
+	if w, older := s.get("w").Summary, s.get("older").Summary; w.Start > older.Start {
+		t.Errorf("%v does not go before %v", w, older)
+	}
+}

@@ -64,25 +64,6 @@ func TestKnownAPromisedWorkflowMovesAheadOfItsOwnersEarlierJob(t *testing.T) {
 	knownbug.Expect(t, "a promised workflow passes its owner's earlier jobs", errorIf(s.get("w").Summary.State == running, "the job begins 90 minutes late"))
 }
 
-// On a the order is Bob, Cy, Ann, and on b it is Ann, Bob.
-func TestKnownAJobPassesTheYoungerWorkflowOfACircle(t *testing.T) {
-	s := machines(t)
-	s.send(0, job("ann-a", "ann", 20, on("a", 4)))
-	s.send(0, job("bob-b", "bob", 5, on("b", 4)))
-	s.send(22, job("cy-a", "cy", 10, on("a", 4)))
-	s.send(35, job("busy", "zed", 1000, on("b", 4)))
-	s.send(36, ranked(9, job("next", "zed", 1000, on("b", 4))))
-	older := job("older", "ann", 3000, on("a", 4), on("b", 4))
-	older.Held = new(true)
-	s.send(37, older)
-	s.send(38, job("w", "bob", 3000, on("a", 4), on("b", 4)))
-	s.RunUntil(40)
-	ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: s.get("older").Summary.Id, Held: new(false)})
-	s.send(45, job("low", "cy", day, on("a", 1)))
-	s.RunUntil(50)
-	knownbug.Expect(t, "the younger workflow of a circle", errorIf(s.get("low").Summary.State == running, "it waits a day for the lower job"))
-}
-
 // passesOneThatIsPutOff submits two workflows at once. The first one's turn has not come on b, so its joint start is known only
 // after the next survey. It is short enough for the later one to have its turn on a. That one is another user's, so it cannot pass by a move.
 func passesOneThatIsPutOff(t *testing.T, nodesOnC int32, gates trace.Gates) bool {

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -53,8 +52,15 @@ func lateAims(t *testing.T, seed uint64) (late int) {
 	return late
 }
 
-func TestKnownJointStartsChaseEachOtherThroughAJob(t *testing.T) {
-	knownbug.Expect(t, "a circle that goes through a job", errorIf(lateAims(t, 850) > 0, "its joint starts never settle"))
+// In the first tangle, one workflow moves a job's reserved start, and the job takes the next one's room.
+func TestJointStartsSettleInAnyTangle(t *testing.T) {
+	for seed := uint64(850); seed < 870; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if late := lateAims(t, seed); late > 0 {
+				t.Errorf("%d joint starts were sent at rest", late)
+			}
+		})
+	}
 }
 
 func TestAllInTangledCirclesRun(t *testing.T) {

@@ -37,6 +37,9 @@ func (k Key) Live() bool { return k[0] >= 'a' }
 // MaxGroups bounds group numbers, which are the last digits of job ids.
 const MaxGroups = 1000
 
+// FrontWorkflows is how many of each cluster's waiting workflows the parent compares the ranks of.
+const FrontWorkflows = 256
+
 // JobID returns the id of a group's nth job, counting from 1.
 func JobID(group int, n uint64) uint64 { return n*MaxGroups + uint64(group) }
 

@@ -988,8 +988,10 @@ func (*Watched) Descriptor() ([]byte, []int) {
 // Survey says when some waiting parts could start. A child sends each part's openings
 // again some time after any change. Until it has, a Quote's estimate stands for them.
 type Survey struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []*Openings            `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*Openings            `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Front has the first waiting workflows, in order of rank. Only a survey's first message has it.
+	Front         []uint64 `protobuf:"varint,2,rep,packed,name=front,proto3" json:"front,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1033,13 @@ func (x *Survey) GetParts() []*Openings {
 	return nil
 }
 
+func (x *Survey) GetFront() []uint64 {
+	if x != nil {
+		return x.Front
+	}
+	return nil
+}
+
 // Openings are the starts that a part could have at its rank, whatever its Aim.
 type Openings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1038,16 +1047,14 @@ type Openings struct {
 	// Edges rise, and alternate between the first start of an opening and the first that
 	// is not in it. If their number is odd, the last opening never ends.
 	Edges []int64 `protobuf:"varint,2,rep,packed,name=edges,proto3" json:"edges,omitempty"`
-	// Rivals are the waiting workflows without whose reservations the part would have room
-	// at its Aim, if it has none.
-	Rivals []uint64 `protobuf:"varint,3,rep,packed,name=rivals,proto3" json:"rivals,omitempty"`
 	// SlipsUntil is set if the openings count on absent nodes, and is when those are given up for gone.
 	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
 	// Held makes them those of a part with a Hope, as if it had no hold. A Commit with a new Hope may answer them.
 	Held bool `protobuf:"varint,110,opt,name=held,proto3" json:"held,omitempty"`
-	// Place is how many entries rank ahead of the part. It compares only with others of the same Survey, if that is not zero.
-	Place         int32  `protobuf:"varint,111,opt,name=place,proto3" json:"place,omitempty"`
-	Survey        uint64 `protobuf:"varint,112,opt,name=survey,proto3" json:"survey,omitempty"`
+	// Tier grows with the work that ranks ahead of the part, in coarse steps. It is zero from a child that takes no Aims.
+	Tier int64 `protobuf:"varint,5,opt,name=tier,proto3" json:"tier,omitempty"`
+	// Unreached says that only the tier is news. The part is planned behind one that the survey did not come to.
+	Unreached     bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,13 +1103,6 @@ func (x *Openings) GetEdges() []int64 {
 	return nil
 }
 
-func (x *Openings) GetRivals() []uint64 {
-	if x != nil {
-		return x.Rivals
-	}
-	return nil
-}
-
 func (x *Openings) GetSlipsUntil() int64 {
 	if x != nil {
 		return x.SlipsUntil
@@ -1117,18 +1117,18 @@ func (x *Openings) GetHeld() bool {
 	return false
 }
 
-func (x *Openings) GetPlace() int32 {
+func (x *Openings) GetTier() int64 {
 	if x != nil {
-		return x.Place
+		return x.Tier
 	}
 	return 0
 }
 
-func (x *Openings) GetSurvey() uint64 {
+func (x *Openings) GetUnreached() bool {
 	if x != nil {
-		return x.Survey
+		return x.Unreached
 	}
-	return 0
+	return false
 }
 
 // Aims tells waiting parts their workflows' joint starts. A child may ignore it.
@@ -1182,8 +1182,9 @@ type Aim struct {
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Start is the first instant in all the parts' openings, or the largest int64 for none.
 	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	// Behind has the part planned after these workflows' parts, even if it outranks them.
-	Behind []uint64 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// Tier is the workflow's place in the site's order, after its priority and before its id: the greatest of its parts'.
+	// It is zero while the clusters' own ranks agree on the workflow, and the part then keeps its rank.
+	Tier int64 `protobuf:"varint,6,opt,name=tier,proto3" json:"tier,omitempty"`
 	// SlipsUntil is the latest of the parts'. The start may slip that far, so the part keeps room for it.
 	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
 	// Reach asks that the part have its turn once Start is within this time, though that is past the site's horizon.
@@ -1236,11 +1237,11 @@ func (x *Aim) GetStart() int64 {
 	return 0
 }
 
-func (x *Aim) GetBehind() []uint64 {
+func (x *Aim) GetTier() int64 {
 	if x != nil {
-		return x.Behind
+		return x.Tier
 	}
-	return nil
+	return 0
 }
 
 func (x *Aim) GetSlipsUntil() int64 {
@@ -3325,27 +3326,27 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03had\x18o \x03(\x05R\x03had\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
-	"\aWatched\"4\n" +
+	"\aWatched\"J\n" +
 	"\x06Survey\x12*\n" +
-	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\"\xad\x01\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\x12\x14\n" +
+	"\x05front\x18\x02 \x03(\x04R\x05front\"\xab\x01\n" +
 	"\bOpenings\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x16\n" +
-	"\x06rivals\x18\x03 \x03(\x04R\x06rivals\x12\x1f\n" +
+	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x1f\n" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\x12\x12\n" +
-	"\x04held\x18n \x01(\bR\x04held\x12\x14\n" +
-	"\x05place\x18o \x01(\x05R\x05place\x12\x16\n" +
-	"\x06survey\x18p \x01(\x04R\x06survey\"-\n" +
+	"\x04held\x18n \x01(\bR\x04held\x12\x12\n" +
+	"\x04tier\x18\x05 \x01(\x03R\x04tier\x12\x1c\n" +
+	"\tunreached\x18\x06 \x01(\bR\tunreachedJ\x04\b\x03\x10\x04J\x04\bo\x10pJ\x04\bp\x10q\"-\n" +
 	"\x04Aims\x12%\n" +
-	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"|\n" +
+	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"~\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
-	"\x06behind\x18\x03 \x03(\x04R\x06behind\x12\x1f\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
+	"\x04tier\x18\x06 \x01(\x03R\x04tier\x12\x1f\n" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\x12\x14\n" +
-	"\x05reach\x18\x05 \x01(\x03R\x05reach\"\x1c\n" +
+	"\x05reach\x18\x05 \x01(\x03R\x05reachJ\x04\b\x03\x10\x04\"\x1c\n" +
 	"\bWithdraw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"N\n" +
 	"\x04Rank\x12\x10\n" +

@@ -23,12 +23,14 @@ type openings struct {
 	// From expires on, the edges say nothing. It is zero if they are not known.
 	expires    core.Time
 	slipsUntil int64
+	// tier is zero until a survey has told of it.
+	tier int64
 }
 
 // An aim is what a child is told of a waiting workflow.
 type aim struct {
 	start      core.Time
-	behind     []uint64
+	tier       int64
 	slipsUntil int64
 	reach      time.Duration
 }
@@ -39,11 +41,12 @@ const imminent = core.ArmAhead + core.Slack + 3*time.Second
 
 func (a aim) differs(told aim, now core.Time) bool {
 	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))
-	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || !slices.Equal(a.behind, told.behind)
+	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || a.tier != told.tier
 }
 
 // surveyed takes a child's openings.
 func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
+	var told []*workflow
 	for _, o := range parts {
 		w, pt := p.findWay(l, o.Job)
 		if o.Held {
@@ -56,12 +59,16 @@ func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
 			continue
 		}
 		if !w.committed() || pt.candidate.GetJob() == o.Job {
-			pt.openings = openings{o.Edges, core.Never, o.SlipsUntil}
-			pt.place = place{o.Survey, o.Place}
-			p.reviewCircles(w)
-			p.noteRivals(w, pt, o.Rivals)
-			p.aim(w)
+			p.order.stale = p.order.stale || !pt.ranked()
+			if !o.Unreached {
+				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil}
+			}
+			pt.openings.tier, told = o.Tier, append(told, w)
 		}
+	}
+	p.reorder()
+	for _, w := range told {
+		p.aim(w)
 	}
 }
 
@@ -92,7 +99,7 @@ func (p *Parent) aim(w *workflow) {
 	if !known || w.ordinary() || w.committed() || !w.eligible() || p.live[w.id] != w {
 		return
 	}
-	a := aim{start: start, behind: p.leadersOf(w), reach: p.reachOf(w)}
+	a := aim{start: start, tier: p.tierOf(w), reach: p.reachOf(w)}
 	for _, pt := range w.parts {
 		a.slipsUntil = max(a.slipsUntil, pt.openings.slipsUntil)
 	}
@@ -100,7 +107,7 @@ func (p *Parent) aim(w *workflow) {
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, p.env.Now()) {
 			pt.aim = a
 			pt.link.aims = append(pt.link.aims, &wire.Aim{
-				Job: w.id, Start: int64(a.start), Behind: a.behind, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
+				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
 			})
 			p.noteAimed(w)
 		}

@@ -35,6 +35,8 @@ type link struct {
 	// aims go out at the end of the batch. unaiming takes them back from the partners of a closed link.
 	aims     []*wire.Aim
 	unaiming timers.Timer
+	// front has its first waiting workflows in order of rank, and some that have since left.
+	front []uint64
 	// workflows has every live one that may use this cluster.
 	workflows idSet
 	// lastHold ends the chain of holds sent to this child. All up to lastGone have left the parent.
@@ -111,6 +113,7 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 			p.wake(w)
 		}
 	case *wire.ToParent_Survey:
+		p.noteFront(l, body.Survey.Front)
 		p.inbound.add(l, body.Survey.Parts)
 	case *wire.ToParent_Held:
 		p.held(l, body.Held)

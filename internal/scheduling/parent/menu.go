@@ -225,7 +225,7 @@ func (p *Parent) take(w *workflow, chosen []*tuttiv1.Piece) {
 		if pt.link.parts[w.id] == nil {
 			p.sendWithdraw(w, pt)
 		}
-		pt.partState, w.pushedBy = partState{}, nil
+		pt.partState = partState{}
 	}
 	for _, pt := range w.parts {
 		pt.aim = aim{}

@@ -72,6 +72,7 @@ type Parent struct {
 	walks          walks
 	steps          steps
 	inbound        inbound
+	order          siteOrder
 
 	bounds    *calibration.Calibrator
 	pacer     pacer
@@ -105,6 +106,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		losses:    map[uint64][]*rows.ParentLoss{},
 		unsure:    map[uint64]bool{},
 		pacer:     pacer{separate: map[laneKey]*lane{}},
+		order:     siteOrder{agreed: map[uint64]bool{}},
 		polls:     map[uint64]*poll{},
 		inquiries: map[uint64]*inquiry{},
 	}

@@ -57,11 +57,6 @@ type workflow struct {
 	// hopedFor is the start that its parts' openings last gave for that.
 	hopedFor core.Time
 
-	// pushedBy and behind are for finding and breaking circles.
-	pushedBy, behind rivals
-	// circles has the pushes, by it or of it, that made those that are broken.
-	circles []circlePush
-
 	application
 	// newcomer is set if its latest rounds began with no joint start.
 	newcomer *newcomer
@@ -81,8 +76,6 @@ type part struct {
 	pieces []int
 	// openings outlive a session, but not a commit.
 	openings openings
-	// place is its rank in the last survey.
-	place place
 	// hoped take their place while the workflow may hope.
 	hoped openings
 	partState

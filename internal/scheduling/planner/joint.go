@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"slices"
-
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/plan"
@@ -33,14 +31,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)
 	p.refile(pt)
-	delete(p.parts.behind, pt.ID)
-	for _, job := range m.Behind {
-		if leader := p.parts.byJob[job]; leader != nil && leader.hold == nil {
-			p.parts.behind[pt.ID] = append(p.parts.behind[pt.ID], job)
-			leader.leads = true
-			p.refile(leader)
-		}
-	}
+	p.setTier(pt, m.Tier)
 	if pt.hold == nil && pt.state == resting && from <= int64(p.env.Now().Add(core.StartWindow)) {
 		// The quotes that had no start in common are out of date, and its nodes stand idle.
 		p.become(pt, watching)
@@ -86,57 +77,4 @@ func (s *sweep) reserveWaiter(w waiter) (reserved Span, more []Span) {
 		more = append(more, s.reserveSlip(w.Entry, reserved, w.slipsUntil)...)
 	}
 	return reserved, more
-}
-
-// A lineUp puts off the reservations of the few parts that the parent has told to stand
-// behind others, until a sweep has come to those.
-type lineUp struct {
-	behind map[uint64][]uint64
-	// pending has the parts that others stand behind, until they are reserved.
-	pending map[uint64]bool
-	parked  []waiter
-}
-
-func (p *Planner) newLineUp() (l lineUp) {
-	if len(p.parts.behind) > 0 {
-		l.behind, l.pending = map[uint64][]uint64{}, map[uint64]bool{}
-	}
-	for job, leaders := range p.parts.behind { //nolint:gocritic // it fills maps
-		l.behind[job] = leaders
-		for _, leader := range leaders {
-			pt := p.parts.byJob[leader]
-			l.pending[leader] = pt != nil && pt.hold == nil
-		}
-	}
-	return l
-}
-
-func (l *lineUp) waits(w waiter) bool {
-	return slices.ContainsFunc(l.behind[w.ID], func(leader uint64) bool { return l.pending[leader] })
-}
-
-// park puts a part's reservation off, if it must be, and reports whether it did.
-func (l *lineUp) park(w waiter) bool {
-	if !l.waits(w) {
-		return false
-	}
-	l.parked = append(l.parked, w)
-	return true
-}
-
-// pass follows a part's reservation, and reserves those that were waiting only for that.
-func (l *lineUp) pass(job uint64, reserve func(waiter)) {
-	if l.pending[job] {
-		l.pending[job] = false
-		for {
-			i := slices.IndexFunc(l.parked, func(w waiter) bool { return !l.waits(w) })
-			if i < 0 {
-				break
-			}
-			w := l.parked[i]
-			l.parked = slices.Delete(l.parked, i, i+1)
-			reserve(w)
-			l.pass(w.ID, reserve)
-		}
-	}
 }

@@ -41,6 +41,7 @@ func (p *Planner) Rank(m *wire.Rank) *Hold {
 	pt.Dequeue()
 	pt.Priority = m.Priority
 	pt.Enqueue()
+	p.setTier(pt, pt.tier)
 	p.refile(pt)
 	p.Replan()
 	pt.Since = p.version

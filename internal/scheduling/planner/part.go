@@ -58,8 +58,8 @@ type parts struct {
 	linked          bool
 	// lapsed is set from when an offer has been kept in vain until a whole pass has ended.
 	lapsed bool
-	// behind has, for a few parts, those that they are planned after.
-	behind map[uint64][]uint64
+	// ordered has the places of the waiting parts that have a tier.
+	ordered map[uint64]sitePlace
 	// alternatives has those of each workflow that has any. foundAt is when one last had a long pass's quote.
 	alternatives map[uint64][]*part
 	foundAt      int64
@@ -92,8 +92,8 @@ type part struct {
 	apart bool
 	// presumed is set while the part is queued only in case its workflow is requeued.
 	presumed bool
-	// leads is set once another part has been told to stand behind this one.
-	leads bool
+	// tier is from its aim.
+	tier int64
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
 	slipsUntil int64
 	// aimedAt is since when the parent has given it a joint start, or zero.
@@ -145,7 +145,7 @@ func (p *Planner) refile(pt *part) {
 	// A narrowed pass may leave out any contender.
 	neverLeftOut := pt.saved && p.LacksParts() || p.lingers(pt)
 	switch {
-	case pt.hold != nil || pt.state == asked || pt.state == pinned || pt.leads || neverLeftOut:
+	case pt.hold != nil || pt.state == asked || pt.state == pinned || neverLeftOut:
 		kind, from = kindVisited, math.MinInt64
 	case pt.inLine():
 	case pt.From == plan.Never:
@@ -190,13 +190,13 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 
 func (p *Planner) removePart(pt *part) {
 	pt.reach = 0
+	p.setTier(pt, 0)
 	p.unsavePart(pt)
 	p.become(pt, awaitingPartners)
 	p.Remove(&pt.Entry)
 	p.parts.asks, pt.ask = slices.DeleteFunc(p.parts.asks, func(other *part) bool { return other == pt }), nil
 	delete(p.parts.byJob, pt.ID)
 	p.parts.byMention.Remove(pt.mention)
-	delete(p.parts.behind, pt.ID)
 	p.delist(pt)
 }
 
@@ -236,6 +236,7 @@ func (p *Planner) setHold(pt *part, h *Hold) {
 	pt.Dequeue()
 	pt.hold, pt.Held = h, h != nil
 	pt.Enqueue()
+	p.setTier(pt, pt.tier)
 	p.become(pt, offered)
 }
 

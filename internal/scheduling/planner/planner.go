@@ -86,7 +86,8 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		pace:   pace{quick: newPass(), second: newPass()},
 		layers: newLayers(len(cluster.Classes), nil, nil),
 		parts: parts{
-			byJob: map[uint64]*part{}, behind: map[uint64][]uint64{}, alternatives: map[uint64][]*part{},
+			byJob: map[uint64]*part{}, alternatives: map[uint64][]*part{},
+			ordered:   map[uint64]sitePlace{},
 			allowance: allowance{byOwner: map[*Member]int64{}}, remnants: map[uint64]remnant{},
 		},
 		absences: absences{row: &rows.ChildAbsences{}},

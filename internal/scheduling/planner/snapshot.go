@@ -69,9 +69,8 @@ func (s *Snapshot) reserveNext(e *Entry) (reserved Span) {
 		if s.onHeld != nil {
 			s.onHeld(w)
 		}
-	case !s.lineUp.park(w):
+	default:
 		reserved = s.onWaiter(w)
-		s.lineUp.pass(e.ID, func(w waiter) { s.onWaiter(w) })
 	}
 	return reserved
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/plan"
 )
 
 // A survey plans a snapshot in the background, and tells the parent each waiting part's
@@ -26,10 +26,6 @@ const (
 	// mostOpenings bounds one part's list, and openingsSlice the parts in one message.
 	mostOpenings  = 32
 	openingsSlice = 1024
-	// mostRivals is how many of the latest reservations are suspected of displacing a part,
-	// out of the last rivalsKept.
-	mostRivals = 8
-	rivalsKept = 256
 )
 
 type surveyDepth struct {
@@ -105,8 +101,11 @@ func (p *Planner) surveyIfDue(now core.Time) {
 func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	p.surveyor.begun++
 	*level = surveyLevel{at: now, version: p.version, running: true}
-	number, session, waiting, snapshot := p.surveyor.begun, p.parts.session, p.Waiting(), p.Snapshot(int64(now))
-	hopefuls := p.hopefuls(int64(now))
+	number, session := p.surveyor.begun, p.parts.session
+	s := &survey{
+		Snapshot: p.Snapshot(int64(now)), places: maps.Clone(p.parts.ordered),
+		depth: depth, waiting: p.Waiting(), size: max(1, p.cluster.Size()), hopefuls: p.hopefuls(int64(now)),
+	}
 	whole := depth >= p.Tree.Len()
 	var found []*wire.Openings
 	var sent int
@@ -119,8 +118,8 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 		}
 		count := min(len(found), openingsSlice)
 		unsavedFrom = earlierOf(unsavedFrom, p.saveFront(found[:count], sent))
-		p.report(number, found[:count])
-		found, sent = found[count:], sent+count
+		p.report(number, found[:count], s.front)
+		found, sent, s.front = found[count:], sent+count, nil
 		if len(found) == 0 && whole {
 			p.saveUnsaved(unsavedFrom)
 		} else {
@@ -128,16 +127,19 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 		}
 		p.env.Background(func() {}, send)
 	}
-	p.env.Background(func() { found = snapshot.openings(depth, waiting, hopefuls) }, send)
+	p.env.Background(func() {
+		s.run()
+		found = slices.Concat(s.found, s.hoped)
+	}, send)
 }
 
 // report sends some of a survey's openings, but for parts of which a later survey has already told, or whose last nodes linger.
-func (p *Planner) report(survey uint64, found []*wire.Openings) {
-	m := &wire.Survey{}
+func (p *Planner) report(survey uint64, found []*wire.Openings, front []uint64) {
+	m := &wire.Survey{Front: front}
 	for _, o := range found {
 		pt := p.parts.byJob[o.Job]
 		if pt != nil && pt.survey < survey && !p.lingers(pt) {
-			pt.survey, o.Survey, m.Parts = survey, survey, append(m.Parts, o)
+			pt.survey, m.Parts = survey, append(m.Parts, o)
 		}
 	}
 	if len(m.Parts) > 0 {
@@ -148,110 +150,4 @@ func (p *Planner) report(survey uint64, found []*wire.Openings) {
 			p.nudgeIfDue(pt)
 		}
 	}
-}
-
-// openings plans so many entries, or as far as the last of so many waiting parts and of the holds that may hope.
-func (s *Snapshot) openings(depth, waiting int, hopefuls map[uint64][]Span) (found []*wire.Openings) {
-	var rivals []Span
-	var hoped []*wire.Openings
-	planned := 0
-	yielding := func(w waiter) []Span {
-		if planned < mostDisplacers {
-			return s.lowerThan(w.clout)
-		}
-		return nil
-	}
-	s.onHeld = func(w waiter) {
-		if held := hopefuls[w.ID]; held != nil {
-			s.without(append(yielding(w), held...), func() {
-				o := s.openingsOf(w.Entry)
-				o.Held, hoped = true, append(hoped, o)
-			})
-		}
-	}
-	s.onWaiter = func(w waiter) Span {
-		s.without(yielding(w), func() {
-			o := s.openingsOf(w.Entry)
-			// Deeper down, starts shift with every job that ends, and a circle does not last.
-			if planned < frontDepth && w.from != plan.Never && s.earliest(w.Entry, w.from, max(w.from, s.now)) == NoRoom {
-				o.Rivals = s.displacers(w, rivals[max(0, len(rivals)-rivalsKept):])
-			}
-			found = append(found, o)
-		})
-		reserved := s.reserveFrom(w)
-		if reserved.Take != nil {
-			reserved.Take = slices.Clone(reserved.Take)
-			rivals = append(rivals, reserved)
-		}
-		return reserved
-	}
-	places := map[uint64]int32{}
-	for e := range s.Plan(math.MaxInt) {
-		if e.IsPart() {
-			places[e.ID] = int32(planned)
-		}
-		planned++
-		if planned == depth || len(found) == waiting && len(hoped) == len(hopefuls) {
-			break
-		}
-	}
-	for _, o := range found {
-		o.Place = places[o.Job]
-	}
-	return append(found, hoped...)
-}
-
-// openingsOf lists a part's possible starts. They count on absent nodes if it would.
-func (s *Snapshot) openingsOf(e *Entry) *wire.Openings {
-	o := &wire.Openings{Job: e.ID}
-	first := max(s.now, e.NotBefore)
-	edges := s.line.Openings(e.Needs, first, s.limit(), e.Length, mostOpenings)
-	last := s.limit()
-	if len(edges) > 0 {
-		last = edges[0] - 1
-	}
-	with, d := s.bestOf(s.offers(e, first, last), e, first, last)
-	switch alone := s.earliestOnAbsent(e, first, last); {
-	case alone != NoRoom && (with == NoRoom || alone <= with):
-		edges, o.SlipsUntil = []int64{alone}, s.loans.until
-	case with != NoRoom:
-		edges, o.SlipsUntil = s.line.Openings(d.others, with, s.limit(), e.Length, mostOpenings), s.loans.until
-	case len(edges) == 0 && s.loans.suffice(e):
-		if at, ok := s.loans.stock.line.Earliest(e.Needs, first, last, e.Length); ok {
-			edges, o.SlipsUntil = []int64{at}, s.loans.until
-		}
-	}
-	for _, edge := range edges {
-		o.Edges = append(o.Edges, e.StartFor(edge, s.now))
-	}
-	return o
-}
-
-// displacers returns the waiting workflows whose reservations alone keep a part from its
-// joint start, or nil if it has no room there even without them.
-func (s *Snapshot) displacers(w waiter, rivals []Span) (jobs []uint64) {
-	from := max(w.from, w.NotBefore, s.now)
-	var overlapping []Span
-	for _, r := range slices.Backward(rivals) {
-		if r.From < from+w.Length && from < r.Until && len(overlapping) < mostRivals {
-			overlapping = append(overlapping, r)
-		}
-	}
-	line := &s.line.Timeline
-	swap(line, overlapping, nil)
-	defer func() { swap(line, nil, overlapping) }()
-	if !s.line.Fits(w.Needs, from, w.Length) {
-		return nil
-	}
-	// Each is put back, and stays back unless that takes the room away again.
-	var needed []Span
-	for _, r := range overlapping {
-		r.reserve(line)
-		if !line.Fits(w.Needs, from, w.Length) {
-			r.release(line)
-			needed, jobs = append(needed, r), append(jobs, r.Job)
-		}
-	}
-	overlapping = needed
-	return jobs
 }

@@ -22,9 +22,8 @@ type sweep struct {
 	line plan.Pass
 	walk fairshare.Walk[*Entry]
 	// item is the last entry as it was when the sweep began.
-	item   *fairshare.Item[*Entry]
-	loans  loans
-	lineUp lineUp
+	item  *fairshare.Item[*Entry]
+	loans loans
 	// obstacles may be nil if none gives way to any entry, and none is below floor.
 	obstacles []obstacle
 	floor     int64
@@ -42,7 +41,7 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.now, s.cutoffs, s.risks = now, s.cutoffs[:0], s.risks[:0]
 	s.line.Borrow(p.padded, now)
 	s.walk.Reset(p.Tree)
-	s.loans, s.slips, s.lineUp = p.newLoans(now), false, p.newLineUp()
+	s.loans, s.slips = p.newLoans(now), false
 	s.obstacles = p.obstaclesFor(p.topClout())
 	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }

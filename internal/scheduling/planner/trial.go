@@ -142,17 +142,11 @@ func (t *trial) judge() {
 		}
 	}
 	slices.SortFunc(upper, func(a, b *obstacle) int { return cmp.Compare(b.priority, a.priority) })
-	unpark := func(w waiter) {
-		t.hear(t.plaintiffs[slices.IndexFunc(t.plaintiffs, func(pl plaintiff) bool { return pl.Entry == w.Entry })])
-	}
 	for _, pl := range t.plaintiffs {
 		for ; len(upper) > 0 && upper[0].priority >= pl.priority; upper = upper[1:] {
 			swap(&t.bare.Timeline, nil, upper[0].spans)
 		}
-		if !t.lineUp.park(pl.waiter) {
-			t.hear(pl)
-			t.lineUp.pass(pl.ID, unpark)
-		}
+		t.hear(pl)
 	}
 }
 

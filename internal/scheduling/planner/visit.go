@@ -134,15 +134,11 @@ func (p *pass) visitPart(pt *part) visit {
 		if !p.keepOverLower(w) {
 			p.keep(p.keepWhatIsLeft(w.Entry))
 		}
-		p.lineUp.pass(pt.ID, p.keepAlone)
 		return v
 	}
 	if pt.From != 0 && pt.From < p.now-int64(overdue) {
 		// Its start has not come about. A survey will have the parent look at it again.
 		p.planner.version++
-	}
-	if p.lineUp.park(w) {
-		return v
 	}
 	asHeld, more := p.reserveAsHeld(w.Entry, own...)
 	p.keep(more)
@@ -161,7 +157,6 @@ func (p *pass) visitPart(pt *part) visit {
 			p.keep(p.reserveSlip(w.Entry, reserved, pt.slipsUntil))
 		}
 	}
-	p.lineUp.pass(pt.ID, p.keepAlone)
 	return v
 }
 
@@ -282,10 +277,7 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 			}
 		}
 	}
-	if !p.lineUp.park(w) {
-		p.keepAlone(w)
-		p.lineUp.pass(pt.ID, p.keepAlone)
-	}
+	p.keepAlone(w)
 	return visit{w.Entry, 0, unplanned}
 }
 

@@ -1,0 +1,90 @@
+package planner
+
+import (
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// A survey plans a snapshot in the site's order, on any goroutine.
+type survey struct {
+	*Snapshot
+	places map[uint64]sitePlace
+	// It plans depth entries, or as far as the last of the waiting parts and of the hopefuls, on a cluster of size nodes.
+	depth, waiting, size int
+	hopefuls             map[uint64][]Span
+
+	planned int
+	// found has the waiting parts in order of rank, and hoped the hopefuls.
+	found, hoped []*wire.Openings
+	front        []uint64
+}
+
+func (s *survey) run() {
+	var ahead float64
+	lineUp, byJob := newLineUp(s.places), map[uint64]*wire.Openings{}
+	planPart := func(w waiter) {
+		s.without(s.yieldingTo(w), func() { s.findOpenings(w.Entry, byJob[w.ID]) })
+		s.reserveFrom(w)
+		delete(byJob, w.ID)
+	}
+	for ; s.planned < s.depth && (len(s.found) < s.waiting || len(s.hoped) < len(s.hopefuls)) && s.next() != nil; s.planned++ {
+		switch w := s.waiter(); {
+		case w.part == nil:
+			s.reserveFrom(w)
+		case s.item.Held:
+			s.visitHeld(w)
+		default:
+			o := &wire.Openings{Job: w.ID, Tier: tierAt(uint64(ahead / float64(s.size))), Unreached: true}
+			s.found, byJob[w.ID] = append(s.found, o), o
+			if w.isCoupled() && len(s.front) < core.FrontWorkflows {
+				s.front = append(s.front, w.ID)
+			}
+			lineUp.meet(w, planPart)
+		}
+		if !s.item.Deferred {
+			ahead += float64(s.item.Cost)
+		}
+	}
+}
+
+func (s *survey) yieldingTo(w waiter) []Span {
+	if s.planned < mostDisplacers {
+		return s.lowerThan(w.clout)
+	}
+	return nil
+}
+
+func (s *survey) visitHeld(w waiter) {
+	if held := s.hopefuls[w.ID]; held != nil {
+		o := &wire.Openings{Job: w.ID, Held: true}
+		s.without(slices.Concat(s.yieldingTo(w), held), func() { s.findOpenings(w.Entry, o) })
+		s.hoped = append(s.hoped, o)
+	}
+}
+
+// findOpenings lists a part's possible starts. They count on absent nodes if it would.
+func (s *Snapshot) findOpenings(e *Entry, o *wire.Openings) {
+	o.Unreached = false
+	first := max(s.now, e.NotBefore)
+	edges := s.line.Openings(e.Needs, first, s.limit(), e.Length, mostOpenings)
+	last := s.limit()
+	if len(edges) > 0 {
+		last = edges[0] - 1
+	}
+	with, d := s.bestOf(s.offers(e, first, last), e, first, last)
+	switch alone := s.earliestOnAbsent(e, first, last); {
+	case alone != NoRoom && (with == NoRoom || alone <= with):
+		edges, o.SlipsUntil = []int64{alone}, s.loans.until
+	case with != NoRoom:
+		edges, o.SlipsUntil = s.line.Openings(d.others, with, s.limit(), e.Length, mostOpenings), s.loans.until
+	case len(edges) == 0 && s.loans.suffice(e):
+		if at, ok := s.loans.stock.line.Earliest(e.Needs, first, last, e.Length); ok {
+			edges, o.SlipsUntil = []int64{at}, s.loans.until
+		}
+	}
+	for _, edge := range edges {
+		o.Edges = append(o.Edges, e.StartFor(edge, s.now))
+	}
+}
