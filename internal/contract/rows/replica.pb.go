@@ -32,7 +32,9 @@ type ReplicaIdentity struct {
 	Replica  int32  `protobuf:"varint,4,opt,name=replica,proto3" json:"replica,omitempty"`
 	Replicas int32  `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	// Clusters are the site's, in order. Job ids and rows refer to them by number.
-	Clusters      []string `protobuf:"bytes,6,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	Clusters []string `protobuf:"bytes,6,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	// Authority is the fingerprint of the site's. Formats 1 to 5 lack it.
+	Authority     string `protobuf:"bytes,7,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,6 +111,13 @@ func (x *ReplicaIdentity) GetClusters() []string {
 	return nil
 }
 
+func (x *ReplicaIdentity) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
+}
+
 // ReplicaState is saved with every write.
 type ReplicaState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -131,7 +140,9 @@ type ReplicaState struct {
 	// Inherited is set from when data of a format before 5 is opened until it has
 	// recovered. Those formats have no mark of a restore. It stays if the data is dropped
 	// for being no better than another's, and then lets the empty replica vote.
-	Inherited     bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	// WentBack is set from when the data is found to lack writes that were synced, until its group has a leader.
+	WentBack      bool `protobuf:"varint,12,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +250,13 @@ func (x *ReplicaState) GetRestore() uint64 {
 func (x *ReplicaState) GetInherited() bool {
 	if x != nil {
 		return x.Inherited
+	}
+	return false
+}
+
+func (x *ReplicaState) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
 	}
 	return false
 }
@@ -375,14 +393,15 @@ var File_tutti_rows_replica_proto protoreflect.FileDescriptor
 const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/rows/replica.proto\x12\n" +
-	"tutti.rows\x1a\x18tutti/wire/replica.proto\x1a\x18tutti/wire/witness.proto\"\xa5\x01\n" +
+	"tutti.rows\x1a\x18tutti/wire/replica.proto\x1a\x18tutti/wire/witness.proto\"\xc3\x01\n" +
 	"\x0fReplicaIdentity\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
 	"\x05group\x18\x03 \x01(\x05R\x05group\x12\x18\n" +
 	"\areplica\x18\x04 \x01(\x05R\areplica\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x05R\breplicas\x12\x1a\n" +
-	"\bclusters\x18\x06 \x03(\tR\bclusters\"\xf5\x02\n" +
+	"\bclusters\x18\x06 \x03(\tR\bclusters\x12\x1c\n" +
+	"\tauthority\x18\a \x01(\tR\tauthority\"\x92\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x121\n" +
@@ -396,7 +415,8 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\x05clock\x18\t \x01(\fR\x05clock\x12\x18\n" +
 	"\arestore\x18\n" +
 	" \x01(\x04R\arestore\x12\x1c\n" +
-	"\tinherited\x18\v \x01(\bR\tinherited\"r\n" +
+	"\tinherited\x18\v \x01(\bR\tinherited\x12\x1b\n" +
+	"\twent_back\x18\f \x01(\bR\bwentBack\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"n\n" +

@@ -19,7 +19,9 @@ type Config struct {
 	Site  *site.Site
 	Addr  core.Addr
 	World core.World
-	// FS and Dir hold the replica's data, and nothing else may be kept in Dir.
+	// Authority is the fingerprint of the site's.
+	Authority string
+	// FS and Dir hold the replica's data, and nothing else may be kept in Dir. One small file goes beside it.
 	FS  vfs.FS
 	Dir string
 	// NewScheduler is called for each term that this replica might lead, before it does.
@@ -46,10 +48,11 @@ const defaultLogBytes = 64 << 20
 
 func (c Config) identity() *rows.ReplicaIdentity {
 	identity := &rows.ReplicaIdentity{
-		Site:     c.Site.Name,
-		Group:    int32(c.Addr.Group),
-		Replica:  int32(c.Addr.Replica),
-		Replicas: int32(len(c.Site.Replicas(c.Addr.Group))),
+		Site:      c.Site.Name,
+		Authority: c.Authority,
+		Group:     int32(c.Addr.Group),
+		Replica:   int32(c.Addr.Replica),
+		Replicas:  int32(len(c.Site.Replicas(c.Addr.Group))),
 	}
 	for _, cluster := range c.Site.Clusters {
 		identity.Clusters = append(identity.Clusters, cluster.Name)
@@ -58,7 +61,7 @@ func (c Config) identity() *rows.ReplicaIdentity {
 }
 
 // Init prepares the folder of one replica of a new group. It needs only Site,
-// Addr, FS, Dir and any Least, and refuses a folder that holds data. It is never for a
+// Addr, Authority, FS, Dir and any Least, and refuses a folder that holds data. It is never for a
 // replica that has lost its disk, which Open takes as it is.
 func Init(config Config) error {
 	return Restore(config, func(func([]*wire.RowChange) error) error { return nil })

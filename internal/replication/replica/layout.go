@@ -85,13 +85,16 @@ func (h *host) enrol() {
 	h.enrolled = true
 	row := &rows.ReplicaLayouts{}
 	row.Layouts, row.Edits = config.Site.Layouts()
+	forgot := h.replica.store.WentBack()
 	if consensus.Dated(h.term) && len(config.Site.Replicas(config.Addr.Group)) > 1 {
 		row.Term, row.Restore = h.term, h.replica.store.Restore()
 		// A term leaps after a restore, which has moved the job numbers itself, or with most disks lost.
-		if scheduler, ok := h.scheduler.(core.NumberSkipper); ok && row.Restore == saved.Restore && consensus.Leapt(saved.Term, h.term) {
-			scheduler.SkipNumbers()
-		}
+		forgot = forgot || row.Restore == saved.Restore && consensus.Leapt(saved.Term, h.term)
 	}
+	if scheduler, ok := h.scheduler.(core.NumberSkipper); ok && forgot {
+		scheduler.SkipNumbers()
+	}
+	h.replica.store.Rejoin()
 	if !proto.Equal(row, saved) {
 		h.Put(LayoutKey, row)
 	}

@@ -53,6 +53,9 @@ func Open(config Config) (*Replica, error) {
 		return nil, errors.Join(fmt.Errorf("%s is empty, and there is no other replica to fill it: "+
 			"restore a backup, or create the site again", config.Dir), data.Close())
 	}
+	if data.WentBack() && identity.Replicas == 1 && !config.TrustDisk {
+		return nil, errors.Join(consensus.ErrWentBack, data.Close())
+	}
 	if data.Inherited() {
 		if err := consensus.CheckRows(data); err != nil {
 			return nil, errors.Join(err, data.Close())

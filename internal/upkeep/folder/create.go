@@ -17,7 +17,7 @@ import (
 	"tutti/internal/replication/replica"
 )
 
-// A Seed writes the first state of a replica. The config has only Site, Addr, FS, Dir and Least.
+// A Seed writes the first state of a replica. The config has only Site, Addr, Authority, FS, Dir and Least.
 type Seed func(replica.Config) error
 
 // Create makes a site's credentials and its replicas' first state, in a folder
@@ -84,7 +84,10 @@ func createProcesses(dir string, s *site.Site, authority *pki.Authority, addrs [
 				return err
 			}
 			if addr.Replica != 0 {
-				config := replica.Config{Site: s, Addr: addr, FS: vfs.Default, Dir: p.Data(), Least: &wire.Descent{Restore: authority.Restore}}
+				config := replica.Config{
+					Site: s, Addr: addr, Authority: authority.Revoked.Fingerprint(), FS: vfs.Default, Dir: p.Data(),
+					Least: &wire.Descent{Restore: authority.Restore},
+				}
 				// A replica's folder may be all that its machine is given.
 				if err := errors.Join(seed(config), p.SaveRevoked(authority.Revoked)); err != nil {
 					return err

@@ -39,6 +39,7 @@ type election struct {
 }
 
 func (n *Node) hearLeader(leader uint64, stall time.Duration, brisk bool) {
+	n.store.Rejoin()
 	e := &n.election
 	if leader != e.lastLeader {
 		e.expected = 0
@@ -143,7 +144,7 @@ func (n *Node) elect() {
 		e.patience, e.due = 1, n.now().Add(n.graceLeft())
 	case e.patience == 1:
 		n.loseLeader()
-	case n.disk.writing || n.store.Empty() || before(n.store.Last(), n.least()):
+	case n.disk.writing || n.store.Empty() || n.abstains() || before(n.store.Last(), n.least()):
 		e.due = n.now().Add(stagger / 8)
 	default:
 		if n.raft.BasicStatus().RaftState == raft.StateCandidate {

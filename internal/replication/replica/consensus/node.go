@@ -185,7 +185,7 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if n.store.Empty() && !n.config.TrustDisk && !n.store.Inherited() || n.outranks(m) {
+		if n.abstains() || n.outranks(m) {
 			return
 		}
 		n.second()

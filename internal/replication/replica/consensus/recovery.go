@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -74,6 +75,18 @@ func (n *Node) newRecovery() *recovery {
 	return r
 }
 
+// ErrWentBack says why a replica does not go on by itself.
+var ErrWentBack = errors.New("its data lacks the last writes that it saved, so it is damaged or an old copy. Put the right data folder back, " +
+	"or restore a backup. To go on without those writes, start this replica once with --trust-disk")
+
+// forgot reports whether this replica is known to have lost some of what it saved.
+func (n *Node) forgot() bool { return n.store.Empty() || n.store.WentBack() }
+
+// abstains reports whether this replica keeps out of elections. A majority that had forgotten would lose jobs in silence.
+func (n *Node) abstains() bool {
+	return !n.config.TrustDisk && (n.store.WentBack() || n.store.Empty() && !n.store.Inherited())
+}
+
 // Recovered reports whether recovery is over.
 func (n *Node) Recovered() bool { return n.recovery == nil }
 
@@ -126,7 +139,7 @@ func (n *Node) heardEnough() bool {
 
 func (n *Node) awaitsSurvivors() bool {
 	led := slices.ContainsFunc(n.recovery.reports, (*wire.RecoveryReport).GetLeading)
-	return n.config.TrustDisk && n.store.Empty() && !led && n.now().Sub(n.recovery.began) < survivorsWait
+	return n.config.TrustDisk && n.forgot() && !led && n.now().Sub(n.recovery.began) < survivorsWait
 }
 
 // caughtUp reports whether the disk again has all that another's recovery could need.
@@ -136,7 +149,7 @@ func (n *Node) caughtUp() bool {
 			return false
 		}
 	}
-	return n.store.SavedLast().GetIndex() > 0 && n.store.SavedTerm() >= n.recovery.term
+	return n.store.SavedLast().GetIndex() > 0 && n.store.SavedTerm() >= n.recovery.term && !n.store.WentBack()
 }
 
 func (n *Node) unreported() (ids []uint64) {
@@ -182,7 +195,7 @@ func (n *Node) join() {
 // The date is ahead of those, and if it is not then only their sessions have to wait.
 func (n *Node) termFloor() uint64 {
 	restored := n.store.Restore() != 0 && n.store.Last().GetTerm() == 1
-	if !restored && len(n.peers) > 0 && (!n.config.TrustDisk || !n.store.Empty()) {
+	if !restored && len(n.peers) > 0 && (!n.config.TrustDisk || !n.forgot()) {
 		return 0
 	}
 	return uint64(max(0, n.world.Wall().Seconds())) * termsPerSecond
@@ -252,6 +265,8 @@ func (n *Node) complain() {
 		log.Warn("this replica cannot tell whether its disk is old until every other replica answers. "+
 			"Start the missing ones, on an empty disk if need be. If you cannot, and this disk was "+
 			"never replaced or restored, "+trust, "missing", n.unreported())
+	case n.store.WentBack():
+		log.Error("this replica needs a leader to catch up with, and there is none", "error", ErrWentBack)
 	case n.store.Empty():
 		log.Warn("this replica's folder is empty, and there is no leader to fill it. Check that the right disk " +
 			"is mounted. If most of the group's disks are lost, then to go on from what is left, " + trust)

@@ -23,6 +23,9 @@ func (s *Store) link(batch *pebble.Batch) {
 		// A key is set only once, so the pair vanishes when it is flushed.
 		s.Fail(batch.SingleDelete(chainKey(s.writes), nil))
 	}
+	if s.tally != nil {
+		s.writes = max(s.writes, s.tallied)
+	}
 	s.writes++
 	s.Fail(batch.Set(chainKey(s.writes), nil, nil))
 }

@@ -1,19 +1,24 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tutti/internal/contract/wire"
 )
 
-// A damaged folder may open as it was some writes ago, since recovery trusts no disk
-// to be new. It must never lack the rows of a write and have those of a later one.
+// A damaged folder may open as it was some writes ago, if it knows that.
+// It must never lack the rows of a write and have those of a later one.
 func TestADamagedFileLeavesNoGap(t *testing.T) {
 	for _, flushes := range [][]uint64{{3, 8}, {2, 4, 6, 9}} {
 		t.Run(fmt.Sprint("flushed after ", flushes), func(t *testing.T) { damage(t, flushes) })
@@ -24,6 +29,7 @@ func damage(t *testing.T, flushes []uint64) {
 	const letters = "abcdefghijkl"
 	fs := vfs.NewCrashableMem()
 	s := open(t, fs)
+	s.Rejoin()
 	for i, letter := range []byte(letters) {
 		index := uint64(i + 1)
 		add(s, 1, index, nil)
@@ -56,6 +62,9 @@ func damage(t *testing.T, flushes []uint64) {
 			if err == nil && got.String() != letters[:view.Index()] {
 				t.Errorf("with %s %s, the rows up to entry %d are %q", name, what, view.Index(), got.String())
 			}
+			if err == nil && got.String() != letters && !s.WentBack() && !s.Empty() {
+				t.Errorf("with %s %s, it has only %q, and does not know", name, what, got.String())
+			}
 			_ = s.Close()
 		}
 	}
@@ -87,4 +96,36 @@ func harms(t *testing.T, fs vfs.FS, name string) []func(vfs.FS) string {
 		})
 	}
 	return all
+}
+
+func TestATableThatOnlyACompactionFailsToReadFailsTheStoreAndHangsNoWrite(t *testing.T) {
+	var broken atomic.Bool
+	s, err := Open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if broken.Load() && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.EIO
+		}
+		return nil
+	})), "data", identity)
+	if err != nil {
+		t.Fatal(err)
+	}
+	broken.Store(true)
+	done := make(chan error, 1)
+	go func() {
+		// More tables than Pebble would otherwise let pile up.
+		for index := uint64(1); index <= 100; index++ {
+			add(s, 1, index, nil)
+			_ = save(s)
+			s.Fail(s.db.Flush())
+		}
+		done <- errors.Join(save(s), s.Close())
+	}()
+	select {
+	case err := <-done:
+		if !errors.Is(err, syscall.EIO) {
+			t.Errorf("the last write gave %v", err)
+		}
+	case <-time.After(time.Minute):
+		t.Fatalf("a write hangs, and Err is %v", s.Err())
+	}
 }

@@ -35,5 +35,5 @@ func (s *Store) Forget(inherited bool) {
 	s.Unstage()
 	s.Install(&wire.LogPosition{})
 	s.SetVote(0, 0)
-	s.state.Restore, s.state.Inherited = 0, inherited
+	s.state.Restore, s.state.Inherited, s.state.WentBack = 0, inherited, false
 }

@@ -84,6 +84,15 @@ func (f *fuse) Remove(name string) error {
 	return nil
 }
 
+// GetDiskUsage fails only in the way that Pebble does not take for a failure of the disk.
+func (f *fuse) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if err != nil {
+		err = vfs.ErrUnsupported
+	}
+	return usage, err
+}
+
 func (f *fuse) Infof(string, ...any)  {}
 func (f *fuse) Errorf(string, ...any) {}
 

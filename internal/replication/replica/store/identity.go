@@ -58,6 +58,8 @@ func mismatch(have, want *rows.ReplicaIdentity) string {
 			have.Format, want.Format)
 	case have.Site != want.Site:
 		return fmt.Sprintf("belongs to site %q, not %q", have.Site, want.Site)
+	case have.Authority != "" && have.Authority != want.Authority:
+		return fmt.Sprintf("belongs to another site that is also named %q", have.Site)
 	case len(have.Clusters) > len(want.Clusters) || !slices.Equal(have.Clusters, want.Clusters[:len(have.Clusters)]):
 		return fmt.Sprintf("was made for clusters %s, but the site file has %s: job ids depend on their order, "+
 			"so keep it, and add clusters only at the end", strings.Join(have.Clusters, ", "), strings.Join(want.Clusters, ", "))

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	iofs "io/fs"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -41,6 +42,8 @@ type Store struct {
 	fs       *fuse
 	dir      string
 	replicas int
+	// authority is the fingerprint of the site's.
+	authority string
 
 	// open is held for reading by each use of db from another goroutine.
 	open   sync.RWMutex
@@ -53,6 +56,11 @@ type Store struct {
 	pending      *pebble.Batch
 	// writes is the number of the last write that was taken.
 	writes uint64
+	// tally is nil until Rejoin, and tallied is what it said when the store was opened.
+	tally   vfs.File
+	tallied uint64
+	// tallySynced belongs to whoever commits.
+	tallySynced bool
 	// urgent is set when pending or state holds something that Raft waits for.
 	urgent  bool
 	recent  recentEntries
@@ -99,8 +107,11 @@ func Open(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) (*Store, error)
 	if err != nil {
 		return nil, err
 	}
-	s.replicas = int(identity.Replicas)
+	s.replicas, s.authority = int(identity.Replicas), identity.Authority
 	if err = s.checkChain(); err == nil {
+		err = s.readTally()
+	}
+	if err == nil {
 		err = s.claim(identity)
 	}
 	if err != nil {
@@ -135,10 +146,13 @@ func (s *Store) options(readOnly bool) *pebble.Options {
 		MemTableSize: 8 << 20,
 		// Bursts outrun one flush, and a stalled write is a stalled commit.
 		MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold:       64,
-		Logger:                      s.fs,
+		// A write that waited for a compaction would wait for ever for one that cannot read a table.
+		L0StopWritesThreshold: math.MaxInt32,
+		Logger:                s.fs,
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = s.fs.trip(info.Details) },
+			// Pebble would try again without end.
+			BackgroundError: s.Fail,
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
@@ -182,6 +196,9 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.closed = true
+	if s.tally != nil {
+		return errors.Join(s.tally.SyncData(), s.tally.Close(), s.db.Close())
+	}
 	return s.db.Close()
 }
 

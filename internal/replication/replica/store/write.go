@@ -16,6 +16,8 @@ type Write struct {
 	store *Store
 	batch *pebble.Batch
 	state *rows.ReplicaState
+	// tally is what the tally says afterwards, or nil if that is not kept yet.
+	tally []byte
 }
 
 // NeedsWrite reports whether there are changes that should not wait.
@@ -30,13 +32,21 @@ func (s *Store) TakeWrite() *Write {
 	w := &Write{store: s, batch: s.pending, state: proto.CloneOf(s.state)}
 	s.setMessage(w.batch, stateKey, w.state)
 	s.link(w.batch)
+	if s.tally != nil {
+		w.tally = s.tallyOf(s.writes)
+	}
 	s.pending, s.urgent = s.db.NewBatch(), false
 	s.recent.unsaved = 0
 	return w
 }
 
 // Commit writes and syncs, on any goroutine.
-func (w *Write) Commit() error { return w.store.commit(w.batch) }
+func (w *Write) Commit() error {
+	if err := w.store.commit(w.batch); err != nil {
+		return err
+	}
+	return w.count()
+}
 
 // Finish follows a successful Commit, on the store's goroutine.
 func (w *Write) Finish() {
