@@ -73,7 +73,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -1184,13 +1184,12 @@ type FromAgent struct {
 	// Clock is read just before the message is sent.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Greeting makes this the inventory: every share, and every node that is down.
-	Greeting *Greeting     `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
-	Down     []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
-	Up       []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
-	Shares   []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
-	// Fit says that a check has just found that its machine can launch scripts.
-	Fit           bool   `protobuf:"varint,70,opt,name=fit,proto3" json:"fit,omitempty"`
-	Opened        *Knock `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
+	Greeting      *Greeting     `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Down          []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
+	Up            []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
+	Shares        []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	Checked       *Checked      `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
+	Opened        *Knock        `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1260,11 +1259,11 @@ func (x *FromAgent) GetShares() []*ShareState {
 	return nil
 }
 
-func (x *FromAgent) GetFit() bool {
+func (x *FromAgent) GetChecked() *Checked {
 	if x != nil {
-		return x.Fit
+		return x.Checked
 	}
-	return false
+	return nil
 }
 
 func (x *FromAgent) GetOpened() *Knock {
@@ -1274,9 +1273,11 @@ func (x *FromAgent) GetOpened() *Knock {
 	return nil
 }
 
-// CheckMachine asks whether the agent's machine can launch scripts. The answer is "fit", or none.
+// CheckMachine asks whether the agent's machine can launch scripts.
 type CheckMachine struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Launch, which may be another agent's, is to be rehearsed. That takes no node, and runs nothing of the job's.
+	Launch        *StartShare `protobuf:"bytes,1,opt,name=launch,proto3" json:"launch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1311,6 +1312,77 @@ func (*CheckMachine) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
+func (x *CheckMachine) GetLaunch() *StartShare {
+	if x != nil {
+		return x.Launch
+	}
+	return nil
+}
+
+// Checked answers a CheckMachine.
+type Checked struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Share is that of its launch, if it had one.
+	Share *uint64 `protobuf:"fixed64,1,opt,name=share,proto3,oneof" json:"share,omitempty"`
+	// Trouble is empty if the check passed.
+	Trouble string `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Nodes lists those that have the trouble, unless all of the agent's do.
+	Nodes         []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Checked) Reset() {
+	*x = Checked{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Checked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Checked) ProtoMessage() {}
+
+func (x *Checked) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Checked.ProtoReflect.Descriptor instead.
+func (*Checked) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Checked) GetShare() uint64 {
+	if x != nil && x.Share != nil {
+		return *x.Share
+	}
+	return 0
+}
+
+func (x *Checked) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *Checked) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 // Knock asks an agent to try the endpoint of a share that stood by for a script, and whose own
 // agent is silent. If that opens, the knock is sent back without its endpoint.
 type Knock struct {
@@ -1326,7 +1398,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1410,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1423,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -1393,7 +1465,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1477,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1490,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -1451,7 +1523,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1535,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1548,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -1536,6 +1608,9 @@ type ShareState struct {
 	CostsTry bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
 	// Unfit says why its machine could then launch nobody's script, if it could not.
 	Unfit string `protobuf:"bytes,71,opt,name=unfit,proto3" json:"unfit,omitempty"`
+	// Misfired says that its launch failed, hung or was too late, and that the agent cannot tell
+	// whether the job or the machine is to blame. The outcome assumes the job.
+	Misfired bool `protobuf:"varint,72,opt,name=misfired,proto3" json:"misfired,omitempty"`
 	// FrozenAt is set while it is frozen, and frozen_for adds up the earlier times.
 	FrozenAt  int64 `protobuf:"varint,40,opt,name=frozen_at,json=frozenAt,proto3" json:"frozen_at,omitempty"`
 	FrozenFor int64 `protobuf:"varint,41,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
@@ -1566,7 +1641,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1653,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1666,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -1718,6 +1793,13 @@ func (x *ShareState) GetUnfit() string {
 		return x.Unfit
 	}
 	return ""
+}
+
+func (x *ShareState) GetMisfired() bool {
+	if x != nil {
+		return x.Misfired
+	}
+	return false
 }
 
 func (x *ShareState) GetFrozenAt() int64 {
@@ -1888,16 +1970,22 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xe4\x01\n" +
+	"\tReadClock\"\x87\x02\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
 	"\x04down\x18\x03 \x03(\x05R\x04down\x12\x0e\n" +
 	"\x02up\x18\x04 \x03(\x05R\x02up\x12.\n" +
-	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12\x10\n" +
-	"\x03fit\x18F \x01(\bR\x03fit\x12)\n" +
-	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\"\x0e\n" +
-	"\fCheckMachine\"{\n" +
+	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12-\n" +
+	"\achecked\x18G \x01(\v2\x13.tutti.wire.CheckedR\achecked\x12)\n" +
+	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06openedJ\x04\bF\x10G\">\n" +
+	"\fCheckMachine\x12.\n" +
+	"\x06launch\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x06launch\"^\n" +
+	"\aChecked\x12\x19\n" +
+	"\x05share\x18\x01 \x01(\x06H\x00R\x05share\x88\x01\x01\x12\x18\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\x05R\x05nodesB\b\n" +
+	"\x06_share\"{\n" +
 	"\x05Knock\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x120\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x14\n" +
@@ -1910,7 +1998,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x04 \x01(\x06R\x05place\"\xa0\a\n" +
+	"\x05place\x18\x04 \x01(\x06R\x05place\"\xbc\a\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -1931,7 +2019,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04port\x18\x0f \x01(\x05R\x04port\x12\x12\n" +
 	"\x04told\x182 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x14\n" +
-	"\x05unfit\x18G \x01(\tR\x05unfit\x12\x1b\n" +
+	"\x05unfit\x18G \x01(\tR\x05unfit\x12\x1a\n" +
+	"\bmisfired\x18H \x01(\bR\bmisfired\x12\x1b\n" +
 	"\tfrozen_at\x18( \x01(\x03R\bfrozenAt\x12\x1d\n" +
 	"\n" +
 	"frozen_for\x18) \x01(\x03R\tfrozenFor\x12\x18\n" +
@@ -1964,7 +2053,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -1982,16 +2071,17 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*ReadClock)(nil),     // 13: tutti.wire.ReadClock
 	(*FromAgent)(nil),     // 14: tutti.wire.FromAgent
 	(*CheckMachine)(nil),  // 15: tutti.wire.CheckMachine
-	(*Knock)(nil),         // 16: tutti.wire.Knock
-	(*SignalShare)(nil),   // 17: tutti.wire.SignalShare
-	(*Greeting)(nil),      // 18: tutti.wire.Greeting
-	(*ShareState)(nil),    // 19: tutti.wire.ShareState
-	(*Task)(nil),          // 20: tutti.wire.Task
-	(*Meeting)(nil),       // 21: tutti.wire.Meeting
-	(*NodeList)(nil),      // 22: tutti.wire.NodeList
-	(Outcome)(0),          // 23: tutti.wire.Outcome
-	(*Signals)(nil),       // 24: tutti.wire.Signals
-	(*End)(nil),           // 25: tutti.wire.End
+	(*Checked)(nil),       // 16: tutti.wire.Checked
+	(*Knock)(nil),         // 17: tutti.wire.Knock
+	(*SignalShare)(nil),   // 18: tutti.wire.SignalShare
+	(*Greeting)(nil),      // 19: tutti.wire.Greeting
+	(*ShareState)(nil),    // 20: tutti.wire.ShareState
+	(*Task)(nil),          // 21: tutti.wire.Task
+	(*Meeting)(nil),       // 22: tutti.wire.Meeting
+	(*NodeList)(nil),      // 23: tutti.wire.NodeList
+	(Outcome)(0),          // 24: tutti.wire.Outcome
+	(*Signals)(nil),       // 25: tutti.wire.Signals
+	(*End)(nil),           // 26: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -2003,30 +2093,32 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	7,  // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
 	9,  // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
 	15, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	17, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	16, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	20, // 11: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	18, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	17, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	21, // 11: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
 	3,  // 12: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
 	5,  // 13: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	21, // 14: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	22, // 14: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
 	6,  // 15: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	22, // 16: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	23, // 16: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
 	10, // 17: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	23, // 18: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	18, // 19: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	19, // 20: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	16, // 21: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	6,  // 22: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	24, // 23: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 24: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	23, // 25: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 26: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	25, // 27: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 18: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	19, // 19: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	20, // 20: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	16, // 21: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	17, // 22: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	4,  // 23: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	6,  // 24: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	25, // 25: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 26: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	24, // 27: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 28: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	26, // 29: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -2048,13 +2140,14 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Signal)(nil),
 		(*ToAgent_Knock)(nil),
 	}
+	file_tutti_wire_agent_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,8 @@ const (
 	// An agent's share was frozen at its fence, or went on again: piece, nodes.
 	Witness_KIND_RUN_FROZEN Witness_Kind = 20
 	Witness_KIND_RUN_THAWED Witness_Kind = 21
+	// An agent's share of a piece failed to launch on simulated nodes that are sick: piece, nodes.
+	Witness_KIND_LAUNCH_FAILED Witness_Kind = 22
 	// A scheduler held a job after too many tries: reason.
 	Witness_KIND_JOB_HELD Witness_Kind = 70
 	// It ended such a hold by itself.
@@ -64,6 +66,7 @@ var (
 		8:  "KIND_PASS",
 		20: "KIND_RUN_FROZEN",
 		21: "KIND_RUN_THAWED",
+		22: "KIND_LAUNCH_FAILED",
 		70: "KIND_JOB_HELD",
 		71: "KIND_JOB_RELEASED",
 	}
@@ -79,6 +82,7 @@ var (
 		"KIND_PASS":           8,
 		"KIND_RUN_FROZEN":     20,
 		"KIND_RUN_THAWED":     21,
+		"KIND_LAUNCH_FAILED":  22,
 		"KIND_JOB_HELD":       70,
 		"KIND_JOB_RELEASED":   71,
 	}
@@ -644,7 +648,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\x8e\x06\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xa6\x06\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -665,7 +669,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x06reason\x18\x10 \x01(\tR\x06reason\x12$\n" +
 	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\x12\x1a\n" +
 	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
-	"\x05where\x18P \x01(\tR\x05where\"\x97\x02\n" +
+	"\x05where\x18P \x01(\tR\x05where\"\xaf\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +
@@ -677,7 +681,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x0eKIND_RUN_ENDED\x10\a\x12\r\n" +
 	"\tKIND_PASS\x10\b\x12\x13\n" +
 	"\x0fKIND_RUN_FROZEN\x10\x14\x12\x13\n" +
-	"\x0fKIND_RUN_THAWED\x10\x15\x12\x11\n" +
+	"\x0fKIND_RUN_THAWED\x10\x15\x12\x16\n" +
+	"\x12KIND_LAUNCH_FAILED\x10\x16\x12\x11\n" +
 	"\rKIND_JOB_HELD\x10F\x12\x15\n" +
 	"\x11KIND_JOB_RELEASED\x10G\"\xed\x04\n" +
 	"\x04Pass\x12\x10\n" +

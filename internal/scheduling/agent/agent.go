@@ -33,6 +33,7 @@ type Agent struct {
 	named  map[string]*node
 	shares map[uint64]*share
 	timers timers.Queue
+	retest retest
 
 	// What the next report must mention.
 	changedShares []*share
@@ -44,6 +45,7 @@ type node struct {
 	index int32
 	name  string
 	down  bool
+	sick  bool
 	share *share
 }
 
@@ -136,7 +138,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_Knock:
 		a.knock(order.Knock)
 	case *wire.ToAgent_Check:
-		a.checkMachine()
+		a.checkMachine(order.Check.Launch)
 	case *wire.ToAgent_ReadClock:
 		a.clockWanted = true
 	}

@@ -25,8 +25,9 @@ type Scripts interface {
 	Introduce(roster *wire.Roster)
 	// Signal delivers those of the signals that the script's processes have not had.
 	Signal(order *wire.SignalShare)
-	// Check calls fit, as part of a later batch, if the machine can launch scripts.
-	Check(fit func())
+	// Check tests the machine, and rehearses the launch unless that is nil. It calls done as
+	// part of a later batch, with what went wrong or with nothing.
+	Check(launch *wire.StartShare, done func(trouble string))
 	// Knock calls opened, as part of a later batch, if the process behind an endpoint shows its key.
 	Knock(endpoint *wire.Endpoint, opened func())
 	// Forget drops what is kept of a script that has ended.
@@ -74,7 +75,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
-		s.state.CostsTry, s.state.Unfit, s.state.Inferred = news.CostsTry, news.Unfit, news.Inferred
+		s.state.CostsTry, s.state.Unfit, s.state.Misfired, s.state.Inferred = news.CostsTry, news.Unfit, news.Misfired, news.Inferred
 		a.end(s, core.Time(news.Ended), news.Outcome)
 	}
 	a.mention(s)
@@ -83,12 +84,6 @@ func (a *Agent) hear(news *wire.ShareState) {
 func (a *Agent) signal(order *wire.SignalShare) {
 	if s := a.shares[order.Share]; s != nil && s.scripted && s.state.Phase != wire.ShareState_PHASE_ENDED {
 		a.scripts.Signal(order)
-	}
-}
-
-func (a *Agent) checkMachine() {
-	if a.scripts != nil {
-		a.scripts.Check(func() { a.send(&wire.FromAgent{Fit: true}) })
 	}
 }
 

@@ -65,6 +65,8 @@ func (a *Agent) wake(s *share) {
 		a.refuse(s, "no order to start came in time")
 	case now > core.Time(s.order.Window.Closes):
 		a.refuse(s, TooLate)
+	case len(a.sickAmong(s.nodes)) > 0:
+		a.misfire(s)
 	default:
 		a.begin(s, now)
 		a.awaitEnd(s)
@@ -129,17 +131,21 @@ func (a *Agent) witness(s *share, kind wire.Witness_Kind, at core.Time) {
 		return
 	}
 	if s.hosts == "" {
-		names := make([]string, 0, len(s.nodes))
-		for _, i := range s.nodes {
-			if a.nodes[i] != nil {
-				names = append(names, a.nodes[i].name)
-			}
-		}
-		s.hosts = hostlist.Compress(names)
+		s.hosts = a.hostList(s.nodes)
 	}
 	a.env.Witness(&wire.Witness{
 		Kind: kind, At: int64(min(at-a.env.Now(), 0)),
 		Job: s.job, Attempt: s.order.Attempt, Piece: s.order.Task.GetPiece(),
 		Nodes: s.hosts, Outcome: s.state.Outcome, Restarts: jobspec.RestartsOf(s.order),
 	})
+}
+
+func (a *Agent) hostList(nodes []int32) string {
+	names := make([]string, 0, len(nodes))
+	for _, i := range nodes {
+		if a.nodes[i] != nil {
+			names = append(names, a.nodes[i].name)
+		}
+	}
+	return hostlist.Compress(names)
 }

@@ -14,6 +14,13 @@ import (
 // TooLate is the detail of a share whose window closed before it could start.
 const TooLate = "the order to start came too late"
 
+// CannotLaunch begins the detail of a share that did not start because its machine is unfit.
+const CannotLaunch = "its node cannot launch jobs: "
+
+// RehearsalPatience is how long the rehearsal of a launch may take. It is well short of a
+// window, so that a machine which only just misses its starts does not pass.
+const RehearsalPatience = core.StartDeadline / 2
+
 // PortTaken is the detail of a hetjob's share that replaced a failed one, and could not listen
 // at its port. Trying it again is no use, since only a new attempt has a new port.
 const PortTaken = "its port for the script's commands was already in use"

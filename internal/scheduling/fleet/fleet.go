@@ -87,6 +87,8 @@ type Fleet struct {
 	// newlyUnfit is set until the listener has been told of such nodes.
 	newlyUnfit bool
 	unfitTimer timers.Timer
+	// misfires has the latest, oldest first.
+	misfires []misfire
 
 	ledSince core.Time
 

@@ -59,7 +59,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		if s.run.Status.Silence != nil {
 			f.reviewSoon(s.run)
 		}
-		if f.shares[s.row.Id] != s || s.row.Kept {
+		if f.shares[s.row.Id] != s || s.row.Kept || s.inquiry != nil {
 			continue
 		}
 		if !s.counted {

@@ -18,6 +18,11 @@ func (f *Fleet) sendArm(s *share) {
 }
 
 func (f *Fleet) sendStart(s *share) {
+	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: f.startOrder(s)}})
+	f.sendSignals(s)
+}
+
+func (f *Fleet) startOrder(s *share) *wire.StartShare {
 	r := s.run
 	order := &wire.StartShare{
 		Share: s.row.Id, Job: r.ID.Job, Attempt: r.ID.Attempt, Nodes: s.row.Nodes,
@@ -29,8 +34,7 @@ func (f *Fleet) sendStart(s *share) {
 	if r.script != nil {
 		f.addScript(order, s)
 	}
-	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: order}})
-	f.sendSignals(s)
+	return order
 }
 
 func (f *Fleet) sendLease(s *share) {

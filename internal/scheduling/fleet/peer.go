@@ -58,8 +58,8 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 	case p.state == present:
 		f.markDown(p, report.GetDown(), true)
 		f.markDown(p, report.GetUp(), false)
-		if report.GetFit() {
-			f.hearFit(p)
+		if answer := report.GetChecked(); answer != nil {
+			f.hearChecked(p, answer)
 		}
 		if knock := report.GetOpened(); knock != nil {
 			f.hearOpened(knock)
@@ -82,6 +82,9 @@ func (f *Fleet) hearAll(p *peer, states []*wire.ShareState) {
 	var ended []uint64
 	for _, state := range states {
 		s := f.shareOn(p, state.Share)
+		if state = f.screen(s, state); state == nil {
+			continue
+		}
 		if s != nil && !s.row.Kept {
 			f.hear(s, state)
 			f.progress(s.run)

@@ -31,6 +31,8 @@ type share struct {
 	tries int
 	// knocked is when its endpoint was last tried.
 	knocked core.Time
+	// inquiry is set while its end is withheld from its run.
+	inquiry *inquiry
 }
 
 // mayStart reports whether any leader may have told the share to start.
@@ -52,7 +54,7 @@ func (f *Fleet) saveUnrepeatable(s *share) {
 // place picks free nodes for a run, and returns the shares that they make, beside any bundles.
 // If lead is set, one of them leads: the preferred agent's, or else the first.
 func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
-	picked := f.inOrder(f.pool.pick(take, preferred))
+	picked := f.inOrder(f.pickFor(r.ID.Job, take, preferred))
 	slices.SortFunc(picked, func(a, b int32) int { return cmp.Or(f.agentOf(a)-f.agentOf(b), int(a-b)) })
 	first, rest := f.cutAfter(picked, f.slice)
 	made := f.enrolEach(r, first)

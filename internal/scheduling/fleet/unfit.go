@@ -9,8 +9,8 @@ import (
 )
 
 // A machine that can launch no script would otherwise take the whole queue, a job at a time.
-// Its agent says so only after a test that uses nothing of any job's, and its nodes are drained
-// only for as long as that test fails. So what one user does cannot keep them from the others.
+// Its agent says so after a test that uses nothing of any job's, or an inquiry finds it out.
+// Its nodes are drained only for as long as the test fails.
 const (
 	// unfitReason begins the reason of such a drain.
 	unfitReason = "it cannot launch jobs: "
@@ -21,10 +21,20 @@ const (
 // hearUnfit takes what the end of a share says of its machine, before its nodes are freed.
 func (f *Fleet) hearUnfit(s *share, end *wire.ShareState) {
 	if end.Unfit != "" {
-		f.drain(f.nodesOf(s.agent, func(reason string) bool { return reason == "" }), unfitReason+end.Unfit)
-		f.newlyUnfit = true
-		f.checkUnfitSoon()
+		f.drainUnfit(s.agent, &wire.Checked{Trouble: end.Unfit})
 	}
+}
+
+// drainUnfit takes the nodes that have failed a check out of service. An earlier drain stays.
+func (f *Fleet) drainUnfit(p *peer, answer *wire.Checked) {
+	nodes := f.nodesOf(p, func(reason string) bool { return reason == "" })
+	f.drain(slices.DeleteFunc(nodes, func(n int32) bool { return !fails(answer, n) }), unfitReason+answer.Trouble)
+	f.newlyUnfit = true
+	f.checkUnfitSoon()
+}
+
+func fails(answer *wire.Checked, node int32) bool {
+	return answer.Trouble != "" && (answer.Nodes == nil || slices.Contains(answer.Nodes, node))
 }
 
 func (f *Fleet) announceUnfit() {
@@ -34,8 +44,18 @@ func (f *Fleet) announceUnfit() {
 	}
 }
 
-// hearFit resumes the nodes of a machine that has mended. An admin's drain stays.
-func (f *Fleet) hearFit(p *peer) { f.drain(f.nodesOf(p, IsUnfit), "") }
+// hearChecked passes an answer to its inquiry, or else resumes the nodes that have mended. An admin's drain stays.
+func (f *Fleet) hearChecked(p *peer, answer *wire.Checked) {
+	if answer.Share != nil {
+		f.hearRehearsal(p, answer)
+	} else if mended := slices.DeleteFunc(f.nodesOf(p, IsUnfit), func(n int32) bool { return fails(answer, n) }); len(mended) > 0 {
+		f.drain(mended, "")
+	}
+}
+
+func (f *Fleet) sendCheck(p *peer, launch *wire.StartShare) {
+	f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Check{Check: &wire.CheckMachine{Launch: launch}}})
+}
 
 // IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.
 func IsUnfit(reason string) bool { return strings.HasPrefix(reason, unfitReason) }
@@ -66,7 +86,7 @@ func (f *Fleet) checkUnfit() {
 	for _, n := range f.unfit() {
 		if number := f.cluster.Nodes[n].Agent; !asked[number] {
 			asked[number] = true
-			f.send(&f.agents[number-1], &wire.ToAgent{Body: &wire.ToAgent_Check{Check: &wire.CheckMachine{}}})
+			f.sendCheck(&f.agents[number-1], nil)
 		}
 	}
 	f.checkUnfitSoon()

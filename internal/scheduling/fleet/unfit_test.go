@@ -14,9 +14,11 @@ type unfitMachine struct {
 	mended bool
 }
 
-func (m *unfitMachine) Check(fit func()) {
+func (m *unfitMachine) Check(_ *wire.StartShare, done func(string)) {
 	if m.mended {
-		fit()
+		done("")
+	} else {
+		done("its disk is full")
 	}
 }
 

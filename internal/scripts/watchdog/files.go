@@ -11,62 +11,63 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 )
 
-// redirect points the standard descriptors at the script's files. Only the first run
-// of a job with one script empties any, because other pieces or runs may share them.
-func redirect(order *wire.StartShare, dir string) error {
+// A stream is a file that a script has on some standard descriptors.
+type stream struct {
+	kind, path string
+	fds        []int
+}
+
+// streamsOf lists a script's streams in the order in which they are opened.
+func streamsOf(order *wire.StartShare, dir string) (streams []stream) {
 	script := order.Task.Script
-	path := func(name string) string {
+	output := cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), jobenv.Pieces(order)))
+	for _, s := range []stream{
+		{"output", output, []int{syscall.Stdout, syscall.Stderr}},
+		{"error", script.Error, []int{syscall.Stderr}},
+		{"input", script.Input, []int{syscall.Stdin}},
+	} {
+		if s.path == "" {
+			continue
+		}
 		if script.Patterns {
-			name = jobenv.FileName(name, order, jobenv.PlaceOfScript(order))
+			s.path = jobenv.FileName(s.path, order, jobenv.PlaceOfScript(order))
 		}
-		return jobenv.Within(dir, name)
+		s.path = jobenv.Within(dir, s.path)
+		streams = append(streams, s)
 	}
-	keep := script.Append || jobspec.RestartsOf(order) > 0 || jobenv.HasPartnerScripts(order)
-	output := path(cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), jobenv.Pieces(order))))
-	launcher.enter("opening the output file")
-	if err := attach(openInTime(order, output, keep))(syscall.Stdout, syscall.Stderr); err != nil {
-		return fmt.Errorf("cannot open the output file: %w", withoutPath(err))
-	}
-	if err := tell(&wire.ShareState{Output: strings.ToValidUTF8(output, "?")}); err != nil {
-		return err
-	}
-	if script.Error != "" {
-		name := path(script.Error)
-		launcher.enter("opening the error file")
-		if err := attach(openInTime(order, name, keep))(syscall.Stderr); err != nil {
-			return fmt.Errorf("cannot open the error file: %w", withoutPath(err))
-		}
-		if err := tell(&wire.ShareState{Error: strings.ToValidUTF8(name, "?")}); err != nil {
-			return err
-		}
-	}
-	if script.Input != "" {
-		launcher.enter("opening the input file")
-		if err := attach(os.OpenFile(path(script.Input), os.O_RDONLY|syscall.O_NOCTTY, 0))(syscall.Stdin); err != nil {
-			return fmt.Errorf("cannot open the input file: %w", withoutPath(err))
+	return streams
+}
+
+// openStreams is a step of the launch for each of a script's streams.
+func openStreams(order *wire.StartShare, dir string, open func(*wire.StartShare, stream) error) error {
+	for _, s := range streamsOf(order, dir) {
+		launcher.enter("opening the %s file", s.kind)
+		if err := open(order, s); err != nil {
+			return fmt.Errorf("cannot open the %s file: %w", s.kind, withoutPath(err))
 		}
 	}
 	return nil
 }
 
-// openInTime empties a file only while the script may still start. After a pause of this machine, or
-// of its file system, the file may hold a later attempt's output.
-func openInTime(order *wire.StartShare, name string, keep bool) (*os.File, error) {
-	file, err := jobenv.OpenOutput(name, true, order.Task.Script.Patterns)
-	if err != nil || keep {
-		return file, err
+// redirect points a stream's descriptors at its file.
+func redirect(order *wire.StartShare, s stream) error {
+	word := &wire.ShareState{}
+	switch name := strings.ToValidUTF8(s.path, "?"); s.fds[0] {
+	case syscall.Stdin:
+		return attach(os.OpenFile(s.path, os.O_RDONLY|syscall.O_NOCTTY, 0))(s.fds...)
+	case syscall.Stdout:
+		word.Output = name
+	default:
+		word.Error = name
 	}
-	info, err := file.Stat()
-	if err == nil && info.Mode().IsRegular() && Now() <= core.Time(order.Window.Closes) {
-		err = file.Truncate(0)
+	if err := attach(openOutput(order, s.path))(s.fds...); err != nil {
+		return err
 	}
-	return file, err
+	return tell(word)
 }
 
 // withoutPath makes an error fit for a job's reason, which anyone can read. The owner sees the path in the job itself.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/step"
 )
 
@@ -24,14 +25,16 @@ const (
 	checkBytes = 64 << 10
 )
 
-// Check tests the machine in the background, and calls fit if it can launch scripts.
-func (s *Scripts) Check(fit func()) {
-	var trouble error
-	s.background(func() { trouble = s.check() }, func() {
-		if trouble == nil {
-			fit()
+// Check rehearses a launch in the background or, given none, tests the machine.
+func (s *Scripts) Check(launch *wire.StartShare, done func(trouble string)) {
+	var trouble string
+	s.background(func() {
+		if launch != nil {
+			trouble = s.rehearse(launch)
+		} else if err := s.check(); err != nil {
+			trouble = err.Error()
 		}
-	})
+	}, func() { done(strings.ToValidUTF8(trouble, "?")) })
 }
 
 // blameMachine looks into an end that came before the script began. If the machine
@@ -44,10 +47,10 @@ func (s *Scripts) blameMachine(end *wire.ShareState) {
 	if trouble == nil {
 		return
 	}
-	end.Unfit = strings.ToValidUTF8(trouble.Error(), "?")
+	end.Misfired, end.Unfit = false, strings.ToValidUTF8(trouble.Error(), "?")
 	if end.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE { // Then the script may have begun, unrecorded.
 		end.Outcome, end.ExitCode, end.CostsTry = wire.Outcome_OUTCOME_NOT_STARTED, 0, false
-		end.Detail = "its node cannot launch jobs: " + end.Unfit
+		end.Detail = agent.CannotLaunch + end.Unfit
 	}
 }
 

@@ -65,12 +65,12 @@ func (w *handle) start(endpoint, claim *os.File) {
 
 // failure describes a script that cannot be started as its owner has asked, with a shell's exit code for that.
 func failure(detail string) *wire.ShareState {
-	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_FAILED, ExitCode: 127, Detail: strings.ToValidUTF8(detail, "?")}
+	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_FAILED, ExitCode: 127, Misfired: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
 // setback describes a launch that went wrong, and that may go right at another try.
 func setback(detail string) *wire.ShareState {
-	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, CostsTry: true, Detail: strings.ToValidUTF8(detail, "?")}
+	return &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, CostsTry: true, Misfired: true, Detail: strings.ToValidUTF8(detail, "?")}
 }
 
 func (w *handle) spawn(endpoint, claim *os.File) error {

@@ -20,17 +20,25 @@ import (
 	"tutti/internal/scripts/step"
 )
 
+// findInterpreter returns the words that run a script, if this process may run them.
+func findInterpreter(text string) ([]string, error) {
+	launcher.enter("finding its interpreter")
+	program := interpreter(clean(text))
+	if err := unix.Access(program[0], unix.X_OK); err != nil {
+		return nil, cannotRun(program, err)
+	}
+	return program, nil
+}
+
+func cannotRun(program []string, err error) error {
+	// Anyone can read the job's reason, so its first line is quoted only in its output.
+	fmt.Fprintf(os.Stderr, "tutti: cannot run the script with %.200q: %v\n", program[0], err)
+	return fmt.Errorf("cannot run the script with the interpreter of its first line: %w", err)
+}
+
 // execScript turns this process into the script's program, with what its submitter passed on.
 func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program []string, file string) error {
 	script := spec.Order.Task.Script
-	cannotRun := func(err error) error {
-		// Anyone can read the job's reason, so its first line is quoted only in its output.
-		fmt.Fprintf(os.Stderr, "tutti: cannot run the script with %.200q: %v\n", program[0], err)
-		return fmt.Errorf("cannot run the script with the interpreter of its first line: %w", err)
-	}
-	if err := unix.Access(program[0], unix.X_OK); err != nil {
-		return cannotRun(err)
-	}
 	env, err := prepareScript(spec, owner, dir, file)
 	if err != nil {
 		return err
@@ -50,7 +58,7 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 	}
 	resetSignals()
 	argv := slices.Concat(program, []string{file}, script.Args)
-	if err = cannotRun(jobenv.LimitsOf(script).Exec(argv[0], argv, env)); script.Login {
+	if err = cannotRun(program, jobenv.LimitsOf(script).Exec(argv[0], argv, env)); script.Login {
 		return startedError{err}
 	}
 	return err

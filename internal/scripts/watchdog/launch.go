@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/user"
 	"path/filepath"
 	"syscall"
 
@@ -63,32 +64,43 @@ func tell(word *wire.ShareState) error {
 }
 
 func becomeScript(spec *rows.WatchdogSpec) error {
-	order := spec.Order
-	owner, err := becomeOwner(order.Task)
+	owner, err := becomeOwner(spec.Order.Task)
 	if err != nil {
 		return err
 	}
 	signWitness()
-	launcher.enter("saving the script in %s", filepath.Dir(spec.Scratch))
-	text := clean(order.Task.Script.Text)
-	file := filepath.Join(spec.Scratch, "script")
-	if err := os.Mkdir(spec.Scratch, 0o700); err != nil {
-		return fmt.Errorf("%w: %w", errUnsaved, err)
+	file, dir, err := moveIn(spec, owner)
+	if err != nil {
+		return err
 	}
-	if err := os.WriteFile(file, []byte(text), 0o700); err != nil {
-		return fmt.Errorf("%w: %w", errUnsaved, err)
+	if err := openStreams(spec.Order, dir, redirect); err != nil {
+		return err
 	}
-	syscall.Umask(jobenv.UmaskOf(order.Task.Script))
-	dir := cmp.Or(order.Task.Script.Dir, owner.HomeDir)
-	launcher.enter("entering the working folder")
-	if err := os.Chdir(dir); err != nil {
-		return fmt.Errorf("cannot enter the working folder: %w", withoutPath(err))
-	}
-	if err := redirect(order, dir); err != nil {
+	program, err := findInterpreter(spec.Order.Task.Script.Text)
+	if err != nil {
 		return err
 	}
 	launcher.enter("setting up its environment")
-	return execScript(spec, owner, dir, interpreter(text), file)
+	return execScript(spec, owner, dir, program, file)
+}
+
+// moveIn saves the script in a file, and enters its working folder.
+func moveIn(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err error) {
+	script := spec.Order.Task.Script
+	file, dir = filepath.Join(spec.Scratch, "script"), cmp.Or(script.Dir, owner.HomeDir)
+	launcher.enter("saving the script in %s", filepath.Dir(spec.Scratch))
+	if err = os.Mkdir(spec.Scratch, 0o700); err == nil {
+		err = os.WriteFile(file, []byte(clean(script.Text)), 0o700)
+	}
+	if err != nil {
+		return "", "", fmt.Errorf("%w: %w", errUnsaved, err)
+	}
+	syscall.Umask(jobenv.UmaskOf(script))
+	launcher.enter("entering the working folder")
+	if err := os.Chdir(dir); err != nil {
+		return "", "", fmt.Errorf("cannot enter the working folder: %w", withoutPath(err))
+	}
+	return file, dir, nil
 }
 
 // begin is the last step before anything of the owner's can run.

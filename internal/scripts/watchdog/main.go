@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"errors"
+	"os"
 	"runtime"
 
 	"tutti/internal/contract/rows"
@@ -44,6 +45,12 @@ func Main(args []string) error {
 	f := folder(args[0])
 	spec, err := f.spec()
 	if err != nil {
+		return err
+	}
+	if len(args) > 1 && args[1] == rehearseWord {
+		if err = playLaunch(spec); err != nil {
+			_, err = os.Stdout.WriteString(err.Error())
+		}
 		return err
 	}
 	if len(args) > 1 && args[1] == launchWord {

@@ -183,12 +183,17 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 func (s *Scripts) Start(order *wire.StartShare) {
 	endpoint, reserved := s.takePort(order)
 	order, found := withFreePort(order)
+	spec := s.newSpec(order)
+	spec.HasEndpoint = endpoint != nil
+	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint, cmp.Or(found, reserved))
+}
+
+func (s *Scripts) newSpec(order *wire.StartShare) *rows.WatchdogSpec {
 	name := "tutti-script-" + rand.Text()
-	spec := &rows.WatchdogSpec{
-		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links, HasEndpoint: endpoint != nil,
+	return &rows.WatchdogSpec{
+		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links,
 		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(step.PublicName(name))),
 	}
-	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint, cmp.Or(found, reserved))
 }
 
 // Extend passes a lease on. News tells when the watchdog has it.

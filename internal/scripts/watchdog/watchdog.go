@@ -268,6 +268,7 @@ func (w *watchdog) finish() {
 	agent.Unfreeze(w.state, core.Time(w.state.Ended))
 	if !w.state.Ran && w.verdict != wire.Outcome_OUTCOME_FAILED {
 		w.state.Outcome, w.state.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
+		w.state.Misfired = w.state.Misfired || w.state.Ended > w.order.Window.Closes
 	}
 }
 
@@ -317,6 +318,8 @@ func (w *watchdog) launched(news *wire.ShareState) {
 	w.state.Output, w.state.Error, w.state.Endpoint = news.Output, news.Error, news.Endpoint
 	if news.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
 		w.state.ExitCode, w.state.CostsTry = news.ExitCode, news.CostsTry && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
+		// No rehearsal goes as far as exec, which fails for the job's own arguments and limits.
+		w.state.Misfired = news.Misfired && news.Started == 0 && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
 		w.blame(news.Outcome, news.Detail)
 		return
 	}

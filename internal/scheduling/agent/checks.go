@@ -1,0 +1,82 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+const (
+	// retestFor bounds how long one launch keeps a machine unfit, since its owner may remove what it needs.
+	retestFor = time.Hour
+	// sickness is what goes wrong on a simulated node that is sick.
+	sickness = "its launch failed"
+)
+
+// A retest is a launch of the agent's own that failed again when it was rehearsed.
+// Until the given time, the machine passes no check unless that passes too.
+type retest struct {
+	launch *wire.StartShare
+	until  core.Time
+}
+
+// checkMachine answers an order to check, whose launch may be nil.
+func (a *Agent) checkMachine(launch *wire.StartShare) {
+	answer, own := &wire.Checked{}, false
+	if launch != nil {
+		answer.Share, own = new(launch.Share), a.shares[launch.Share] != nil
+	} else if a.env.Now() < a.retest.until {
+		launch = a.retest.launch
+	}
+	done := func(trouble string) {
+		if own && trouble != "" {
+			a.retest = retest{launch, a.env.Now().Add(retestFor)}
+		}
+		answer.Trouble = trouble
+		a.send(&wire.FromAgent{Checked: answer})
+	}
+	switch answer.Nodes = a.sickAmong(slices.Sorted(maps.Keys(a.nodes))); {
+	case answer.Nodes != nil:
+		own = false // It has no script to rehearse.
+		done(sickness)
+	case a.scripts == nil || launch != nil && launch.Setting == nil:
+		done("")
+	default:
+		a.scripts.Check(launch, done)
+	}
+}
+
+// SetSick makes every launch on some simulated nodes fail, or mends them. It ignores
+// other agents' nodes, and tells no scheduler. What is running there goes on.
+func (a *Agent) SetSick(nodeNames []string, sick bool) {
+	a.catchUp()
+	for _, name := range nodeNames {
+		if n := a.named[name]; n != nil {
+			n.sick = sick
+		}
+	}
+}
+
+func (a *Agent) sickAmong(nodes []int32) (sick []int32) {
+	for _, i := range nodes {
+		if a.nodes[i].sick {
+			sick = append(sick, i)
+		}
+	}
+	return sick
+}
+
+// misfire ends a share that was to start on a sick node.
+func (a *Agent) misfire(s *share) {
+	if a.env.Witnessing() {
+		a.env.Witness(&wire.Witness{
+			Kind: wire.Witness_KIND_LAUNCH_FAILED, Job: s.job, Attempt: s.order.Attempt, Piece: s.order.Task.GetPiece(),
+			Nodes: a.hostList(a.sickAmong(s.nodes)),
+		})
+	}
+	s.state.Misfired = true
+	a.refuse(s, sickness)
+}

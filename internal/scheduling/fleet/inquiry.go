@@ -1,0 +1,198 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// A missing folder looks the same to an agent whether its machine lacks a mount or the job has a
+// wrong path. So before a run hears of a misfire, other machines rehearse the launch, busy or not.
+//  1. If most of them pass, and the share's own machine then fails again, that machine is unfit.
+//  2. If none passes, and one fails in the same way, the job is to blame.
+//  3. Otherwise the job is tried again, if possible elsewhere.
+//
+// Nothing of this is saved. The agent keeps the end, and tells it to the next leader.
+const (
+	// jurySize is how many other machines are asked.
+	jurySize = 5
+	// answersPatience is how long a round of answers is waited for.
+	answersPatience = agent.RehearsalPatience + time.Second
+	// misfiresKept is how many the fleet remembers.
+	misfiresKept = 256
+)
+
+// An inquiry finds who is to blame for a share's misfire.
+type inquiry struct {
+	end    *wire.ShareState
+	launch *wire.StartShare
+	// awaited have yet to answer: first the jury, and then perhaps the share's own agent.
+	awaited []*peer
+	// These count the jury's answers. Those that failed alike are among those that failed.
+	passed, failed, failedAlike int
+	timer                       timers.Timer
+}
+
+// A misfire is a job's failed launch on an agent.
+type misfire struct {
+	job   uint64
+	agent *peer
+}
+
+// screen returns what the ledger may hear of a state, or nil if that must wait. The share is nil unless the ledger has it.
+func (f *Fleet) screen(s *share, state *wire.ShareState) *wire.ShareState {
+	switch {
+	case s != nil && s.inquiry != nil:
+		return nil
+	case !state.Misfired:
+		return state
+	case s == nil || s.row.Kept || !s.mayStart():
+		return retried(state)
+	}
+	// A task without a script asks for nothing that could be wrong, so it needs no jury.
+	asked := []*peer{s.agent}
+	if s.run.row.Scripted {
+		asked = f.jury(s)
+	}
+	switch {
+	case asked == nil && f.hearing.inReach == len(f.agents):
+		return state // There is no other machine to try.
+	case asked == nil:
+		return retried(state)
+	}
+	s.inquiry = &inquiry{end: proto.CloneOf(state), launch: f.startOrder(s)}
+	s.inquiry.end.Misfired = false
+	f.askToRehearse(s, asked, func() { f.weighJury(s) })
+	return nil
+}
+
+// retried returns an end that has the job tried again. What would have failed it uses a try.
+func retried(end *wire.ShareState) *wire.ShareState {
+	end = proto.CloneOf(end)
+	end.CostsTry = end.CostsTry || end.Outcome == wire.Outcome_OUTCOME_FAILED
+	end.Outcome, end.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
+	return end
+}
+
+// jury picks other agents that are in service, with nodes like the share's if there are any.
+// They lie far apart, since neighbours share their faults.
+func (f *Fleet) jury(s *share) (jury []*peer) {
+	lots, own := f.pool.order, f.pool.nodes[s.row.Nodes[0]].bin.lot
+	for lot := 0; lot < len(lots) && jury == nil; lot++ {
+		nodes := lots[(own+lot)%len(lots)]
+		for at, left := uint32(f.env.Random())/2, len(nodes); left > 0 && len(jury) < jurySize; at++ {
+			n := nodes[int(at)%len(nodes)]
+			left--
+			if p := &f.agents[f.agentOf(n)-1]; p != s.agent && p.state == present && f.pool.nodes[n].drained == "" && !slices.Contains(jury, p) {
+				jury, at, left = append(jury, p), at+uint32(len(nodes)/jurySize), len(nodes)
+			}
+		}
+	}
+	return jury
+}
+
+func (f *Fleet) askToRehearse(s *share, asked []*peer, timedOut func()) {
+	q := s.inquiry
+	q.awaited = asked
+	for _, p := range asked {
+		f.sendCheck(p, q.launch)
+	}
+	f.timers.Set(&q.timer, f.env.Now().Add(answersPatience), timedOut)
+}
+
+func (f *Fleet) hearRehearsal(p *peer, answer *wire.Checked) {
+	s := f.shares[answer.GetShare()]
+	if s == nil || s.inquiry == nil || !slices.Contains(s.inquiry.awaited, p) {
+		return
+	}
+	q := s.inquiry
+	q.awaited = slices.DeleteFunc(q.awaited, func(other *peer) bool { return other == p })
+	switch {
+	case p == s.agent:
+		f.weighSuspect(s, answer)
+		return
+	case answer.Trouble == "":
+		q.passed++
+	case answer.Trouble == q.end.Detail:
+		q.failed, q.failedAlike = q.failed+1, q.failedAlike+1
+	default:
+		q.failed++
+	}
+	if len(q.awaited) == 0 || q.mostPassed() {
+		f.weighJury(s)
+	}
+}
+
+func (q *inquiry) mostPassed() bool { return q.passed > q.failed+len(q.awaited) }
+
+func (f *Fleet) weighJury(s *share) {
+	switch q := s.inquiry; {
+	case q.mostPassed():
+		// It goes last, in case the owner has made the folder only since the launch.
+		f.askToRehearse(s, []*peer{s.agent}, func() { f.closeInquiry(s, retried(q.end)) })
+	case q.passed == 0 && q.failedAlike > 0:
+		f.closeInquiry(s, q.end)
+	default:
+		f.closeInquiry(s, retried(q.end))
+	}
+}
+
+// weighSuspect takes the answer of the share's own agent.
+func (f *Fleet) weighSuspect(s *share, answer *wire.Checked) {
+	r, end := s.run, retried(s.inquiry.end)
+	whose := r.row.Task.User + "'s job "
+	if answer.Trouble != "" && (!r.row.Scripted || f.mayDrainFor(whose, s.agent)) {
+		end.CostsTry, end.Detail = false, agent.CannotLaunch+answer.Trouble
+		if r.row.Scripted {
+			answer = &wire.Checked{Nodes: answer.Nodes, Trouble: fmt.Sprintf("%s%d can start elsewhere, but not here (%s)", whose, r.ID.Job, answer.Trouble)}
+		}
+		f.drainUnfit(s.agent, answer)
+	}
+	f.closeInquiry(s, end)
+}
+
+// mayDrainFor bounds the machines that one user's jobs keep out of service, since a
+// folder that the user has made on all machines but one looks just like a missing mount.
+func (f *Fleet) mayDrainFor(whose string, p *peer) bool {
+	const always, oneIn = 4, 10
+	out := map[int]bool{p.number: true}
+	for _, n := range f.drained {
+		if strings.HasPrefix(f.pool.nodes[n].drained, unfitReason+whose) {
+			out[f.agentOf(n)] = true
+		}
+	}
+	return len(out) <= min(len(f.agents)/2, max(always, len(f.agents)/oneIn))
+}
+
+// closeInquiry lets the run hear of the end. An agent that has fallen silent will tell it again.
+func (f *Fleet) closeInquiry(s *share, end *wire.ShareState) {
+	f.timers.Stop(&s.inquiry.timer)
+	s.inquiry = nil
+	if end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && s.run.row.Scripted {
+		f.misfires = append(f.misfires[max(0, len(f.misfires)+1-misfiresKept):], misfire{s.row.Job, s.agent})
+	}
+	if s.agent.state == present {
+		f.hearAll(s.agent, []*wire.ShareState{end})
+	}
+}
+
+// pickFor picks free nodes for a job: if there are enough, on agents where it has not misfired.
+func (f *Fleet) pickFor(job uint64, take []int32, preferred int) []int32 {
+	for _, m := range slices.Backward(f.misfires) {
+		if m.job != job || m.agent.state != present {
+			continue
+		}
+		if f.pool.setOpen(m.agent.number, false); !f.pool.covers(take) {
+			f.pool.setOpen(m.agent.number, true)
+		}
+		defer f.pool.setOpen(m.agent.number, true) //nolint:gocritic // All stay closed for the pick.
+	}
+	return f.pool.pick(take, preferred)
+}

@@ -1,0 +1,65 @@
+package watchdog
+
+import (
+	"cmp"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
+)
+
+// A machine or its file system can stall for any time within the call that empties a file, and by
+// then a later attempt may have run elsewhere. So a launcher first leaves a notice beside the file,
+// and then sees that its window is still open. A later attempt that finds the notice takes a new file.
+
+// openOutput opens a file for a script to add to. Only the first run of a job with
+// one script empties it, because other pieces or runs may share it.
+func openOutput(order *wire.StartShare, name string) (*os.File, error) {
+	script := order.Task.Script
+	file, err := jobenv.OpenOutput(name, true, script.Patterns)
+	if err != nil || script.Append || jobenv.HasPartnerScripts(order) {
+		return file, err
+	}
+	info, err := file.Stat()
+	first := jobspec.RestartsOf(order) == 0
+	if err != nil || !info.Mode().IsRegular() || first && info.Size() == 0 {
+		return file, err
+	}
+	target, _ := filepath.EvalSymlinks(name) // The name may have gone since.
+	target = cmp.Or(target, name)
+	notice := noticeFor(order, target, info)
+	if first {
+		return file, emptyInTime(file, notice, order.Window)
+	}
+	if _, err := os.Lstat(notice); err != nil {
+		return file, nil //nolint:nilerr // Nobody is about to empty it.
+	}
+	if err := cmp.Or(file.Close(), os.Rename(target, notice+".old")); err != nil {
+		return nil, err
+	}
+	_ = os.Remove(notice) // Its launcher may have woken.
+	return jobenv.OpenOutput(name, true, script.Patterns)
+}
+
+// noticeFor names the notice for one job and one file, whatever that is called.
+func noticeFor(order *wire.StartShare, name string, info fs.FileInfo) string {
+	return filepath.Join(filepath.Dir(name), fmt.Sprintf(".tutti-%d-empties-%d", order.Job, info.Sys().(*syscall.Stat_t).Ino))
+}
+
+func emptyInTime(file *os.File, notice string, window *wire.Window) error {
+	// The owner may have a file in a folder that is closed to new ones.
+	if left, err := os.OpenFile(notice, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		left.Close()
+	}
+	defer os.Remove(notice) //nolint:errcheck // It may not have been made.
+	if Now() > core.Time(window.Closes) {
+		return nil
+	}
+	return file.Truncate(0)
+}
