@@ -67,6 +67,7 @@ func (m *machine) rewrite(change func(*pebble.DB)) {
 
 // downgrade makes a stopped replica's folder one of an earlier format.
 func (m *machine) downgrade(format uint32) {
+	m.group.check(m.disk.RemoveAll(dataDir + ".tally"))
 	m.rewrite(func(db *pebble.DB) {
 		identity := &rows.ReplicaIdentity{}
 		value, closer, err := db.Get([]byte("i"))

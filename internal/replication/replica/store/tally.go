@@ -1,8 +1,6 @@
 package store
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -18,16 +16,12 @@ import (
 //  1. The tally is written after the write that it counts, so sound data is never behind it.
 //  2. It is written only once the data is known to be the group's, so it outlasts a start on the wrong disk.
 
-const (
-	tallySuffix = ".tally"
-	tallyBytes  = 8 + sha256.Size
-)
+const tallySuffix = ".tally"
 
-// tallyOf encodes a write's number. The checksum also covers whose data it is, so that the tally of
-// another site, or of before a restore, counts for nothing.
+// tallyOf returns the tally's text. It has the number twice, and whose data it is, so that one
+// which is damaged, of another site or from before a restore counts for nothing.
 func (s *Store) tallyOf(write uint64) []byte {
-	sum := sha256.Sum256(fmt.Appendln(nil, s.authority, s.state.Restore, write))
-	return append(binary.BigEndian.AppendUint64(nil, write), sum[:]...)
+	return fmt.Appendf(nil, "%20d %20d %20d %s\n", write, write, s.state.Restore, s.authority)
 }
 
 // readTally finds out whether the data has gone back.
@@ -40,8 +34,9 @@ func (s *Store) readTally() error {
 	}
 	defer file.Close()
 	text, err := io.ReadAll(file)
-	if len(text) == tallyBytes && slices.Equal(text, s.tallyOf(binary.BigEndian.Uint64(text))) {
-		s.tallied = binary.BigEndian.Uint64(text)
+	var write uint64
+	if _, bad := fmt.Sscan(string(text), &write); bad == nil && slices.Equal(text, s.tallyOf(write)) {
+		s.tallied = write
 	}
 	s.state.WentBack = s.state.WentBack || s.writes < s.tallied && !s.Empty()
 	return err
