@@ -59,11 +59,11 @@ func TestTheExampleRunsAndIsRememberedAfterARestart(t *testing.T) {
 	sh := newShell(t)
 	sh.up()
 	sh.run(0, "submit", "--wait", writeFile(t, "climate.toml", string(examples.Climate)))
-	sh.shows(string(must(os.ReadFile(filepath.Join(sh.home, "tutti-1000-1.out")))(t)), "ocean: year 3")
+	sh.shows(string(must(os.ReadFile(filepath.Join(sh.home, "tutti-1000001000-1.out")))(t)), "ocean: year 3")
 	sh.run(0, "down")
 	sh.shows(sh.run(5, "queue", "--timeout", "100ms"), "`tutti up` starts the site")
 	sh.run(0, "up")
-	sh.shows(sh.run(0, "show", "1000"), "completed", "promised", `basalt\[`, `corvid\[`)
+	sh.shows(sh.run(0, "show", "1000001000"), "completed", "promised", `basalt\[`, `corvid\[`)
 }
 
 func TestHistoryFindsAnArraysFailedTasks(t *testing.T) {
@@ -79,7 +79,7 @@ func TestBadInputIsNamedAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
 	badSite := writeFile(t, "bad.toml", strings.Replace(smallSite, "cpus = 4", "cpus = many", 1))
-	sh.shows(sh.run(2, "up", "--site", badSite), `bad.toml:7|line 7`)
+	sh.shows(sh.run(2, "up", "--site", badSite), `bad.toml:8|line 8`)
 	if left := must(os.ReadDir(sh.home))(t); len(left) > 0 {
 		t.Errorf("a bad site file left %v", left)
 	}

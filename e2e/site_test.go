@@ -30,6 +30,7 @@ func TestMain(m *testing.M) {
 }
 
 const smallSite = `name = "small"
+short_ids = true
 
 [[cluster]]
 name = "ash"

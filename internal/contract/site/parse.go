@@ -66,9 +66,9 @@ func Parse(filename string, data []byte) (*Site, error) {
 		return nil, err
 	}
 	r := reader{map[string]bool{}, map[string]bool{}, map[string]nodePlace{}}
-	top.Allow("name", "policy", "parent", "account", "cluster")
+	top.Allow("name", "short_ids", "policy", "parent", "account", "cluster")
 	top.Require("name")
-	s := &Site{Name: readTitle(top), Policy: readPolicy(top.Table("policy"))}
+	s := &Site{Name: readTitle(top), Policy: readPolicy(top.Table("policy")), ShortIDs: top.Bool("short_ids")}
 	parent := top.Table("parent")
 	parent.Allow("replicas")
 	s.Parent = r.replicas(parent)
@@ -79,6 +79,9 @@ func Parse(filename string, data []byte) (*Site, error) {
 	}
 	for i := 0; i < len(clusters) && top.Err() == nil; i++ {
 		s.Clusters = append(s.Clusters, r.cluster(clusters[i], i+1))
+		if s.ShortIDs && s.Clusters[i].Slurm != nil {
+			top.Fail("short_ids", "short_ids does not go with a cluster that keeps its Slurm, which has the same ids")
+		}
 	}
 	if err := top.Err(); err != nil {
 		return nil, err

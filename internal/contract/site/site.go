@@ -20,6 +20,9 @@ type Site struct {
 	// Parent holds the parent's replicas.
 	Parent   []Replica
 	Clusters []*Cluster
+	// ShortIDs has job ids count from 1000, as in the simulator, which makes them easier to type. It is off because
+	// a real Slurm has the same ids. Turn it on only where no user or node can reach one. See journal/ids-apart-from-slurm.md.
+	ShortIDs bool
 
 	accounts map[string]*Account
 	// homes holds the first account that lists each user.

@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/server/witness"
 	"tutti/internal/text/jsonl"
 	"tutti/internal/upkeep/folder"
@@ -50,12 +51,12 @@ func (p *player) checkSite(ctx context.Context) error {
 	}
 	var firsts []uint64
 	for group := range len(p.site.Clusters) + 1 {
-		firsts = append(firsts, core.JobID(group, 1))
+		firsts = append(firsts, core.JobID(group, 1), core.JobID(group, jobspec.FirstLongNumber))
 	}
 	jobs, err := asker{ctx, p}.Get(firsts)
-	for group, job := range jobs {
+	for _, job := range jobs {
 		if job != nil {
-			return fmt.Errorf("%s has already had jobs: a benchmark needs a new site", p.site.GroupName(group))
+			return fmt.Errorf("%s has already had jobs: a benchmark needs a new site", p.site.GroupName(core.GroupOf(job.Id)))
 		}
 	}
 	return err

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // An Asker puts questions to a healed site, as an admin, and waits for the answers.
@@ -72,8 +73,13 @@ func (b *Builder) numbers() []uint64 {
 		}
 	}
 	for group, count := range lost {
-		for n := range last[group] + count {
-			numbers = append(numbers, core.JobID(group, n+1))
+		for _, before := range []uint64{0, jobspec.FirstLongNumber - 1} {
+			if last[group] != 0 && (before == 0) != (last[group] < jobspec.FirstLongNumber) {
+				continue // The group is known to count from the other start.
+			}
+			for n := before; n < max(before, last[group])+count; n++ {
+				numbers = append(numbers, core.JobID(group, n+1))
+			}
 		}
 	}
 	slices.Sort(numbers)

@@ -20,13 +20,19 @@ const (
 	MaxNumberWait = 10 * time.Second
 )
 
-// NumberAt returns the highest job number whose time has come.
-func NumberAt(t core.Time) uint64 { return uint64(max(0, t.Sub(numbersBegin)) / numberGap) }
+// NumberAt returns the highest job number whose time has come. Those like Slurm's take no time, so skipping them needs no wait.
+func NumberAt(t core.Time) uint64 {
+	if t <= numbersBegin {
+		return 0
+	}
+	return squeezed(uint64(t.Sub(numbersBegin) / numberGap))
+}
 
 // NumberWait returns how long it is until the time of a job number, or zero.
 func NumberWait(number uint64, now core.Time) time.Duration {
 	if due := NumberAt(now); now > numbersBegin && number > due {
-		return time.Duration(min(number-due, MaxNumber)) * numberGap
+		ahead := min(number-due, MaxNumber)
+		return time.Duration(ahead-min(ahead-1, skippedBetween(due, due+ahead))) * numberGap
 	}
 	return 0
 }

@@ -107,6 +107,9 @@ type Lobby struct {
 	group  int
 	host   Host
 
+	// long is nil where ids count from 1.
+	long *longIDs
+
 	census census
 	arrays map[uint64]*array
 	chores chores

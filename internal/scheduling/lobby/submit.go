@@ -2,7 +2,8 @@ package lobby
 
 import (
 	"cmp"
-	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -41,22 +42,14 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		return 0, nil
 	}
 	if err := l.refusal(spec); err != nil {
-		submission.Refuse(l.env)
+		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
+			submission.Refuse(l.env) // Any other asks for a plain repeat.
+		}
 		return 0, err
 	}
 	id := l.create(spec)
 	submission.Made(l.env, id)
 	return id, nil
-}
-
-// numberWait returns how long it is until a checked spec's ids may be given out.
-func (l *Lobby) numberWait(spec *tuttiv1.JobSpec) time.Duration {
-	last := l.host.LastID()/core.MaxGroups + 1
-	if spec.Array != nil {
-		indices, _ := jobspec.Indices(spec.Array.Indices)
-		last += uint64(len(indices))
-	}
-	return jobspec.NumberWait(last, l.env.Now())
 }
 
 // Plan checks a spec as Submit would, and reports whether it would join the queue at
@@ -108,7 +101,7 @@ func (l *Lobby) ticketFor(spec *tuttiv1.JobSpec) *rows.Ticket {
 }
 
 func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
-	id, ticket := l.host.NewID(), l.ticketFor(spec)
+	id, ticket := l.newID(spec), l.ticketFor(spec)
 	if spec.Array == nil {
 		l.host.Create(id, jobspec.AsBooked(spec), ticket, l.env.Now())
 	} else {

@@ -30,9 +30,9 @@ type probe struct {
 func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error) {
 	for _, d := range spec.After {
 		switch owner := core.GroupOf(d.Job); {
-		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && d.Job > l.host.LastID():
+		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && l.neverGave(d.Job):
 			return false, noSuchJob(d.Job)
-		case owner == l.group || d.Job <= l.known[owner]:
+		case owner == l.group || d.Job <= l.known[owner] && !l.maybeSkipped(d.Job):
 		case l.lines[call.Batch] != nil && l.lines[call.Batch].silent[owner]:
 			return false, l.unasked(d.Job)
 		default:
@@ -86,11 +86,11 @@ func (l *Lobby) probed(m *wire.JobNews_Probe) {
 	case m.Answered:
 		l.answered(m)
 	default:
-		if m.Job > l.host.LastID() {
-			l.confirmLeadership(m.Job)
-		}
 		answer := &wire.JobNews_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
-		if m.Job <= answer.Last {
+		if l.neverGave(m.Job) {
+			l.confirmLeadership(m.Job)
+			answer.Last = min(answer.Last, m.Job-1)
+		} else {
 			answer.Ended, _ = l.outcome(m.Job)
 		}
 		l.host.Tell(l.toward(int(m.From)), &wire.JobNews{Probe: answer})
@@ -114,6 +114,9 @@ func (l *Lobby) answered(m *wire.JobNews_Probe) {
 	if m.Job > m.Last {
 		l.moveUp(p.call, func() { l.env.Reply(p.call, nil, noSuchJob(m.Job)) })
 	} else {
+		if l.maybeSkipped(m.Job) {
+			l.long.exist[m.Job] = true
+		}
 		l.told = m
 		l.moveUp(p.call, func() { l.host.Serve(p.call) })
 		l.told = nil

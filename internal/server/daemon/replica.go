@@ -108,6 +108,14 @@ func (d *daemon) liveOnce(ctx context.Context, api *gateway.Gateway, trustDisk b
 }
 
 func (d *daemon) newScheduler(env core.SchedulerEnv) core.Scheduler {
+	scheduler := d.ofItsKind(env)
+	if giver, ok := scheduler.(interface{ ShunSlurmsIDs() }); ok && !d.Site.ShortIDs {
+		giver.ShunSlurmsIDs()
+	}
+	return scheduler
+}
+
+func (d *daemon) ofItsKind(env core.SchedulerEnv) core.Scheduler {
 	if d.Addr.Group == core.ParentGroup {
 		p := parent.New(env, d.Site)
 		p.Observe(d.monitor.starts)

@@ -37,7 +37,7 @@ func TestUpDownAndResume(t *testing.T) {
 	dir := t.TempDir()
 	t.Cleanup(func() { tutti("down", "--dir", dir) })
 	expect(t, 0, "started 6 processes", "up", "--dir", dir, "--site", siteFile(t, smallSite))
-	expect(t, 0, "1001", "submit", "--dir", dir, "--cluster", "a", "--limit", "1h", "--begin", "+1h", "--timeout", "1m")
+	expect(t, 0, "1000001001", "submit", "--dir", dir, "--cluster", "a", "--limit", "1h", "--begin", "+1h", "--timeout", "1m")
 	expect(t, 1, "already in use", "up", "--dir", dir)
 	expect(t, 1, "already in use", "replica", "a", "2", "--dir", dir)
 	expect(t, 1, "already holds a site", "init", "--dir", dir)
@@ -55,7 +55,7 @@ func TestUpDownAndResume(t *testing.T) {
 	expect(t, 1, "nodes or agents of a have changed", "up", "--dir", dir,
 		"--site", siteFile(t, smallSite+"nodes_per_agent = 3\n"))
 	expect(t, 0, "has resumed", "up", "--dir", dir, "--site", siteFile(t, smallSite+"[policy]\nhorizon = \"1h\"\n"))
-	expect(t, 0, "pending", "show", "1001", "--dir", dir, "--timeout", "1m")
+	expect(t, 0, "pending", "show", "1000001001", "--dir", dir, "--timeout", "1m")
 }
 
 func TestBadInputChangesNothing(t *testing.T) {

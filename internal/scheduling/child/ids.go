@@ -1,0 +1,6 @@
+package child
+
+// ShunSlurmsIDs has all further ids be unlike a real Slurm's.
+func (c *Child) ShunSlurmsIDs() {
+	c.lobby.ShunSlurmsIDs(func(number uint64) { c.state.Jobs = number })
+}
