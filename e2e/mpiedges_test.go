@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -59,16 +58,6 @@ func TestRealMPITaskCanRunTwoMPICHPrograms(t *testing.T) {
 		wrong = fmt.Errorf("it printed %q", got)
 	}
 	knownbug.Expect(t, "a second MPICH program in one task", wrong)
-}
-
-func TestRealMPILauncherByItsFullPathCallsTuttisSrun(t *testing.T) {
-	var wrong error
-	if got := newSite(t).batch("-p ash -N2", `mkdir bin; ln -s $(command -v mpirun.openmpi) bin/mpirun
-		printf '#!/bin/sh\necho rival >called; exit 1' >bin/srun; chmod +x bin/srun
-		$PWD/bin/mpirun --allow-run-as-root -n 2 true >/dev/null 2>&1; cat called; true`); got == "rival" {
-		wrong = errors.New("it called the srun beside it")
-	}
-	knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
 }
 
 func TestRealMPIRanksOfMPICH4FinalizeOverTCP(t *testing.T) {

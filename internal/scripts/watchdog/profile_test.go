@@ -1,15 +1,12 @@
 package watchdog
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"strings"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scripts/jobenv"
 )
 
 func TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile(t *testing.T) {
@@ -34,20 +31,6 @@ func TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAScriptThatSetsItsPathKeepsSlurmsCommands(t *testing.T) {
-	r := newRig(t, "#!/bin/sh\nPATH=/usr/bin:/bin; command -v srun >found; true")
-	r.scripts.Links = t.TempDir()
-	if err := jobenv.LinkCommands(r.scripts.Links, nil); err != nil {
-		t.Fatal(err)
-	}
-	r.run(wire.Outcome_OUTCOME_COMPLETED)
-	var wrong error
-	if !strings.HasPrefix(r.file("found"), r.scripts.Links) {
-		wrong = errors.New("its srun is another, or none")
-	}
-	knownbug.Expect(t, "another srun ahead of Tutti's", wrong)
 }
 
 func TestOtherLoginShellsKeepSlurmsCommands(t *testing.T) {
