@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -78,4 +79,66 @@ func TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob(t *testing.T) {
 	if at := s.plan(higher); at.After(due.Add(time.Minute)) {
 		t.Errorf("the higher job is planned %v late", at.Sub(due))
 	}
+}
+
+func TestBridgeWaitsForThePlanOfAHigherJobThatCameFirst(t *testing.T) {
+	s := newBridgedSite(t, true)
+	s.queue("--nodes=2", "--nodelist=ash[1-2]", "--time=2")
+	// This comes just after a pass. It looks as if the two nodes that are soon free would do for it,
+	// since the bridge reads no list that names only some of a job's nodes.
+	marker := s.queue("--nodes=3", "--time=1")
+	s.awaitPlan(marker)
+	due, higher := time.Now().Add(2*time.Minute), s.queue("--nodes=2", "--nodelist=ash3", "--time=30")
+	s.slurm(ash, "scancel", marker)
+	spec := s.workflow("sleep 600", "sleep 600")
+	spec.Limit, spec.Pieces[0].Nodes = 3600, 1
+	s.await(s.submit(spec).Id, "a promise", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING })
+	if at := s.awaitPlan(higher); at.After(due.Add(time.Minute)) {
+		t.Errorf("the higher job is planned %v late", at.Sub(due))
+	}
+}
+
+// wrongBehind says if a workflow for ash's two idle nodes is not promised them, behind a job that waits for what one on ash1 has.
+func (s *bridgedSite) wrongBehind(scarce string) error {
+	s.awaitPlan(s.queue("--nodelist=ash1", "--time=600", scarce))
+	s.awaitPlan(s.queue("--time=240", scarce))
+	time.Sleep(3 * time.Second) // A quote may come from a scan of 2 s ago.
+	id := s.submit(s.workflow("sleep 600", "sleep 600")).Id
+	start := timeOf(s.await(id, "a promise", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING }).Summary.Start)
+	if wait := time.Until(start); wait > 10*time.Minute {
+		return fmt.Errorf("on idle nodes it waits for %v", wait)
+	}
+	return nil
+}
+
+func TestBridgeKeepsNoIdleNodeForAJobThatWaitsForALicence(t *testing.T) {
+	check(t, newBridgedSite(t, true, "Licenses=solver:1", "SchedulerParameters=bf_licenses,bf_interval=2").wrongBehind("--licenses=solver"))
+}
+
+func TestBridgeKeepsNoIdleNodeForAJobThatWaitsForAGenericResource(t *testing.T) {
+	s := newBridgedSite(t, true, "GresTypes=fpga", "SchedulerParameters=bf_interval=2")
+	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "Gres=fpga:1")
+	check(t, s.wrongBehind("--gres=fpga:1"))
+}
+
+func TestBridgeKeepsAnAdminsReservationOffAHoldThatHasMoved(t *testing.T) {
+	s := newBridgedSite(t, true)
+	first := s.queue("--nodes=3", "--time=30")
+	s.awaitPlan(first)
+	spec := s.workflow("true", "true")
+	spec.Limit, spec.Pieces[0].Nodes = 3600, 3
+	id := s.submit(spec).Id
+	s.await(id, "a promise", inState(tuttiv1.State_STATE_PROMISED))
+	old := s.reservation()
+	s.slurm(ash, "scontrol", "update", "JobId="+first, "TimeLimit=10")
+	s.eventually("the move", func() bool { return !strings.Contains(s.slurm(ash, "scontrol", "show", "reservation"), old+" ") })
+	time.Sleep(3 * time.Second)
+	if _, err := s.slurms[ash].Run("scontrol", "create", "reservation", "Users=root", "Nodes=ash1", "StartTime=now+1200", "Duration=10"); err == nil {
+		t.Error("an admin's reservation took its node")
+	}
+	s.slurm(ash, "scancel", first)
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 {
+		t.Errorf("its history is %v", job.History)
+	}
+	s.nothingLeft()
 }

@@ -110,3 +110,40 @@ func TestBridgeGivesTasksTuttisVariablesWhateverWasExported(t *testing.T) {
 		t.Errorf("the task said %q", said)
 	}
 }
+
+func TestBridgeLeavesASuspendedPieceItsLimitThoughItIsDownAtTheResume(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow(counted+"echo $SLURM_JOB_ID > job; until [ $(date +%s) -gt $((SLURM_JOB_END_TIME - 4)) ]; do sleep 0.2; done", counted)
+	spec.Limit = 95 // With the wait at the gate, Slurm's is then a minute.
+	id := s.submit(spec).Id
+	job := s.read("job")
+	time.Sleep(10 * time.Second) // The lease comes to cover the limit.
+	s.slurm(ash, "scontrol", "suspend", job)
+	time.Sleep(4 * time.Second)
+	undo := s.kill(ash, trace.AllReplicas)
+	s.slurm(ash, "scontrol", "resume", job)
+	time.Sleep(80 * time.Second)
+	check(t, undo())
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
+}
+
+func TestBridgeChargesForNoNodeThatWasGivenBack(t *testing.T) {
+	s := newBridgedSite(t, true)
+	id := s.submit(s.workflow("scontrol update JobId=$SLURM_JOB_ID NumNodes=1; echo yes > shrunk; sleep 15; until [ -e enough ]; do sleep 0.1; done", "true")).Id
+	s.read("shrunk")
+	s.slurm(ash, "sbatch", "--nodes=2", "--time=1", "--output=/dev/null", "--wrap=touch "+s.work+"/enough")
+	run := s.finish(id, tuttiv1.State_STATE_COMPLETED).Runs[0]
+	if lasted := run.Ended - run.Started; run.GetNodeSeconds() < lasted || run.GetNodeSeconds() > lasted+5 || run.Cpus != 2 {
+		t.Errorf("its run is %v", run)
+	}
+}
+
+func TestBridgeLeavesAJobCompletedWhoseBatchScriptWasStopped(t *testing.T) {
+	s := newBridgedSite(t, true)
+	s.finish(s.submit(s.workflow("echo $SLURM_JOB_ID > job; scancel --batch --signal=TSTP $SLURM_JOB_ID; sleep 2", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	s.nothingLeft()
+	if state := s.slurm(ash, "squeue", "--noheader", "--states=all", "--jobs="+s.read("job"), "--format=%T"); state != "COMPLETED" {
+		t.Errorf("Slurm has it as %s", state)
+	}
+}

@@ -512,7 +512,8 @@ type BridgeHold_Piece struct {
 	// Slurm has yet to show whether it ended the job itself.
 	Provisional bool `protobuf:"varint,7,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// GivenUp is when the piece was given an outcome for its pilot's silence, unless Slurm had ended its job by then.
-	GivenUp       int64 `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp       int64                `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Shrinks       []*BridgeHold_Shrink `protobuf:"bytes,9,rep,name=shrinks,proto3" json:"shrinks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -603,6 +604,66 @@ func (x *BridgeHold_Piece) GetGivenUp() int64 {
 	return 0
 }
 
+func (x *BridgeHold_Piece) GetShrinks() []*BridgeHold_Shrink {
+	if x != nil {
+		return x.Shrinks
+	}
+	return nil
+}
+
+// Shrink says that a piece gave nodes back to Slurm, and how many it had left.
+type BridgeHold_Shrink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	At            int64                  `protobuf:"varint,1,opt,name=at,proto3" json:"at,omitempty"`
+	Nodes         int32                  `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BridgeHold_Shrink) Reset() {
+	*x = BridgeHold_Shrink{}
+	mi := &file_tutti_rows_bridge_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BridgeHold_Shrink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BridgeHold_Shrink) ProtoMessage() {}
+
+func (x *BridgeHold_Shrink) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_bridge_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BridgeHold_Shrink.ProtoReflect.Descriptor instead.
+func (*BridgeHold_Shrink) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_bridge_proto_rawDescGZIP(), []int{1, 4}
+}
+
+func (x *BridgeHold_Shrink) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *BridgeHold_Shrink) GetNodes() int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
 var File_tutti_rows_bridge_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_bridge_proto_rawDesc = "" +
@@ -613,7 +674,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
 	"hand_overs\x18\x02 \x01(\rR\thandOvers\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x04R\x03era\"\xf9\t\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era\"\xe2\n" +
+	"\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -644,7 +706,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
-	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x8a\x02\n" +
+	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\xc3\x02\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -653,7 +715,11 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x03job\x18\x05 \x01(\x04R\x03job\x12\x1c\n" +
 	"\tsubmitted\x18\x06 \x01(\x03R\tsubmitted\x12 \n" +
 	"\vprovisional\x18\a \x01(\bR\vprovisional\x12\x19\n" +
-	"\bgiven_up\x18\b \x01(\x03R\agivenUp\"O\n" +
+	"\bgiven_up\x18\b \x01(\x03R\agivenUp\x127\n" +
+	"\ashrinks\x18\t \x03(\v2\x1d.tutti.rows.BridgeHold.ShrinkR\ashrinks\x1a.\n" +
+	"\x06Shrink\x12\x0e\n" +
+	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\"O\n" +
 	"\x05Phase\x12\x10\n" +
 	"\fPHASE_PLACED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_LAUNCHED\x10\x01\x12\x0f\n" +
@@ -673,7 +739,7 @@ func file_tutti_rows_bridge_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_bridge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_bridge_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tutti_rows_bridge_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_rows_bridge_proto_goTypes = []any{
 	(BridgeHold_Phase)(0),          // 0: tutti.rows.BridgeHold.Phase
 	(*BridgeState)(nil),            // 1: tutti.rows.BridgeState
@@ -682,30 +748,32 @@ var file_tutti_rows_bridge_proto_goTypes = []any{
 	(*BridgeHold_Higher)(nil),      // 4: tutti.rows.BridgeHold.Higher
 	(*BridgeHold_Claim)(nil),       // 5: tutti.rows.BridgeHold.Claim
 	(*BridgeHold_Piece)(nil),       // 6: tutti.rows.BridgeHold.Piece
-	(*wire.Part)(nil),              // 7: tutti.wire.Part
-	(*wire.Task)(nil),              // 8: tutti.wire.Task
-	(*wire.Meeting)(nil),           // 9: tutti.wire.Meeting
-	(wire.Outcome)(0),              // 10: tutti.wire.Outcome
-	(*wire.RunStatus)(nil),         // 11: tutti.wire.RunStatus
+	(*BridgeHold_Shrink)(nil),      // 7: tutti.rows.BridgeHold.Shrink
+	(*wire.Part)(nil),              // 8: tutti.wire.Part
+	(*wire.Task)(nil),              // 9: tutti.wire.Task
+	(*wire.Meeting)(nil),           // 10: tutti.wire.Meeting
+	(wire.Outcome)(0),              // 11: tutti.wire.Outcome
+	(*wire.RunStatus)(nil),         // 12: tutti.wire.RunStatus
 }
 var file_tutti_rows_bridge_proto_depIdxs = []int32{
-	7,  // 0: tutti.rows.BridgeHold.part:type_name -> tutti.wire.Part
-	8,  // 1: tutti.rows.BridgeHold.tasks:type_name -> tutti.wire.Task
+	8,  // 0: tutti.rows.BridgeHold.part:type_name -> tutti.wire.Part
+	9,  // 1: tutti.rows.BridgeHold.tasks:type_name -> tutti.wire.Task
 	0,  // 2: tutti.rows.BridgeHold.phase:type_name -> tutti.rows.BridgeHold.Phase
 	5,  // 3: tutti.rows.BridgeHold.committed:type_name -> tutti.rows.BridgeHold.Claim
 	5,  // 4: tutti.rows.BridgeHold.tentative:type_name -> tutti.rows.BridgeHold.Claim
 	6,  // 5: tutti.rows.BridgeHold.pieces:type_name -> tutti.rows.BridgeHold.Piece
-	9,  // 6: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
-	10, // 7: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
+	10, // 6: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
+	11, // 7: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
 	4,  // 8: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
 	3,  // 9: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
-	11, // 10: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
-	11, // 11: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	12, // 10: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
+	12, // 11: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
+	7,  // 12: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_bridge_proto_init() }
@@ -719,7 +787,7 @@ func file_tutti_rows_bridge_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_bridge_proto_rawDesc), len(file_tutti_rows_bridge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,7 +129,7 @@ func (c *Cluster) Unreserve(label string) error {
 func (c *Cluster) add(j job) uint64 {
 	c.lastID++
 	c.serial++
-	j.Name = j.Label
+	j.Name, j.Eligible = j.Label, c.now()
 	j.ID, j.serial, j.Count, j.Submitted, j.Priority = c.lastID, c.serial, 1, c.now(), math.MaxUint32-int64(c.lastID)
 	if c.Priorities != nil {
 		j.Priority = c.Priorities[j.owner]
@@ -212,6 +212,16 @@ func (c *Cluster) Prolong(seen *bridge.Job, end core.Time) error {
 			return fmt.Errorf("job %d is not running", seen.ID)
 		}
 		j.End = end
+		return nil
+	})
+}
+
+// SetLimit implements bridge.Slurm.
+func (c *Cluster) SetLimit(seen *bridge.Job, limit time.Duration) error {
+	return c.command(func() error {
+		if j := c.find(seen); j != nil {
+			j.Limit, j.End = limit, j.End.Add(limit-j.Limit)
+		}
 		return nil
 	})
 }

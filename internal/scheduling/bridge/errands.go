@@ -103,6 +103,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 			errands = append(errands, narrow(h, r)...)
 		}
 	}
+	errands = append(errands, twin(h, wanted)...)
 	for _, p := range h.pieces {
 		if h.row.Phase == going && (p.row.Ending == nil || !p.settled()) {
 			wanted[p.receiptKey()] = true
@@ -114,47 +115,11 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		switch j := p.job(); {
 		case j == nil && h.row.Phase == launched:
 			errands = append(errands, submit(p.pilot(), func(err error) { p.failure = err }, busyPeriod))
-		case j != nil && j.State == Running && p.endsTooSoon(j) && (h.row.Phase == launched || j.Limit == wholeMinutes(h.limit()) || j.Limit == j.LimitUpTo(h.lastEnd())):
-			// After go this only repairs a crash of Slurm, or a resume, which reckons the end from the limit. Any other limit is an admin's, or the owner's.
-			end := core.Time(h.row.Committed.Reservation.Until)
-			errands = append(errands, errand{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }})
-		case j != nil && j.State == Running && p.endsTooLate(j):
-			end := h.lastEnd()
-			errands = append(errands, errand{name: "trim " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }, pause: refusalPause})
+		case j != nil && j.State == Running:
+			errands = append(errands, p.adjustLimit(j)...)
 		}
 	}
 	return errands
-}
-
-func reserve(h *hold, r *reservation) errand {
-	user, made := h.row.Part.User, Reservation{
-		Label: h.label(r), Names: strings.Join(r.Nodes, ","), Overlap: r.Overlap,
-		From: max(core.Time(r.From), floor(h.env.Now())), Until: core.Time(r.Until),
-	}
-	return errand{
-		name: "reserve " + made.Label,
-		do:   func(s Slurm) error { return s.Reserve(made, user) },
-		done: func(err error) { h.refused[r.Number] = err },
-	}
-}
-
-// narrow returns the errand, if one is needed, that frees the nodes of the pieces that have ended before their siblings.
-func narrow(h *hold, r *reservation) []errand {
-	var kept, spent []string
-	for _, p := range h.pieces {
-		if p.row.Status.Ended != 0 && p.gone() {
-			spent = append(spent, p.row.Status.Nodes)
-		} else {
-			kept = append(kept, p.row.Status.Nodes)
-		}
-	}
-	label, names := h.label(r), strings.Join(kept, ",")
-	freed, _ := h.view.find(spent...)
-	reserved := func(c occupancy) bool { return c.label == label }
-	if !slices.ContainsFunc(freed, func(n int32) bool { return slices.ContainsFunc(h.view.occupancies[n], reserved) }) {
-		return nil
-	}
-	return []errand{{name: "narrow " + label, do: func(s Slurm) error { return s.Narrow(label, names) }, pause: refusalPause}}
 }
 
 func submit(job Submission, done func(error), pause time.Duration) errand {

@@ -37,6 +37,7 @@ func (b *book) stepCommitted(h *hold) {
 	case b.reached(h, seen.Add(saveTime)):
 		b.hurry = true
 	}
+	b.reached(h, h.trimDue())
 	if !b.reached(h, h.start().Add(-core.ArmAhead)) && h.atGate() {
 		b.line.due = append(b.line.due, h.id.Job)
 	}

@@ -148,7 +148,7 @@ func (h *hold) describe() *wire.Report {
 	case row.Kept != row.Committed.GetRevision():
 		// A commit counts only once a crash of Slurm could not undo it.
 		r.Phase, r.Tentative = phaseOf(row.Kept), row.Committed.Revision
-	case row.Tentative == nil && h.near() && h.atGate() && h.alerted():
+	case row.Tentative == nil && h.near() && h.atGate() && h.alerted() && !h.awaitsTrim():
 		r.Phase = wire.Phase_PHASE_READY
 	default:
 		r.Phase = phaseOf(row.Kept)

@@ -96,7 +96,7 @@ func TestDownNodeIsReplacedAndTheStartIsKept(t *testing.T) {
 	r.wantDone("reserve 1000-1-1 n[0-2] from 600")
 	r.slurm.state.Nodes[1].Down = true
 	r.until(12)
-	r.wantDone("unreserve 1000-1-1, reserve 1000-1-2 n[0,2-3] from 600")
+	r.wantDone("unreserve 1000-1-1, reserve 1000-1-2 n[0,2-3] from 600, reserve 1000-1-2-twin n[0,2-3] from 600")
 	if report := r.report(); report.Phase != wire.Phase_PHASE_COMMITTED {
 		t.Fatalf("the report is %v", report)
 	}
@@ -124,7 +124,7 @@ func TestNodesThatSlurmHasYetToHearFromCostNoStart(t *testing.T) {
 	}
 	hush(false, 0, 2, 3)
 	r.until(545)
-	r.wantDone("unreserve 1000-1-1, reserve 1000-1-2 n[0,2-3] from 600")
+	r.wantDone("unreserve 1000-1-1, reserve 1000-1-2 n[0,2-3] from 600, reserve 1000-1-2-twin n[0,2-3] from 600")
 }
 
 func TestOnlyWhatHasALabelAndNoUseIsRemoved(t *testing.T) {

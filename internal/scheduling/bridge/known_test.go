@@ -1,9 +1,7 @@
 package bridge
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -39,23 +37,4 @@ func TestKnownAnEarlyFailureForADeadNodeIsATimeoutOnAReceipt(t *testing.T) {
 func TestKnownAScancelThatNoReaperSawIsALostNode(t *testing.T) {
 	share := &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, ExitCode: 143}
 	knownbug.Expect(t, "an end that Slurm has forgotten", started(t).wrongOnReceipt(wire.Outcome_OUTCOME_UNSPECIFIED, share, wire.Outcome_OUTCOME_CANCELLED))
-}
-
-func TestKnownAMovedHoldsReservationMayBeOverlapped(t *testing.T) {
-	r, part := newRig(t, running(1, 600, 0, 1, 2, 3)), partOf(1000, 4)
-	r.commit(part, 675)
-	r.slurm.job(1).End = at(500)
-	r.until(20)
-	r.say(&wire.ToChild{Body: &wire.ToChild_Hold{Hold: &wire.Hold{Part: part, Attempt: 1, Revision: 2, Start: int64(at(575))}}})
-	r.say(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: part.Job, Attempt: 1, Revision: 2}}})
-	r.until(60)
-	left := r.slurm.state.Reservations
-	if len(left) == 0 || left[0].From != at(500) {
-		t.Fatalf("the reservations are %v", left)
-	}
-	var wrong error
-	if !slices.ContainsFunc(left, func(one Reservation) bool { return !one.Overlap }) {
-		wrong = errors.New("Slurm would let another reservation have its nodes")
-	}
-	knownbug.Expect(t, "an admin's reservation in Slurm", wrong)
 }

@@ -27,6 +27,8 @@ type line struct {
 // A part is a workflow's pieces on this cluster.
 type part struct {
 	spec *wire.Part
+	// since is when it joined the line.
+	since core.Time
 	// told is set while the parent knows that asking is worthwhile.
 	told bool
 	// restUntil is when it may nudge again.
@@ -48,7 +50,7 @@ type ask struct {
 func (l *line) partFor(spec *wire.Part) *part {
 	pt := l.parts[spec.Job]
 	if pt == nil {
-		pt = &part{}
+		pt = &part{since: l.env.Now()}
 		l.parts[spec.Job], l.order = pt, append(l.order, pt)
 	}
 	l.useProbe(spec)

@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -62,14 +61,21 @@ func TestWorkflowAgesNoFasterThanSlurmsJobs(t *testing.T) {
 	r.wantQuote(partOf(1000, 4), true, 600+3600+60+75)
 }
 
-func TestHoldNeverDelaysAHigherJobThatHasNoPlanYet(t *testing.T) {
-	// The job asks for a generic resource that only n3 has, which the bridge does not read.
-	r := newRig(t, pending(2, 1, 3600, 0))
-	var wrong error
-	if nodes := r.nextNodes(1000, "ann", 3); strings.Contains(nodes, "3") {
-		wrong = fmt.Errorf("the hold has %s, and its pilots start at once", nodes)
+func TestAPartWaitsOneCycleForThePlansOfTheHigherJobsThatCameBeforeIt(t *testing.T) {
+	r, part := newRig(t), partOf(1000, 2)
+	arrive := func(id uint64) {
+		j := pending(id, 1, 60, 0)
+		j.Eligible, j.Usable = r.env.Time, []int32{3}
+		r.slurm.state.Jobs = append(r.slurm.state.Jobs, j)
 	}
-	knownbug.Expect(t, "order on a Slurm cluster", wrong)
+	arrive(1)
+	for id, seconds := range []float64{10, 20, 30, 41} {
+		if r.until(seconds); r.quote(part).Turn != (seconds > 40) {
+			t.Errorf("at %g s the quote is %v", seconds, r.quote(part))
+		}
+		r.until(seconds + 1)
+		arrive(uint64(id + 2))
+	}
 }
 
 func TestJobOfAnotherPartitionIsGuessedOnlyOntoTheNodesThatItShares(t *testing.T) {
@@ -130,14 +136,4 @@ func TestKnownAnArrayDeepInTheQueueKeepsNodesThatItCannotUse(t *testing.T) {
 		wrong = fmt.Errorf("on idle nodes it waits: %s", q.Reason)
 	}
 	knownbug.Expect(t, "an array that is deep in Slurm's queue", wrong)
-}
-
-func TestKnownAJobThatWaitsForALicenceKeepsIdleNodes(t *testing.T) {
-	// The scan does not say why Slurm has it start only when the running job ends.
-	r := newRig(t, running(1, 2*86400, 3), pending(2, 1, 4*3600, 2*86400, 3))
-	var wrong error
-	if q := r.quote(partOf(1000, 3)); !q.Turn || q.Estimate > int64(at(600)) {
-		wrong = fmt.Errorf("on idle nodes it waits: %v", q)
-	}
-	knownbug.Expect(t, "a Slurm job that waits for a licence", wrong)
 }

@@ -111,8 +111,26 @@ func (l *line) lookAtRank(spec *wire.Part) outlook {
 	o := outlook{turn: turn, steps: steps, start: steps[0].from}
 	if len(higher) > 0 {
 		o.reason = "behind " + units.Count(len(higher), "job") + " in Slurm"
+		if spec.Priority != 0 {
+			o.reason += ", whose order takes no account of Tutti's priorities"
+		}
+	}
+	if job := l.awaitedPlan(spec, higher, o.start); job != 0 {
+		o.turn, o.reason = false, fmt.Sprintf("Slurm has yet to plan its job %d, which ranks higher", job)
 	}
 	return o
+}
+
+// awaitedPlan returns a higher job that backfill will first look at too late for a hold at some start to be taken back, or zero.
+// Only one that was there before the part counts, since a busy cluster always has a newer one.
+func (l *line) awaitedPlan(spec *wire.Part, higher []waiter, start core.Time) uint64 {
+	pt, v := l.parts[spec.Job], l.view
+	for _, w := range higher {
+		if pt != nil && w.Start == 0 && w.Eligible <= pt.since && start.Add(-v.LeadTime) < w.Eligible.Add(v.Cycle+passTime) {
+			return w.ID
+		}
+	}
+	return 0
 }
 
 // boardAtRank returns a board with all that a part must give way to, and the jobs among that. The

@@ -86,20 +86,21 @@ func (p *piece) jobID() JobID {
 	return JobID{p.row.Job, p.hold.row.Part.User, core.Time(p.row.Submitted)}
 }
 
-// noteJob saves which of Slurm's jobs the pilot is, and where partners will reach its script.
+// noteJob saves which of Slurm's jobs the pilot is, what it has, and where partners will reach its script.
 func (p *piece) noteJob() {
 	j, row := p.job(), p.row
 	if j == nil {
 		return
 	}
-	lead := row.Status.Lead
+	lead, cpus := row.Status.Lead, row.Status.AllCpus
 	if p.hold.row.Phase == launched {
-		lead = j.Address
+		lead, cpus = j.Address, p.hold.view.cpusOf(row.Status.Nodes)
 	}
-	if j.ID != row.Job || int64(j.Submitted) != row.Submitted || lead != row.Status.Lead {
-		row.Job, row.Submitted, row.Status.Lead = j.ID, int64(j.Submitted), lead
+	if j.ID != row.Job || int64(j.Submitted) != row.Submitted || lead != row.Status.Lead || cpus != row.Status.AllCpus {
+		row.Job, row.Submitted, row.Status.Lead, row.Status.AllCpus = j.ID, int64(j.Submitted), lead, cpus
 		p.hold.save()
 	}
+	p.noteShrink(j)
 }
 
 // knownJobs returns the labels of the pilots that have been seen.
@@ -154,25 +155,6 @@ func (p *piece) describe() *wire.RunStatus {
 	}
 	return status
 }
-
-// endsTooSoon reports whether the wait at the gate would eat into the piece's limit.
-func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.hold.lastEnd() }
-
-// endsTooLate reports whether Slurm would tell the script of time that it does not have, as when its start
-// was brought forward. An end that the bridge did not ask for is an admin's, or the owner's.
-func (p *piece) endsTooLate(j *Job) bool {
-	h := p.hold
-	asked := j.End == core.Time(h.row.Committed.Reservation.Until) || j.End == j.Start.Add(wholeMinutes(h.limit()))
-	return h.row.Phase == going && asked && j.End > h.lastEnd() && h.env.Now() < h.start().Add(h.limit())
-}
-
-// LimitUpTo returns the longest limit of Slurm's that does not take a running job past some end, or else the shortest.
-func (j *Job) LimitUpTo(end core.Time) time.Duration {
-	return max(time.Minute, end.Sub(j.Start).Truncate(time.Minute))
-}
-
-// lastEnd is the first whole second at which the limit and the grace of every piece are surely over.
-func (h *hold) lastEnd() core.Time { return ceil(h.start().Add(h.limit() + tail)) }
 
 // servePilot takes a pilot's call. Its token is its only credential, and all that it says is
 // its owner's word.

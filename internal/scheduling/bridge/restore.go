@@ -34,7 +34,7 @@ func Restore(key core.Key, value []byte, taken core.Time, era uint64, underway m
 			status.Outcome, status.Detail, status.CostsTry = wire.Outcome_OUTCOME_NODE_FAILURE, "the site was restored from a backup", false
 		}
 		saved.Provisional, status.Ended = false, max(int64(taken), status.Started)
-		charge(status, row.Part.Pieces[i].Nodes)
+		charge(saved, row.Part.Pieces[i].Nodes)
 	}
 	value, err := proto.Marshal(row)
 	return value, true, err

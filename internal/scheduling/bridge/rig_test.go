@@ -103,6 +103,11 @@ func (s *stillSlurm) Prolong(j *Job, end core.Time) error {
 	return nil
 }
 
+func (s *stillSlurm) SetLimit(j *Job, limit time.Duration) error {
+	s.job(j.ID).Limit = limit
+	return nil
+}
+
 func (s *stillSlurm) KeepAlive(until core.Time) error {
 	if s.pulseRefusal != nil {
 		return s.pulseRefusal

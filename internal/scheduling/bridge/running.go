@@ -3,7 +3,6 @@ package bridge
 import (
 	"slices"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -63,14 +62,6 @@ func (b *book) awaitEmptyNodes(p *piece) {
 	default:
 		return
 	}
-	charge(status, p.hold.row.Part.Pieces[p.index].Nodes)
+	charge(p.row, p.hold.row.Part.Pieces[p.index].Nodes)
 	p.hold.save()
-}
-
-// charge notes what a piece that has ended has used.
-func charge(status *wire.RunStatus, nodes int32) {
-	status.NodeSeconds = new(0.0)
-	if status.Started != 0 {
-		*status.NodeSeconds = float64(nodes) * core.Time(status.Ended).Sub(core.Time(status.Started)).Seconds()
-	}
 }

@@ -24,10 +24,12 @@ type Slurm interface {
 	Unreserve(label string) error
 	// Submit returns a [Refusal] if asking again would be no use.
 	Submit(s Submission) error
-	// Cancel and Prolong take a job as a scan had it, and leave any other that now has its number.
+	// Cancel, Prolong and SetLimit take a job as a scan had it, and leave any other that now has its number.
 	Cancel(j *Job) error
 	// Prolong moves the end of a running job, either way.
 	Prolong(j *Job, end core.Time) error
+	// SetLimit gives a job a limit of whole minutes.
+	SetLimit(j *Job, limit time.Duration) error
 	// KeepAlive has Slurm's side remove all that the bridge has made, unless it is called
 	// again by the given time. It keeps a job with the label [Pulse] for that.
 	KeepAlive(until core.Time) error
@@ -121,6 +123,10 @@ type Job struct {
 	Count, Size int
 	Submitted   core.Time
 	Limit       time.Duration
+	// Eligible is since when a pending job may start.
+	Eligible core.Time
+	// Suspended marks a Running job whose end Slurm will reckon afresh from its limit.
+	Suspended bool
 	// Start and Nodes are backfill's plan for a pending job, if it has one.
 	Start, End core.Time
 	Nodes      []int32
@@ -132,6 +138,8 @@ type Job struct {
 	First, Address string
 	// Named is set if a pending job asks for nodes, or rules some out, by their names.
 	Named bool
+	// LacksLicence is set if that is what it waits for.
+	LacksLicence bool
 	// Reason is Slurm's word for why the job waits or ended.
 	Reason string
 	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
+	"tutti/internal/contract/wire"
 )
 
 func TestOnlyAnEndThatTheBridgeAskedForIsBroughtForward(t *testing.T) {
@@ -36,13 +36,15 @@ func TestAnEndThatAResumeHasBroughtForwardIsPutBack(t *testing.T) {
 	}
 }
 
-// Slurm reckons a resumed job's end from its limit.
-func TestKnownAPiecesLimitInSlurmFallsShortOfItsOwn(t *testing.T) {
-	f := started(t)
+func TestAStartIsNotReadyWhileSlurmWouldTellItsScriptOfTooMuchTime(t *testing.T) {
+	f := atGate(t)
 	h, j := f.book.find(1000, 1), f.slurm.job(f.pilot)
-	var wrong error
-	if end := j.Start.Add(j.LimitUpTo(h.lastEnd())); end < h.start().Add(h.limit()) {
-		wrong = fmt.Errorf("after a resume it would end %v early", h.start().Add(h.limit()).Sub(end))
+	h.row.Committed.Reservation.Until += int64(time.Minute) // It was made for a later start.
+	j.End = core.Time(h.row.Committed.Reservation.Until)
+	for f.report().GetPhase() < wire.Phase_PHASE_READY {
+		f.pass(1)
 	}
-	knownbug.Expect(t, "a piece that Slurm suspends", wrong)
+	if end := f.slurm.job(f.pilot).End; f.report().Phase != wire.Phase_PHASE_READY || end != h.lastEnd() {
+		t.Errorf("its job ends %v late, and the report is %v", end.Sub(h.lastEnd()), f.report())
+	}
 }

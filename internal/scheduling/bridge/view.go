@@ -178,9 +178,9 @@ func (w *waiter) earliest() core.Time {
 	return w.start
 }
 
-// notBefore is backfill's start for a job that may be waiting for nodes which the bridge does not see.
+// notBefore is backfill's start for a job that may be waiting for a licence, or for nodes which the bridge does not see.
 func (j *Job) notBefore() core.Time {
-	if !j.Beyond || len(j.Nodes) >= j.Size {
+	if !j.LacksLicence && (!j.Beyond || len(j.Nodes) >= j.Size) {
 		return 0
 	}
 	return j.Start

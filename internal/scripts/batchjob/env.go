@@ -30,27 +30,9 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 		env = append(env, "SLURM_SUBMIT_DIR="+script.Dir)
 	}
 	path := jobenv.Value(jobenv.Merge([]string{"PATH=" + os.Getenv("PATH")}, script.Env), "PATH")
-	if mended := findingSlurm(path, commands); mended != path { // Any that is set here overrides a login shell's.
-		env = append(env, "PATH="+mended)
+	// Slurm's folder goes last, where it hides nothing. Any PATH that is set here overrides a login shell's.
+	if !slices.Contains(filepath.SplitList(path), commands) {
+		env = append(env, "PATH="+path+":"+commands)
 	}
 	return append(env, jobenv.SlurmsCommands+"="+commands)
-}
-
-// findingSlurm returns a PATH whose first srun is Slurm's. Where the workflow was submitted, it may have been Tutti's.
-// Only folders with another srun move, since Slurm's is often /usr/bin, which must not get ahead of the user's programs.
-func findingSlurm(path, commands string) string {
-	slurms, _ := os.Stat(filepath.Join(commands, "srun")) // The guards were started with it.
-	var ahead, others []string
-	dirs := filepath.SplitList(path)
-	for i, dir := range dirs {
-		switch found, err := os.Stat(filepath.Join(dir, "srun")); {
-		case err != nil:
-			ahead = append(ahead, dir)
-		case os.SameFile(found, slurms):
-			return strings.Join(slices.Concat(ahead, []string{dir}, others, dirs[i+1:]), ":")
-		default:
-			others = append(others, dir)
-		}
-	}
-	return strings.Join(slices.Concat(ahead, []string{commands}, others), ":")
 }

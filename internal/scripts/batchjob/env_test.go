@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 )
@@ -32,9 +31,10 @@ func finder(t *testing.T, folders string) func(program string) string {
 	}
 }
 
-func TestAPieceFindsSlurmsSrunAndItsUsersOwnPrograms(t *testing.T) {
-	for _, folders := range []string{"venv usr", "venv links usr", "links venv usr", "links venv", "venv"} {
-		if find := finder(t, folders); find("srun") != "usr" || find("python") != "venv" {
+// Tutti's own srun passes on to Slurm's.
+func TestAPieceFindsAnSrunAndItsUsersOwnPrograms(t *testing.T) {
+	for folders, want := range map[string]string{"venv usr": "usr venv", "links venv usr": "links venv", "both usr": "both both", "venv": "usr venv"} {
+		if find := finder(t, folders); find("srun")+" "+find("python") != want {
 			t.Errorf("with %q it runs %s/srun and %s/python", folders, find("srun"), find("python"))
 		}
 	}
@@ -49,12 +49,4 @@ func TestAPieceThatBringsNoPathKeepsItsLoginShells(t *testing.T) {
 	if path := jobenv.Value(batchEnv(&wire.StartShare{Task: &wire.Task{Script: &tuttiv1.Script{Login: true}}}, commands), "PATH"); path != "" {
 		t.Errorf("it is given %q", path)
 	}
-}
-
-func TestKnownAProgramBesideTuttisSrunLosesItsPlaceOnASlurmCluster(t *testing.T) {
-	var wrong error
-	if finder(t, "both usr")("python") != "both" {
-		wrong = errors.New("it runs the system's python")
-	}
-	knownbug.Expect(t, "a program in the folder of slurm-links", wrong)
 }

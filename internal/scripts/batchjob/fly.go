@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/base64"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -73,11 +72,8 @@ func fly(dir string) (int, error) {
 	return f.run(), nil
 }
 
-// prepare says what keeps the pilot from its gate. An older bridge would lack the pilot's address, and its receipt.
+// prepare says what keeps the pilot from its gate.
 func (f *flight) prepare(dir string) (err error) {
-	if f.ticket.Name == "" {
-		return errors.New("its bridge is of an older version than the tutti on its nodes: upgrade the schedulers")
-	}
 	if f.ticket.HasScript {
 		f.scripts, err = openScripts(dir, f.ticket, f.post, func(why string) { f.pilot.Fail(why) })
 	}
@@ -95,6 +91,9 @@ func (f *flight) run() int {
 		}
 		due := f.pilot.Advance()
 		if code, done := f.pilot.Done(); done {
+			if !f.orphaned() {
+				_ = syscall.Kill(f.shell, syscall.SIGCONT) // A shell that its owner has stopped would never end the job.
+			}
 			return int(code)
 		}
 		select {

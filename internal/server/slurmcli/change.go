@@ -192,6 +192,11 @@ func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
 	return c.update(j, fmt.Sprint("TimeLimit=", int64(limit/time.Minute)), "EndTime="+stamp(end))
 }
 
+// SetLimit implements bridge.Slurm.
+func (c *Client) SetLimit(j *bridge.Job, limit time.Duration) error {
+	return c.update(j, fmt.Sprint("TimeLimit=", int64(limit/time.Minute)))
+}
+
 // update changes a job if it is still the same. Unlike scancel, scontrol cannot check that itself.
 func (c *Client) update(j *bridge.Job, changes ...string) error {
 	records, err := c.list("squeue", []string{"UserName", "Name"}, "--all", fmt.Sprint("--jobs=", j.ID))

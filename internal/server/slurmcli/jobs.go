@@ -23,6 +23,7 @@ var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
 	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes",
 	"admin_comment", "BatchHost", "Reservation", "Feature", "MinCpus", "MinMemory", "tres-per-node", "tres-per-job", "tres-per-task",
+	"EligibleTime",
 }
 
 // forEver is what Slurm plans for a job that has no limit.
@@ -90,8 +91,8 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 		}
 		return j, j.Label != ""
 	default:
-		j.State = bridge.Running
-		if j.End == 0 || state == "SUSPENDED" {
+		j.State, j.Suspended = bridge.Running, state == "SUSPENDED"
+		if j.End == 0 || j.Suspended {
 			j.End = max(j.End, j.Start).Add(j.Limit)
 		}
 	}
@@ -149,7 +150,8 @@ func (r record) receipt(label string) *wire.PilotReceipt {
 }
 
 func readPending(r record, j *bridge.Job, places map[string]int32) {
-	j.Named = r.text("ReqNodes")+r.text("ExcNodes") != ""
+	j.Named, j.Eligible = r.text("ReqNodes")+r.text("ExcNodes") != "", r.time("EligibleTime")
+	j.LacksLicence = j.Reason == "Licenses"
 	if j.Start != 0 {
 		j.Nodes = r.nodes("SchedNodes", places)
 	}

@@ -106,14 +106,14 @@ func TestScanReadsWhatSlurmPrints(t *testing.T) {
 n1¦idle~¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦
 n2¦idle*¦32¦1024¦0¦(null)¦(null)¦Not responding¦node.example¦
 n3¦draining¦32¦1024¦0¦(null)¦(null)¦bad | disk¦node.example¦`, `1¦N/A¦RUNNING¦9¦100¦110¦710¦10:00¦2¦n[1,3]¦(null)¦batch¦0¦ann¦None¦x
-2|N/A|RUNNING|OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-3¦4-9:2%2¦PENDING¦8¦100¦710¦N/A¦1-02:00:00¦1¦¦g1¦batch,long¦0¦bob¦Resources¦array¦(null)¦g1¦¦n1¦¦¦¦¦¦¦¦
-4¦N/A¦PENDING¦7¦100¦N/A¦N/A¦UNLIMITED¦1¦¦(null)¦batch¦0¦bob¦Dependency¦later¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-5¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦other¦0¦bob¦Priority¦elsewhere¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-6¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦NonZeroExitCode¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-7¦N/A¦NODE_FAIL¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦9¦ann¦NodeDown¦OURS-2000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-9¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0:0¦ann¦JobHeldUser¦OURS-3000-1-1-0-end¦{"share":{"exitCode":4}}¦¦¦n1¦¦¦¦¦¦¦¦`,
+2|N/A|RUNNING|OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+3¦4-9:2%2¦PENDING¦8¦100¦710¦N/A¦1-02:00:00¦1¦¦g1¦batch,long¦0¦bob¦Resources¦array¦(null)¦g1¦¦n1¦¦¦¦¦¦¦¦¦
+4¦N/A¦PENDING¦7¦100¦N/A¦N/A¦UNLIMITED¦1¦¦(null)¦batch¦0¦bob¦Dependency¦later¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+5¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦other¦0¦bob¦Priority¦elsewhere¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+6¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦NonZeroExitCode¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+7¦N/A¦NODE_FAIL¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦9¦ann¦NodeDown¦OURS-2000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+8¦N/A¦COMPLETED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-$(id)¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+9¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0:0¦ann¦JobHeldUser¦OURS-3000-1-1-0-end¦{"share":{"exitCode":4}}¦¦¦n1¦¦¦¦¦¦¦¦¦`,
 		`ReservationName=OURS-1000-1-1 StartTime=100 EndTime=200 Nodes=n1 Flags=SPEC_NODES,PURGE_COMP=00:00:05
 ReservationName=weekly StartTime=300 EndTime=400 Nodes=g1,x7 Flags=MAINT,WEEKLY
 ReservationName=licences StartTime=300 EndTime=400 Nodes=(null) Flags=ANY_NODES`).Scan(nil)
@@ -172,9 +172,9 @@ func TestExitCodeIsReadAsEachVersionPrintsIt(t *testing.T) {
 }
 
 func TestAnotherAccountsJobIsNeverThePulse(t *testing.T) {
-	c := canned(t, "", `1¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦root¦JobHeldUser¦OURS-pulse¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-2¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-pulse¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-3¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-reaper¦(null)¦¦¦n1¦¦¦¦¦¦¦¦`, "")
+	c := canned(t, "", `1¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦root¦JobHeldUser¦OURS-pulse¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+2¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-pulse¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+3¦N/A¦PENDING¦0¦100¦N/A¦N/A¦1:00¦1¦¦(null)¦batch¦0¦eve¦JobHeldUser¦OURS-reaper¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦`, "")
 	s, err := c.Scan(nil)
 	if err != nil {
 		t.Fatal(err)
@@ -186,9 +186,9 @@ func TestAnotherAccountsJobIsNeverThePulse(t *testing.T) {
 
 func TestAKnownJobKeepsItsLabelUnderAnyName(t *testing.T) {
 	// The second and third have the numbers of pilots that a crash of Slurm has lost.
-	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦", `1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦None¦ my run ¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦later¦(null)¦¦¦n1¦¦¦¦¦¦¦¦
-3¦N/A¦RUNNING¦6¦100¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦bob¦None¦his¦(null)¦¦¦n1¦¦¦¦¦¦¦¦`, "").Scan(map[bridge.JobID]string{
+	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦", `1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦768¦ann¦None¦ my run ¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦later¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦
+3¦N/A¦RUNNING¦6¦100¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦bob¦None¦his¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦`, "").Scan(map[bridge.JobID]string{
 		{Number: 1, User: "ann", Submitted: 100e9}: "1000-1-1-0",
 		{Number: 2, User: "ann", Submitted: 100e9}: "1000-1-1-1",
 		{Number: 3, User: "ann", Submitted: 100e9}: "1000-1-1-2",
@@ -203,7 +203,7 @@ func TestAKnownJobKeepsItsLabelUnderAnyName(t *testing.T) {
 
 func TestScanGivesAPilotsAddress(t *testing.T) {
 	s, err := canned(t, "n1¦allocated¦32¦1024¦0¦(null)¦(null)¦none¦node.example¦",
-		"2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦", "").Scan(nil)
+		"2¦N/A¦RUNNING¦6¦101¦110¦410¦5:00¦1¦n1¦(null)¦batch¦0¦ann¦None¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦", "").Scan(nil)
 	if err != nil || s.Jobs[0].First != "n1" || s.Jobs[0].Address != "node.example" {
 		t.Errorf("the scan is %+v: %v", s, err)
 	}
@@ -271,9 +271,9 @@ func TestSlurmIsGivenNoTextAfterARange(t *testing.T) {
 }
 
 func TestScanHasPendingJobsOfPartitionsThatShareNodes(t *testing.T) {
-	c := canned(t, "n1¦draining¦32¦1024¦0¦(null)¦(null)¦L\xfcfter¦node.example¦", `4¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦long¦0¦bob¦Resources¦a¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦
-6¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦long¦0¦bob¦Priority¦c¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦
-5¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦apart¦0¦bob¦Resources¦b¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦`, "")
+	c := canned(t, "n1¦draining¦32¦1024¦0¦(null)¦(null)¦L\xfcfter¦node.example¦", `4¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦long¦0¦bob¦Resources¦a¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦¦
+6¦N/A¦PENDING¦7¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦long¦0¦bob¦Priority¦c¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦¦
+5¦N/A¦PENDING¦7¦100¦900¦N/A¦5:00¦1¦¦(null)¦apart¦0¦bob¦Resources¦b¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦¦`, "")
 	c.config = parse(c, "", usualPartition+"PartitionName=long Nodes=n[1-2]\nPartitionName=apart Nodes=n2\n")
 	s, err := c.Scan(nil)
 	if err != nil || len(s.Jobs) != 1 || !slices.Equal(s.Jobs[0].Usable, []int32{0}) || !s.Jobs[0].Beyond {
@@ -322,7 +322,7 @@ func TestReaperTakesItsOwnCancelOfARequeuedPilotForNoVerdict(t *testing.T) {
 }
 
 func TestAPilotThatSlurmHoldsForItsReservationIsNotRunning(t *testing.T) {
-	s, err := canned(t, "", "7¦N/A¦RESV_DEL_HOLD¦0¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦batch¦0¦ann¦Reservation x was deleted¦OURS-1000-1-1-0¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦", "").Scan(nil)
+	s, err := canned(t, "", "7¦N/A¦RESV_DEL_HOLD¦0¦100¦N/A¦N/A¦5:00¦1¦¦(null)¦batch¦0¦ann¦Reservation x was deleted¦OURS-1000-1-1-0¦(null)¦¦¦n/a¦¦¦¦¦¦¦¦¦", "").Scan(nil)
 	if err != nil || s.Jobs[0].State != bridge.Deferred {
 		t.Errorf("the scan is %+v: %v", s, err)
 	}
@@ -340,7 +340,7 @@ func TestABatchScriptThatSlurmKillsForItsMemoryHasFailed(t *testing.T) {
 		{"JobAcctGatherParams = NoShared,OverMemoryKill", "9", wire.Outcome_OUTCOME_FAILED}, {"JobAcctGatherParams = OverMemoryKill", "35072", 0},
 		{"", "9", wire.Outcome_OUTCOME_CANCELLED}, {"", "35072", 0}, {"", "0:53", 0},
 	} {
-		c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦"+test.code+"¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦", "")
+		c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦"+test.code+"¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦", "")
 		c.config = parse(c, test.settings, usualPartition)
 		if s, err := c.Scan(nil); err != nil || s.Jobs[0].Verdict != test.want {
 			t.Errorf("with %v the scan is %+v: %v", test, s, err)
@@ -350,7 +350,7 @@ func TestABatchScriptThatSlurmKillsForItsMemoryHasFailed(t *testing.T) {
 
 // With no verdict of Slurm's, the bridge takes a death by signal for a lost node.
 func TestKnownABatchScriptThatDiesOfSignal32HasNoVerdict(t *testing.T) {
-	c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦32¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦", "")
+	c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦32¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦", "")
 	c.config = parse(c, "", usualPartition)
 	s, wrong := c.Scan(nil)
 	if wrong != nil {
