@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -69,4 +70,44 @@ func TestKnownAPieceWhoseFirstNodeDiesKeepsItsOthersWhileTheBridgeIsDown(t *test
 		t.Fatal("it never started")
 	}
 	knownbug.Expect(t, "a piece whose first node dies", wrong)
+}
+
+// quietBridgedRun returns a site with no work, and its last Slurm cluster.
+func quietBridgedRun(t *testing.T) (*bridgedRun, *slurmCluster) {
+	r := &bridgedRun{dice: dice{rand.New(rand.NewPCG(1, 1))}}
+	if err := r.setUp(1, nil); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(r.sim.Close)
+	return r, r.slurms[len(r.slurms)-1]
+}
+
+func TestManyFixedStartsOnDifferentKindsOfSlurmsNodesAllGetTheirFirstRoom(t *testing.T) {
+	const kinds = 16
+	r, _ := quietBridgedRun(t)
+	pair := r.slurms[len(r.slurms)-2:]
+	for _, c := range pair {
+		c.OwnFeatures = true
+		c.Grow(kinds)
+	}
+	begin := r.sim.Zero().Seconds() + 1000
+	var ids []uint64
+	r.sim.At(20, func() {
+		for i := range kinds {
+			spec := &tuttiv1.JobSpec{Key: "w", User: fmt.Sprint("user", i), Limit: 3600, FixedStart: true, Begin: begin}
+			for _, c := range pair {
+				spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: c.Name, Nodes: 1, Features: []string{fmt.Sprint(c.Name, i+1)}})
+			}
+			r.insist(&tuttiv1.SubmitRequest{Spec: spec}, func(answer proto.Message) { ids = append(ids, answer.(*tuttiv1.SubmitResponse).Job.Id) })
+		}
+	})
+	if r.sim.RunUntil(200); len(ids) != kinds {
+		t.Fatalf("%d were submitted", len(ids))
+	}
+	for _, id := range ids {
+		answer, err := sim.Ask[*tuttiv1.GetResponse](r.sim, core.ParentGroup, &tuttiv1.GetRequest{Id: id})
+		if job := answer.GetJob().GetSummary(); job.GetState() != tuttiv1.State_STATE_PROMISED || job.Start > begin+5 {
+			t.Errorf("workflow %d is %v, %.0f s late: %v", id, job.GetState(), job.GetStart()-begin, err)
+		}
+	}
 }

@@ -46,6 +46,12 @@ func (c *Cluster) Scan(map[bridge.JobID]string) (*bridge.Scan, error) {
 	for n, down := range c.down {
 		s.Nodes = append(s.Nodes, bridge.Node{Name: c.nodeName(int32(n)), Down: down})
 	}
+	if c.OwnFeatures {
+		s.Classes = slices.Repeat(s.Classes, c.Nodes)
+		for n, node := range s.Nodes {
+			s.Nodes[n].Class, s.Classes[n].Count, s.Classes[n].Features = n, 1, []string{node.Name}
+		}
+	}
 	for _, j := range c.jobs {
 		if j.State == bridge.Completing && j.Verdict != wire.Outcome_OUTCOME_NODE_FAILURE {
 			j.Verdict = 0

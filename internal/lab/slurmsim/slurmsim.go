@@ -58,6 +58,8 @@ type Config struct {
 	Seed  uint64
 	// Priorities has the users'. If it is nil, jobs rank by arrival.
 	Priorities map[string]int64
+	// OwnFeatures gives each node a feature of its own name. Only the bridge heeds that.
+	OwnFeatures bool
 	// MinJobAge is how long a job is listed after its end. The default is Slurm's, 5 minutes.
 	MinJobAge time.Duration
 	// RefuseReceipts has it take no job from a node.
@@ -125,6 +127,11 @@ func New(config Config) *Cluster {
 	c := &Cluster{Config: config, random: rand.New(rand.NewPCG(config.Seed, 9)), down: make([]bool, config.Nodes)}
 	c.tick(c.random.IntN(30))
 	return c
+}
+
+// Grow adds nodes until there are so many.
+func (c *Cluster) Grow(nodes int) {
+	c.Nodes, c.down = nodes, append(c.down, make([]bool, nodes-c.Nodes)...)
 }
 
 func (c *Cluster) now() core.Time {

@@ -24,7 +24,7 @@ func (p *piece) noteShrink(j *Job) {
 		had = shrinks[len(shrinks)-1].Nodes
 	}
 	if has := int32(j.Size); h.row.Phase == going && j.State == Running && 0 < has && has < had {
-		p.row.Shrinks = append(shrinks, &rows.BridgeHold_Shrink{At: int64(h.view.at), Nodes: has})
+		p.row.Shrinks = append(p.row.Shrinks, &rows.BridgeHold_Shrink{At: int64(h.view.at), Nodes: has})
 		h.save()
 	}
 }

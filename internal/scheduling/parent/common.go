@@ -153,7 +153,7 @@ func soonerWithOnly(counts func(*bid, *sentHold) bool, bids []bid, now, start co
 // sharesKinds reports whether every node that a hold may have would suit each of b's pieces, as far as the site file tells.
 func (b *bid) sharesKinds(hold *sentHold) bool {
 	cluster := b.part.link.cluster
-	return every(b.part.wire.Pieces, func(own *tuttiv1.Piece) bool {
+	return cluster.Slurm == nil && every(b.part.wire.Pieces, func(own *tuttiv1.Piece) bool {
 		suits := cluster.Matching(own)
 		return every(hold.pieces, func(piece *tuttiv1.Piece) bool {
 			return every(cluster.Matching(piece), func(class int32) bool { return slices.Contains(suits, class) })
