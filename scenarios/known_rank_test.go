@@ -78,6 +78,8 @@ func passesOneThatIsPutOff(t *testing.T, nodesOnC int32, gates trace.Gates) bool
 	return s.get("later").Summary.Start < s.get("first").Summary.Start
 }
 
-func TestKnownAWorkflowPassesOneThatWasSubmittedWithIt(t *testing.T) {
-	knownbug.Expect(t, "a joint start that is not known yet", errorIf(passesOneThatIsPutOff(t, 8, trace.Gates{}), "the later one has taken its start"))
+func TestAWorkflowDoesNotPassOneThatWasSubmittedWithIt(t *testing.T) {
+	if passesOneThatIsPutOff(t, 8, trace.Gates{}) {
+		t.Error("the later one has taken its start")
+	}
 }

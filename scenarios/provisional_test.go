@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -107,8 +106,10 @@ func TestAJointStartThatIsLaterForAMomentLetsNoLowerJobPass(t *testing.T) {
 	}
 }
 
-func TestKnownAWorkflowForAClusterThatIsDownLetsALowerJobPass(t *testing.T) {
+func TestAWorkflowForAClusterThatIsDownLetsNoLowerJobPass(t *testing.T) {
 	s := replicated(t)
 	s.send(9, fault(trace.Kill, "a", trace.AllReplicas, minute))
-	knownbug.Expect(t, "a workflow for a cluster that has just gone down", errorIf(passedOnAThirdCluster(s), "the lower job has started"))
+	if passedOnAThirdCluster(s) {
+		t.Error("the lower job has started")
+	}
 }

@@ -70,3 +70,6 @@ const (
 	BookingPriority = 1
 	KeptPriority    = 1 << 31
 )
+
+// AimPatience is the longest that a new joint start waits for the surveys that may put it right.
+const AimPatience = 2 * time.Second

@@ -991,7 +991,9 @@ type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Parts []*Openings            `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Front has the first waiting workflows, in order of rank. Only a survey's first message has it.
-	Front         []uint64 `protobuf:"varint,2,rep,packed,name=front,proto3" json:"front,omitempty"`
+	Front []uint64 `protobuf:"varint,2,rep,packed,name=front,proto3" json:"front,omitempty"`
+	// Heard ends a survey of the whole queue. It numbers the last Aims that were planned in it.
+	Heard         uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1038,6 +1040,13 @@ func (x *Survey) GetFront() []uint64 {
 		return x.Front
 	}
 	return nil
+}
+
+func (x *Survey) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
 }
 
 // Openings are the starts that a part could have at its rank, whatever its Aim.
@@ -1133,8 +1142,12 @@ func (x *Openings) GetUnreached() bool {
 
 // Aims tells waiting parts their workflows' joint starts. A child may ignore it.
 type Aims struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parts         []*Aim                 `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*Aim                 `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// Number rises with each that has parts.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Settled says that every child has surveyed with all its recent aims, and that no joint start has changed since.
+	Settled       bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1174,6 +1187,20 @@ func (x *Aims) GetParts() []*Aim {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Aims) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Aims) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
 }
 
 // Aim has a part reserved at its earliest start from this one on. It stands until the next.
@@ -1559,7 +1586,7 @@ type Quote struct {
 	Growth []*Growth `protobuf:"bytes,62,rep,name=growth,proto3" json:"growth,omitempty"`
 	// Least, if it is set, is the fewest nodes that a range may be given. The room allows for that.
 	Least int32 `protobuf:"varint,63,opt,name=least,proto3" json:"least,omitempty"`
-	// Hope is set if the turn has come, and absent nodes would let the part start over a horizon sooner.
+	// Hope is set if absent nodes would let the part start over a horizon sooner, unless it has its turn for a fixed start.
 	Hope          *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3326,10 +3353,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03had\x18o \x03(\x05R\x03had\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
-	"\aWatched\"J\n" +
+	"\aWatched\"`\n" +
 	"\x06Survey\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\x12\x14\n" +
-	"\x05front\x18\x02 \x03(\x04R\x05front\"\xab\x01\n" +
+	"\x05front\x18\x02 \x03(\x04R\x05front\x12\x14\n" +
+	"\x05heard\x18\x03 \x01(\x04R\x05heard\"\xab\x01\n" +
 	"\bOpenings\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x1f\n" +
@@ -3337,9 +3365,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"slipsUntil\x12\x12\n" +
 	"\x04held\x18n \x01(\bR\x04held\x12\x12\n" +
 	"\x04tier\x18\x05 \x01(\x03R\x04tier\x12\x1c\n" +
-	"\tunreached\x18\x06 \x01(\bR\tunreachedJ\x04\b\x03\x10\x04J\x04\bo\x10pJ\x04\bp\x10q\"-\n" +
+	"\tunreached\x18\x06 \x01(\bR\tunreachedJ\x04\b\x03\x10\x04J\x04\bo\x10pJ\x04\bp\x10q\"_\n" +
 	"\x04Aims\x12%\n" +
-	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\"~\n" +
+	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"~\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +

@@ -45,8 +45,8 @@ func (b *Bridge) sendTraits() {
 }
 
 // Watched and Aim have nothing to do, since Slurm has no reserved start short of a reservation.
-func (l *line) Watched()      {}
-func (l *line) Aim(*wire.Aim) {}
+func (l *line) Watched()        {}
+func (l *line) Aims(*wire.Aims) {}
 
 // Rank has none either, since the order here is Slurm's.
 func (b *book) Rank(*wire.Rank) {}

@@ -103,7 +103,7 @@ func (l *link) Ask(m *wire.Ask) {
 }
 
 func (l *link) Withdraw(job uint64)               { l.planner.Withdraw(job) }
-func (l *link) Aim(aim *wire.Aim)                 { l.planner.Aim(aim) }
+func (l *link) Aims(m *wire.Aims)                 { l.planner.Aims(m) }
 func (l *link) AskEstimates(m *wire.AskEstimates) { l.estimate(m) }
 func (l *link) Decline(m *wire.Decline)           { l.planner.Decline(m) }
 func (l *link) JobNews(m *wire.JobNews)           { l.lobby.Receive(core.ParentGroup, m) }

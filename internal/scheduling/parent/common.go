@@ -18,6 +18,8 @@ type sentHold struct {
 	// nodes falls to zero when the hold is aborted.
 	nodes  int32
 	pieces []*tuttiv1.Piece
+	// aimed takes the place of nodes if it is no hold, but the first joint start of a workflow that was put off.
+	aimed int32
 	// firmness is the priority above which it gives way.
 	firmness int64
 	// If kept is set, quotes with a serial above keptAs have already left the hold's nodes
@@ -47,6 +49,41 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 	l.lastHold.next, l.lastHold = hold, hold
 	l.passHolds()
 	return hold
+}
+
+// recordAim adds a part's first joint start to its link's chain.
+func (p *Parent) recordAim(pt *part, start core.Time) {
+	l := pt.link
+	aim := &sentHold{start: start, length: l.holdLength(time.Duration(pt.wire.Limit)), aimed: pt.nodes(), firmness: pt.wire.Priority, withheld: true}
+	l.lastHold.next, l.lastHold = aim, aim
+	p.env.WhenSaved(func() {
+		aim.withheld = false
+		l.passHolds()
+	})
+}
+
+// crossesAims reports whether a start may take the room of a joint start that its quotes did not know of.
+func (pl *poll) crossesAims(start core.Time) bool {
+	return slices.ContainsFunc(pl.bids, func(b bid) bool {
+		var aimed int32
+		for aim := b.seen.next; aim != nil; aim = aim.next {
+			if aim.firmness >= b.part.wire.Priority && aim.start < start.Add(b.holdLength()) && start < aim.start.Add(aim.length) {
+				aimed += aim.aimed
+			}
+		}
+		return aimed > 0 && b.part.link.traits == nil && aimed > b.spareAt(start)
+	})
+}
+
+// spareAt returns how many more nodes than its part needs b has for a start.
+func (b *bid) spareAt(start core.Time) int32 {
+	spare := -b.part.nodes()
+	for _, c := range b.appendChanges(nil, 0, b.part.wire.Priority) {
+		if c.at <= start {
+			spare += c.room
+		}
+	}
+	return spare
 }
 
 // passHolds moves lastGone up to the first hold that may be withheld.

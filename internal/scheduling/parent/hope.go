@@ -8,11 +8,14 @@ import (
 	"tutti/internal/contract/wire"
 )
 
+// soonest returns a quote's earliest start, were the absent nodes to come back.
+func soonest(q *wire.Quote) int64 { return cmp.Or(q.Hope.GetStart(), q.Estimate) }
+
 // beginHope takes the start that absent nodes would allow from the quotes of a first promise, if any part awaits some.
 func (w *workflow) beginHope(pl *poll) {
 	hope := &wire.Hope{}
 	for _, b := range pl.bids {
-		start := cmp.Or(b.quote.Hope.GetStart(), b.quote.Estimate)
+		start := soonest(b.quote)
 		hope.Start, hope.Until = max(hope.Start, start), max(hope.Until, b.quote.Hope.GetUntil())
 		b.part.hoped = openings{}
 		if b.part.link.traits != nil { // A bridge surveys no holds.

@@ -83,7 +83,7 @@ func (p *Parent) aimByQuotes(w *workflow, bids []bid) {
 		if o := &b.part.openings; o.expires != core.Never && !b.quote.Surveyed {
 			o.edges, o.expires = nil, max(core.Time(b.quote.Estimate), p.env.Now()).Add(quoteLife)
 			if b.quote.Estimate != 0 {
-				o.edges = []int64{b.quote.Estimate}
+				o.edges, o.slipsUntil = []int64{soonest(b.quote)}, b.quote.Hope.GetUntil()
 			}
 		}
 	}
@@ -105,11 +105,13 @@ func (p *Parent) aim(w *workflow) {
 	}
 	for _, pt := range w.parts {
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, p.env.Now()) {
+			if pt.aim.start == 0 && w.round != nil {
+				p.recordAim(pt, start)
+			}
 			pt.aim = a
-			pt.link.aims = append(pt.link.aims, &wire.Aim{
+			pt.link.aims.unsent = append(pt.link.aims.unsent, &wire.Aim{
 				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
 			})
-			p.noteAimed(w)
 		}
 	}
 }
@@ -193,14 +195,4 @@ func (p *Parent) aimWithout(l *link) {
 			p.walk(l, func(id uint64) { p.aim(p.live[id]) }, func() {})
 		}
 	})
-}
-
-// sendAims ends a batch.
-func (p *Parent) sendAims() {
-	for _, l := range p.links {
-		if len(l.aims) > 0 {
-			p.send(l, &wire.ToChild{Body: &wire.ToChild_Aims{Aims: &wire.Aims{Parts: l.aims}}})
-			l.aims = nil
-		}
-	}
 }

@@ -32,8 +32,8 @@ type link struct {
 	ways map[uint64][]*part
 	// traits is nil unless the child has said how it differs from Tutti's own.
 	traits *wire.Traits
-	// aims go out at the end of the batch. unaiming takes them back from the partners of a closed link.
-	aims     []*wire.Aim
+	aims   aims
+	// unaiming takes those back from the partners of a closed link.
 	unaiming timers.Timer
 	// front has its first waiting workflows in order of rank, and some that have since left.
 	front []uint64
@@ -113,6 +113,7 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 			p.wake(w)
 		}
 	case *wire.ToParent_Survey:
+		l.aims.heard = max(l.aims.heard, body.Survey.Heard)
 		p.noteFront(l, body.Survey.Front)
 		p.inbound.add(l, body.Survey.Parts)
 	case *wire.ToParent_Held:

@@ -62,6 +62,7 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 	w.phase = quoting
 	for _, pt := range parts {
 		pt.nudged = false
+		p.sendAims(pt.link) // The quotes must have them.
 	}
 	if w.applying() {
 		p.apply(w)
@@ -73,7 +74,6 @@ func (p *Parent) beginRound(w *workflow, parts []*part) {
 	if !w.decided() {
 		p.dropFallback(w)
 	}
-	p.noteNewcomer(w)
 	r := &round{poll: p.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
@@ -127,9 +127,10 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	} else if why != "" {
 		o.firm, o.reason = false, why
 	}
-	if o.firm && (!r.keeps(o.start) && p.awaitsEarlier(w, r) || p.awaitsNewcomer(w, r)) {
+	if o.firm && p.awaitsEarlier(w, r, o.start) {
 		return
 	}
+	r.again = r.again || o.firm && w.queues() && r.crossesAims(o.start)
 	if (o.firm || o.turn && r.again) && w.repeats(r, now, o.start) {
 		p.endRound(w, false)
 		w.phase = due

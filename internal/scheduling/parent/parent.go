@@ -79,8 +79,6 @@ type Parent struct {
 	polls     map[uint64]*poll
 	inquiries map[uint64]*inquiry
 	lastPoll  uint64
-	// newcomers are the recent ones, oldest first.
-	newcomers []*newcomer
 
 	// parked holds the queries that wait for a link that is expected to open, or for a child to hear its agents.
 	parked    []*core.Call

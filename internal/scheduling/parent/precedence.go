@@ -9,6 +9,7 @@ import (
 
 // A child quotes in order of rank, but keeps only each part's own earliest start. So the quotes of workflows that ask
 // together may all show the same room further on. They take it in the order of their quotes on the clusters that they share.
+// So do those that are put off: a first joint start counts against the later quotes, which are asked for again if it is in their way.
 
 // offerPatience is how long a round that lacks a quote keeps later ones waiting. A child keeps a quoted start for twice as long.
 const offerPatience = 500 * time.Millisecond
@@ -19,10 +20,14 @@ const maxForced = 2 * maxRounds
 // maxNeeded bounds the repeats for what only a new quote can tell. Each follows another workflow's hold, so it is enough for all that ask together.
 const maxNeeded = maxAsking
 
-// An offer is a quote whose turn has come, in a round for a first start that has yet to send holds.
+// An offer is a quote in a round for a first start that has yet to send holds. Its turn has come, or its workflow has no joint start.
 type offer struct {
 	w     *workflow
 	until core.Time
+	turn  bool
+	// unaimed is the part's nodes, if it has no joint start. None would be before from.
+	unaimed int32
+	from    core.Time
 }
 
 // precedence is a round's standing among those with offers.
@@ -35,10 +40,17 @@ type precedence struct {
 }
 
 func (p *Parent) noteOffer(w *workflow, b *bid) {
-	if l := b.part.link; b.quote.Turn && !w.decided() && l.offerOf(w) < 0 {
-		l.offers = append(l.offers, offer{w, p.env.Now().Add(offerPatience)})
+	l, o := b.part.link, offer{w: w, until: p.env.Now().Add(offerPatience), turn: b.quote.Turn}
+	if w.queues() && b.part.aim.start == 0 && l.traits == nil {
+		o.unaimed, o.from = b.part.nodes(), core.Time(soonest(b.quote))
+	}
+	if (o.turn || o.unaimed > 0) && !w.decided() && l.offerOf(w) < 0 {
+		l.offers = append(l.offers, o)
 	}
 }
+
+// queues reports whether w would wait with a joint start, if it were put off.
+func (w *workflow) queues() bool { return !w.decided() && !w.spec.Book && !w.ordinary() }
 
 func (l *link) offerOf(w *workflow) int {
 	return slices.IndexFunc(l.offers, func(o offer) bool { return o.w == w })
@@ -50,12 +62,23 @@ func (r *round) keeps(start core.Time) bool {
 }
 
 // awaitsEarlier reports whether w must leave the first choice to another. If so, it is woken when that may have changed.
-func (p *Parent) awaitsEarlier(w *workflow, r *round) bool {
+func (p *Parent) awaitsEarlier(w *workflow, r *round, start core.Time) bool {
 	r.awaited = nil
+	kept := r.keeps(start)
 	for _, b := range r.bids {
 		l := b.part.link
-		for _, o := range slices.Backward(l.offers[:max(0, l.offerOf(w))]) {
-			if o.w.spec.Priority >= w.spec.Priority && !o.w.round.awaits(r) && !p.reached(w, o.until) {
+		earlier := l.offers[:max(0, l.offerOf(w))]
+		if len(earlier) == 0 {
+			continue
+		}
+		spare := b.spareAt(start)
+		for _, o := range slices.Backward(earlier) {
+			competes := o.turn && !kept
+			if o.unaimed > 0 && o.from < start.Add(b.holdLength()) && w.queues() {
+				spare -= o.unaimed
+				competes = competes || spare < 0
+			}
+			if competes && o.w.spec.Priority >= w.spec.Priority && !o.w.round.awaits(r) && !p.reached(w, o.until) {
 				r.awaited = o.w.round
 				r.awaited.followers = append(r.awaited.followers, w)
 				return true

@@ -95,17 +95,3 @@ func TestAFixedStartKeepsItsOwnRepeatsAfterThoseThatOthersForce(t *testing.T) {
 	r.quote(b, 2*first, room(1000, 10))
 	r.expect("a decline, b decline, a ask firm, b ask firm")
 }
-
-func TestAStartThatItsClustersKeepWaitsForNoEarlierQuote(t *testing.T) {
-	r := newRig(t)
-	r.submit(spec("a", "b"))
-	r.submit(spec("a", "c"))
-	r.transcript()
-	r.quote(a, first, room(0, 10))
-	for _, group := range []int{a, c} {
-		kept := room(0, 10)
-		kept.KeptUntil = at(2)
-		r.quote(group, 2*first, kept)
-	}
-	r.expect("a hold 1.1 at 0, c hold 1.1 at 0")
-}

@@ -36,7 +36,7 @@ func (p *Parent) Advance() core.Time {
 		}
 	}
 	p.timers.Run(p.env.Now())
-	p.sendAims()
+	p.settleAims()
 	if len(s.line) > 0 || p.inbound.count > 0 {
 		return p.env.Now()
 	}

@@ -58,8 +58,6 @@ type workflow struct {
 	hopedFor core.Time
 
 	application
-	// newcomer is set if its latest rounds began with no joint start.
-	newcomer *newcomer
 
 	submitters submitters
 	// askers wait for a fresh estimate.

@@ -163,15 +163,11 @@ func (p *pass) keepExtra(pt *part, at int64) (spans []Span) {
 			spans = append(spans, s)
 		}
 	}
-	p.keep(spans)
 	return spans
 }
 
 // keptByAlternative returns what one of a part's alternatives keeps in this pass, or nil.
 func (p *pass) keptByAlternative(pt *part) []Span {
-	if p.settled {
-		return nil
-	}
 	for _, other := range p.planner.parts.alternatives[pt.ID] {
 		if other.state == pinned {
 			return other.pin

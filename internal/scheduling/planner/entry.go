@@ -34,8 +34,6 @@ type Entry struct {
 	begin          timers.Timer
 	// nearing ends its being deferred. Few entries have one.
 	nearing *timers.Timer
-	// putOffAt is when the job was first kept from a start that a settled pass had room for too.
-	putOffAt core.Time
 }
 
 // A Member is a user under an account, who owns entries and is charged for runs.

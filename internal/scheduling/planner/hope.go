@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -38,7 +39,7 @@ func (p *pass) firstWithAbsent(pt *part, first, last int64) int64 {
 
 // hopeFor returns what to quote beside a part's earliest start, or nil.
 func (p *pass) hopeFor(pt *part, at int64) *wire.Hope {
-	if pt.hold != nil || pt.spec.FixedStart {
+	if pt.hold != nil {
 		return nil
 	}
 	if with := p.startWithAbsent(pt, at); with != NoRoom {
@@ -70,6 +71,22 @@ func (p *Planner) hopefuls(now int64) map[uint64][]Span {
 		}
 	}
 	return held
+}
+
+// keepHopeBeside is keepHope for a part that may have claimed undecided room, over what is lifted.
+func (p *pass) keepHopeBeside(pt *part, claimed []Span) {
+	if !pt.hold.hopes(p.now) {
+		return
+	}
+	if !p.quotes {
+		claimed = nil
+	}
+	kept := len(p.extra)
+	p.without(p.lifted, func() { p.keepHope(pt, claimed) })
+	for _, s := range p.vetoes.withdraw(pt.ID) {
+		p.keepUndecided(s.beyond(p.extra[kept:]...)...)
+	}
+	p.clipExtra(kept)
 }
 
 // keepHope keeps the room that a held part would move to, beside its hold and the spans that it claims for now.
@@ -114,7 +131,7 @@ func (p *pass) mayStartSoonAfter(pt *part, first int64, own []Span) (fits bool) 
 // doubtHope asks the parent, once in a session, to end a hope on all of the workflow's clusters. It first gives a
 // survey time to move the hope, and reports whether that time is over. No survey knows of the room that other hopes keep.
 func (p *Planner) doubtHope(h *Hold, now int64) bool {
-	h.doubtAt = cmp.Or(h.doubtAt, now+int64(aimSettles))
+	h.doubtAt = cmp.Or(h.doubtAt, now+int64(core.AimPatience))
 	if now < h.doubtAt {
 		p.replanIn(time.Duration(h.doubtAt - now))
 		return false

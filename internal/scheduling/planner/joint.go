@@ -20,13 +20,8 @@ func (p *Planner) Aim(m *wire.Aim) {
 	if from != plan.Never {
 		from -= pt.Lead()
 	}
-	switch {
-	case from == plan.Never:
-		pt.aimedAt = 0
-	case pt.aimedAt == 0:
-		pt.aimedAt = p.env.Now()
-	}
-	pt.noteAim(p.env.Now())
+	pt.aimed = from != plan.Never
+	p.unsettle(pt)
 	pt.SetFrom(from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)
@@ -71,7 +66,11 @@ func (s *sweep) reserveWaiter(w waiter) (reserved Span, more []Span) {
 	case s.isShort(w):
 		return Span{}, s.keepWhatIsLeft(w.Entry)
 	}
-	reserved = s.reserve(w.Entry, s.earliest(w.Entry, w.from, s.limit()))
+	reserved = s.spanAt(w.Entry, s.earliest(w.Entry, w.from, s.limit()))
+	if w.part != nil {
+		s.asSurveyed(&reserved)
+	}
+	reserved.reserve(&s.line.Timeline)
 	more = s.borrow(w.Entry, max(w.from, w.NotBefore), s.limit(), reserved)
 	if reserved.Take != nil && w.slipsUntil > reserved.From {
 		more = append(more, s.reserveSlip(w.Entry, reserved, w.slipsUntil)...)

@@ -5,17 +5,25 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+	"time"
 )
 
 // Clusters may rank workflows in a circle, and joint starts that followed those ranks would push each other for ever. So
 // a survey plans a part behind all that precede its workflow in the site's order, if that is later than its rank.
-// No other plan need do so: at a joint start that was found in that order, a part is in the way of nothing that it followed.
+//
+// Every other plan keeps to the cluster's ranks, so a part gives way only once its joint start has. At that start it must be
+// in the way of nothing that it followed. So it keeps the lots that the survey gave it, and leaves headStart to whatever is due.
+
+// headStart is how long after a survey something that it finds due may start, and still end before the parts that gave way to it.
+const headStart = 30 * time.Second
 
 // A sitePlace is where a workflow stands in the site's order.
 type sitePlace struct {
 	priority int64
 	tier     int64
 	job      uint64
+	// take is what the last survey gave the part, if it gave way and has a choice of lots.
+	take []int32
 }
 
 func (a sitePlace) compare(b sitePlace) int {
@@ -40,10 +48,29 @@ func (e *Entry) isCoupled() bool {
 // setTier gives a part its place in the site's order, which it has while it waits. It also follows a change of priority or hold.
 func (p *Planner) setTier(pt *part, tier int64) {
 	if pt.tier = tier; tier != 0 && pt.hold == nil {
-		p.parts.ordered[pt.ID] = sitePlace{pt.Priority, tier, pt.ID}
+		p.parts.ordered[pt.ID] = sitePlace{pt.Priority, tier, pt.ID, p.parts.ordered[pt.ID].take}
 	} else {
 		delete(p.parts.ordered, pt.ID)
 	}
+}
+
+// noteTake follows a survey of a part.
+func (p *Planner) noteTake(job uint64, take []int32) {
+	if place, ok := p.parts.ordered[job]; ok && !slices.Equal(place.take, take) {
+		place.take = take
+		p.parts.ordered[job] = place
+		p.replanIn(p.pace.patience())
+	}
+}
+
+// asSurveyed gives a part's span the lots that the last survey did, and reports whether those are others, and free.
+func (s *sweep) asSurveyed(span *Span) bool {
+	take := s.places[span.Job].take
+	if take == nil || len(take) != len(span.Take) || slices.Equal(take, span.Take) || !within(take, s.line.Free(span.From, span.Until, nil)) {
+		return false
+	}
+	span.Take = take
+	return true
 }
 
 // A lineUp puts off the parts that a survey meets ahead of their places in the site's order.
@@ -69,6 +96,7 @@ func (l *lineUp) meet(w waiter, plan func(waiter)) {
 		if !ok {
 			return
 		}
+		delete(l.met, next.ID)
 		plan(next)
 	}
 }

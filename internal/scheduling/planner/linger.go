@@ -67,9 +67,11 @@ func (p *pass) keepFreed(pt *part, freed Span) {
 	if freed.empty() {
 		return
 	}
-	kept := p.reserveIfSure(&pt.Entry, clipToFree(&p.line.Timeline, freed)...)
-	p.keep(kept)
-	if pt.presumed {
-		p.presumptions.room = append(p.presumptions.room, kept...)
+	if left := clipToFree(&p.line.Timeline, freed); pt.presumed {
+		for _, s := range left {
+			p.keepUndecided(s.beyond(p.vetoes.byJob[pt.ID]...)...)
+		}
+	} else {
+		p.keep(p.reserveIfSure(&pt.Entry, left...))
 	}
 }

@@ -39,8 +39,8 @@ func (p *pass) yieldingToMove(pt *part) []Span {
 
 // visitHeld gives a hold first claim, at its rank, on room that has come free. Once
 // it has nudged in vain it claims none: the room would stand idle until its
-// partners could follow.
-func (p *pass) visitHeld(pt *part) {
+// partners could follow. It returns the claim.
+func (p *pass) visitHeld(pt *part) (more []Span) {
 	p.ahead += float64(pt.Cost)
 	h := pt.hold
 	movable := h.movable(p.now)
@@ -50,23 +50,29 @@ func (p *pass) visitHeld(pt *part) {
 			p.urgent--
 		}
 	}
-	if p.settled || !pt.claimsRoom(p.now) && pt.state != asked {
-		return
+	if !pt.claimsRoom(p.now) && pt.state != asked {
+		return nil
 	}
 	held := h.spans[0]
-	wait := time.Duration(held.From - p.now)
 	own := max(p.now, pt.spanFrom(held))
 	first, last := max(p.now, pt.NotBefore), min(own, p.lastStart(pt.family))
 	if pt.state != asked && !p.mayFitEarlier(&pt.Entry, first, last, own) {
-		return
+		return nil
 	}
+	p.besideUndecided(func() { more = p.claimMove(pt, first, last, own) })
+	return more
+}
 
+// claimMove quotes or nudges for a hold's first start in [first, last], and returns what that needs beside the hold.
+// own is when its span begins at present.
+func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
+	h, held := pt.hold, pt.hold.spans[0]
+	movable, wait := h.movable(p.now), time.Duration(held.From-p.now)
 	// The hold's spare nodes would move with it, so they are not in its way either.
 	line := &p.line.Timeline
 	held.release(line)
 	swap(line, h.spare, nil)
 	p.ownHold = held
-	var more []Span
 	at := own
 	p.atWorst(pt.family, func() {
 		if earlier, ok := p.line.Earliest(pt.Needs, first, last, pt.Length); ok && movable && earlier < at {
@@ -87,11 +93,7 @@ func (p *pass) visitHeld(pt *part) {
 	p.ownHold = Span{}
 	held.reserve(line)
 	swap(line, nil, h.spare)
-
-	for _, s := range more {
-		s.reserve(line)
-		p.extra, p.stale = append(p.extra, s), true
-	}
+	return more
 }
 
 // mayHideMoveToNow reports whether a hold, which is lifted, fits now but for what the pass has left out.

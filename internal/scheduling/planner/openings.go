@@ -10,7 +10,6 @@ import (
 // A survey plans a snapshot in the site's order, on any goroutine.
 type survey struct {
 	*Snapshot
-	places map[uint64]sitePlace
 	// It plans depth entries, or as far as the last of the waiting parts and of the hopefuls, on a cluster of size nodes.
 	depth, waiting, size int
 	hopefuls             map[uint64][]Span
@@ -19,20 +18,26 @@ type survey struct {
 	// found has the waiting parts in order of rank, and hoped the hopefuls.
 	found, hoped []*wire.Openings
 	front        []uint64
+	// takes are for sitePlace.
+	takes  map[uint64][]int32
+	lineUp *lineUp
 }
 
 func (s *survey) run() {
 	var ahead float64
-	lineUp, byJob := newLineUp(s.places), map[uint64]*wire.Openings{}
+	s.lineUp, s.places = newLineUp(s.places), nil
+	byJob := map[uint64]*wire.Openings{}
 	planPart := func(w waiter) {
 		s.without(s.yieldingTo(w), func() { s.findOpenings(w.Entry, byJob[w.ID]) })
-		s.reserveFrom(w)
+		if w.from != 0 || !w.isCoupled() {
+			s.reserve(w)
+		}
 		delete(byJob, w.ID)
 	}
 	for ; s.planned < s.depth && (len(s.found) < s.waiting || len(s.hoped) < len(s.hopefuls)) && s.next() != nil; s.planned++ {
 		switch w := s.waiter(); {
 		case w.part == nil:
-			s.reserveFrom(w)
+			s.reserve(w)
 		case s.item.Held:
 			s.visitHeld(w)
 		default:
@@ -41,11 +46,22 @@ func (s *survey) run() {
 			if w.isCoupled() && len(s.front) < core.FrontWorkflows {
 				s.front = append(s.front, w.ID)
 			}
-			lineUp.meet(w, planPart)
+			s.lineUp.meet(w, planPart)
 		}
 		if !s.item.Deferred {
 			ahead += float64(s.item.Cost)
 		}
+	}
+}
+
+func (s *survey) reserve(w waiter) {
+	reserved := s.reserveFrom(w)
+	if gaveWay := w.Entry != s.item.Value; gaveWay && len(w.family.classes) > 1 {
+		s.takes[w.ID] = slices.Clone(reserved.Take)
+	}
+	if reserved.Take != nil && reserved.From == s.now && len(s.lineUp.met) > 0 {
+		reserved.From, reserved.Until = reserved.Until, reserved.Until+int64(headStart)
+		swap(&s.line.Timeline, nil, clipToFree(&s.line.Timeline, reserved))
 	}
 }
 

@@ -90,7 +90,7 @@ func (p *Planner) Waiting() int { return len(p.parts.byJob) - len(p.holds.placed
 
 // ParentConnected begins a session. Nudges may have been lost with the last one.
 func (p *Planner) ParentConnected() {
-	p.parts.session++
+	p.parts.session, p.parts.heard = p.parts.session+1, 0
 	p.parts.linked, p.parts.unsaved.lacking = true, false
 	p.surveyor.forget()
 	for _, h := range p.holds.placed {

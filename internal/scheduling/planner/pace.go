@@ -62,8 +62,6 @@ type pace struct {
 	// and nextLong is when it, or another, may.
 	quick, long *pass
 	nextLong    core.Time
-	// second confirms their starts.
-	second *pass
 }
 
 // Replan asks for a pass, at the end of this batch or of the present rest.
@@ -131,6 +129,9 @@ func (p *Planner) NextPass(now core.Time) core.Time {
 // they get a pass that goes only as far as they need.
 func (p *Planner) passIfDue(now core.Time) {
 	c := &p.pace
+	if len(p.parts.asks) > 0 {
+		p.beginPass(now, scope{quotes: true, focus: make([]bool, len(c.focus))})
+	}
 	switch {
 	case c.whole && now >= c.next:
 		c.whole, c.focused = false, false
@@ -142,8 +143,6 @@ func (p *Planner) passIfDue(now core.Time) {
 		c.focused = false
 		clear(c.focus)
 		p.beginPass(now, scope{focus: focus})
-	case len(p.parts.asks) > 0:
-		p.beginPass(now, scope{brief: true, focus: make([]bool, len(c.focus))})
 	case c.long != nil && now >= c.nextLong:
 		p.resumePass(now)
 	}
@@ -163,7 +162,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 		roomNow = pass.anyFitsNow()
 		end = pass.run(sliceWork - work)
 		started = started || len(pass.starts) > 0
-		if end == outOfWork && !started && !s.brief && c.long == nil && now >= c.nextLong {
+		if end == outOfWork && !started && !s.quotes && c.long == nil && now >= c.nextLong {
 			pass.detach()
 			c.quick, c.long, c.nextLong = newPass(), pass, now.Add(sliceWork*workTime)
 		}
@@ -198,7 +197,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 	if s.focus == nil {
 		c.wholeCost += (cost - c.wholeCost) / 4
 	}
-	if !s.brief {
+	if !s.quotes {
 		// In a large queue, cache misses make a pass take several times what it counts. A simulated one takes no time.
 		c.rest(now, max(cost, min(p.env.Now().Sub(now), longestRest/loadDivisor)))
 	}

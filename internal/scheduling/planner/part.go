@@ -58,6 +58,9 @@ type parts struct {
 	linked          bool
 	// lapsed is set from when an offer has been kept in vain until a whole pass has ended.
 	lapsed bool
+	// heard numbers this session's latest aims, which belong to wave.
+	heard uint64
+	wave  *wave
 	// ordered has the places of the waiting parts that have a tier.
 	ordered map[uint64]sitePlace
 	// alternatives has those of each workflow that has any. foundAt is when one last had a long pass's quote.
@@ -96,9 +99,9 @@ type part struct {
 	tier int64
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
 	slipsUntil int64
-	// aimedAt is since when the parent has given it a joint start, or zero.
-	aimedAt core.Time
-	former  formerAim
+	// aimed is set while the parent has given it a joint start.
+	aimed  bool
+	former formerAim
 	// saved is set while the host keeps it for the next leader.
 	saved bool
 	// reach is from its aim, and allowed is what it takes of the allowance.
@@ -148,6 +151,8 @@ func (p *Planner) refile(pt *part) {
 	case pt.hold != nil || pt.state == asked || pt.state == pinned || neverLeftOut:
 		kind, from = kindVisited, math.MinInt64
 	case pt.inLine():
+	case pt.former.until != 0 && pt.former.stands(int64(p.env.Now())):
+		from = max(from, min(pt.From, pt.former.from))
 	case pt.From == plan.Never:
 		kind, from = kindIdle, plan.Never
 	default:

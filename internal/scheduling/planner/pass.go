@@ -63,12 +63,9 @@ type pass struct {
 	lifted []Span
 	// unsure is set once the cutoffs hide whether something is due now.
 	unsure bool
-	// provisional is set once the line has room that is kept only until the parent has decided.
-	provisional bool
+	vetoes vetoes
 
 	starts []Start
-	// tests is a settled pass's.
-	tests map[*Entry]*test
 	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
 	arrivals    []*Entry
 	lastStarted fairshare.Mark
@@ -77,20 +74,17 @@ type pass struct {
 	trail []visit
 	extra []Span
 	// lastKept is what the latest part that nudged keeps.
-	lastKept     []Span
-	presumptions presumptions
+	lastKept []Span
 }
 
 // A scope is what a pass is for.
 type scope struct {
-	// brief stops as soon as every ask has its answer.
-	brief bool
+	// quotes answers the asks, and then stops. It starts nothing, and no other pass meets an ask.
+	quotes bool
 	// focus, unless it is nil, marks the lots on which the pass must find every start.
 	focus []bool
-	// detached goes on in later batches, from a copy. It answers no ask, and moves no hold.
+	// detached goes on in later batches, from a copy. It moves no hold.
 	detached bool
-	// settled keeps no such room, and answers and nudges for no part.
-	settled bool
 }
 
 // A visit is an entry's earliest start from a time on, or a note.
@@ -117,17 +111,24 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.ahead, p.frontWork = 0, planner.horizonWork()
 	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
-	p.keepStarts()
-	p.movable, p.lastKept, p.presumptions, p.arrivals = 0, nil, presumptions{}, nil
+	p.vetoes = vetoes{margins: p.vetoes.margins[:0]}
+	if !s.quotes {
+		p.keepUndecided(p.liftUndecided(planner)...)
+	}
+	// Starts that were just quoted are kept from everyone.
+	for _, pt := range planner.parts.pinned {
+		p.keepUndecided(pt.pin...)
+	}
+	p.movable, p.lastKept, p.arrivals = 0, nil, nil
 	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0
-	if !s.brief && !s.settled {
+	if !s.quotes {
 		p.findMovers()
 	}
 	planner.index.prune()
 	p.pruning.reset(&planner.index, s.focus)
 	p.walk.Keep(p.skips.reset(&planner.index))
 	p.pastFront = false
-	if s.brief {
+	if s.quotes {
 		p.putOffBehindFrontier()
 	}
 }
@@ -185,9 +186,6 @@ func (p *pass) visit(e *Entry) {
 	if e.part != nil && e.part.saved {
 		p.savedAhead++
 	}
-	if pt := e.part; pt != nil && (pt.state == offered || pt.state == pinned || !p.item.Held && p.waiter().settledFrom(p.now) != p.item.From) {
-		p.provisional = true
-	}
 	if !p.unsure {
 		p.trail = append(p.trail, v)
 	}
@@ -217,21 +215,9 @@ func (p *pass) carryOut() {
 
 // launch returns the starts that the host has put off.
 func (p *pass) launch() (left []Start) {
-	starts := p.starts
-	if p.provisional {
-		now, work := core.Time(p.now), 0
-		if p.detached {
-			now = p.planner.env.Now()
-		}
-		starts, work = p.planner.confirm(starts, now)
-		p.work += work
-	}
-	if len(starts) == 0 {
-		return nil
-	}
 	sample := p.sample()
-	left = p.planner.host.Launch(starts)
-	if sample != nil && len(left) == 0 && len(starts) == len(p.starts) {
+	left = p.planner.host.Launch(p.starts)
+	if sample != nil && len(left) == 0 {
 		sample()
 	}
 	return left
@@ -277,7 +263,7 @@ func (p *pass) wanted() bool {
 	for p.answered < len(asks) && asks[p.answered].state != asked {
 		p.answered++
 	}
-	if p.brief && p.answered == len(asks) {
+	if p.quotes && p.answered == len(asks) {
 		return false
 	}
 	if !p.pastFront && p.ahead >= p.frontWork {
@@ -297,7 +283,7 @@ func (p *pass) wanted() bool {
 // review takes stock, past the front of the queue, after a reservation or an answer.
 func (p *pass) review() {
 	asking, inFront := false, false
-	if !p.detached && !p.settled {
+	if p.quotes {
 		asking, inFront = p.reviewAsks()
 	}
 	p.open = asking || p.anyFitsNow() || p.anyHoldFitsNow()

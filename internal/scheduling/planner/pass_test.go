@@ -78,7 +78,7 @@ func (l load) add(r *rig) {
 		spec := r.partOf(r.lastID, user, 0, core.DurationOf(limit))
 		spec.Account, spec.Pieces[0] = account, piece
 		r.become(r.partFor(spec), awaitingPartners)
-		r.Aim(&wire.Aim{Job: spec.Job, Start: int64(later)})
+		r.Aims(&wire.Aims{Parts: []*wire.Aim{{Job: spec.Job, Start: int64(later)}}, Settled: true})
 	default:
 		r.add(account, user, piece, 0, limit, limit*l.Float64())
 	}

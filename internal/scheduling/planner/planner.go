@@ -83,11 +83,11 @@ type Planner struct {
 func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *site.Cluster, host Host) *Planner {
 	p := &Planner{
 		env: env, timers: timers, host: host, policy: &s.Policy,
-		pace:   pace{quick: newPass(), second: newPass()},
+		pace:   pace{quick: newPass()},
 		layers: newLayers(len(cluster.Classes), nil, nil),
 		parts: parts{
 			byJob: map[uint64]*part{}, alternatives: map[uint64][]*part{},
-			ordered:   map[uint64]sitePlace{},
+			wave: &wave{}, ordered: map[uint64]sitePlace{},
 			allowance: allowance{byOwner: map[*Member]int64{}}, remnants: map[uint64]remnant{},
 		},
 		absences: absences{row: &rows.ChildAbsences{}},

@@ -50,7 +50,7 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 		case pt.state != asked:
 		case pt.hold != nil:
 			asking = true
-		case p.inFront(pt):
+		case p.inFront(pt), p.findsFirstStart(pt):
 			return true, true
 		case mayStart:
 			// One open ask keeps the pass going, so the others can wait.
@@ -64,6 +64,12 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 		}
 	}
 	return asking, false
+}
+
+// findsFirstStart reports whether the pass should go on to a part that has no joint start, though its turn has not come.
+// The parent makes the first one from the quotes, and only behind a long queue will a rough estimate do for that.
+func (p *pass) findsFirstStart(pt *part) bool {
+	return pt.From == 0 && pt.isCoupled() && len(p.trail) < frontDepth && len(p.cutoffs) == 0 && p.planner.surveysSoon(pt)
 }
 
 // askedUpTo returns the last start that the answer to an ask must cover.
@@ -109,9 +115,6 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 
 // yieldingTo returns what a part's quote or move may overlook: lower holds, and lower parts that are about to have one.
 func (p *pass) yieldingTo(pt *part) []Span {
-	if p.settled {
-		return nil
-	}
 	if pt.state != asked {
 		return p.yieldingToMove(pt)
 	}
@@ -147,7 +150,9 @@ func (p *pass) answer(pt *part, at int64) {
 // roomFor lists the room that the pass is sure of, for spans that begin in [at, last].
 func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, p.now), KeptUntil: at + pt.Lead()}
-	q.Hope = p.hopeFor(pt, at)
+	if !pt.spec.FixedStart {
+		q.Hope = p.hopeFor(pt, at)
+	}
 	if pt.spec.FixedStart && !pt.spec.AtOnce {
 		last = min(last, p.lastOffered(pt))
 	}
@@ -206,7 +211,7 @@ func (p *pass) putOff(pt *part, at int64) {
 	}
 	q.Estimate, q.Reason = int64(start), reason
 	if !pt.ask.Dry {
-		q.Surveyed = p.planner.surveysSoon(pt)
+		q.Surveyed, q.Hope = at < 0 && p.planner.surveysSoon(pt), p.hopeFor(pt, at)
 		p.planner.become(pt, deferred)
 		p.planner.host.Quote(q)
 		return

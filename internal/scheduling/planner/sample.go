@@ -23,21 +23,16 @@ const mostSampled = 50_000
 // it. That is nil if none is due.
 func (p *pass) sample() (witness func()) {
 	planner, now := p.planner, p.now
-	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached {
+	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached || p.vetoes.cast {
 		return nil
 	}
 	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.planner.capacity), Partial: p.focus != nil}
-	spans := slices.Concat(p.extra, p.planner.closed)
-	for _, h := range slices.Concat(p.planner.holds.placed, p.planner.holds.armed) {
-		spans = append(spans, h.spare...)
-	}
-	for _, f := range p.planner.holds.fallbacks {
-		spans = append(spans, f.spans...)
-	}
-	spans = append(spans, p.planner.host.Running()...)
-	for _, h := range p.planner.holds.placed {
-		spans = append(spans, h.spans...)
-	}
+	spans := slices.Concat(p.extra, planner.closed, planner.host.Running())
+	planner.heldRoom(now, func(held []Span, decided bool) {
+		if decided {
+			spans = append(spans, held...)
+		}
+	})
 	for _, s := range spans {
 		sample.Spans = append(sample.Spans, &wire.Pass_Span{Job: s.Job, From: s.From, Until: s.Until, Take: s.Take})
 	}
@@ -59,7 +54,7 @@ func (p *pass) sample() (witness func()) {
 // clipExtra follows the keeping of spans over lower holds, and notes only what they have beside those. A sample
 // has all its spans before any entry, so nodes that it counted twice would be missed by the higher entries.
 func (p *pass) clipExtra(from int) {
-	if !p.planner.env.Witnessing() {
+	if p.quotes || !p.planner.env.Witnessing() {
 		return
 	}
 	line, spans := &p.line.Timeline, slices.Clone(p.extra[from:])

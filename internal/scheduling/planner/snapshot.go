@@ -2,6 +2,7 @@ package planner
 
 import (
 	"iter"
+	"maps"
 
 	"tutti/internal/scheduling/plan"
 )
@@ -33,7 +34,7 @@ func (p *Planner) Snapshot(now int64) *Snapshot {
 	s := &Snapshot{}
 	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w) }
 	s.beginPlan(p, now)
-	s.unlent = p.newLoans(now).free
+	s.unlent, s.places = p.newLoans(now).free, maps.Clone(s.places)
 	s.line.Detach()
 	s.walk.Detach()
 	return s

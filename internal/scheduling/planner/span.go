@@ -60,3 +60,8 @@ func spareFor(held Span) []Span {
 	take[slices.Index(held.Take, slices.Max(held.Take))] = 1 + nodes/spareEach
 	return []Span{{held.Job, held.From, held.From + int64(core.ArmAhead+core.StartWindow), take}}
 }
+
+// within reports whether some nodes of each lot are among the free ones.
+func within(take, free []int32) bool {
+	return slices.EqualFunc(take, free, func(taken, free int32) bool { return taken == 0 || taken <= free })
+}

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -103,10 +102,11 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	*level = surveyLevel{at: now, version: p.version, running: true}
 	number, session := p.surveyor.begun, p.parts.session
 	s := &survey{
-		Snapshot: p.Snapshot(int64(now)), places: maps.Clone(p.parts.ordered),
+		Snapshot: p.Snapshot(int64(now)), takes: map[uint64][]int32{},
 		depth: depth, waiting: p.Waiting(), size: max(1, p.cluster.Size()), hopefuls: p.hopefuls(int64(now)),
 	}
-	whole := depth >= p.Tree.Len()
+	s.liftUndecided(p)
+	heard, whole := p.parts.heard, depth >= p.Tree.Len()
 	var found []*wire.Openings
 	var sent int
 	var unsavedFrom int64
@@ -118,7 +118,16 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 		}
 		count := min(len(found), openingsSlice)
 		unsavedFrom = earlierOf(unsavedFrom, p.saveFront(found[:count], sent))
-		p.report(number, found[:count], s.front)
+		for _, o := range found[:count] {
+			if !o.Unreached {
+				p.noteTake(o.Job, s.takes[o.Job])
+			}
+		}
+		m := &wire.Survey{Front: s.front}
+		if whole && count == len(found) {
+			m.Heard = heard
+		}
+		p.report(number, found[:count], m)
 		found, sent, s.front = found[count:], sent+count, nil
 		if len(found) == 0 && whole {
 			p.saveUnsaved(unsavedFrom)
@@ -133,9 +142,8 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	}, send)
 }
 
-// report sends some of a survey's openings, but for parts of which a later survey has already told, or whose last nodes linger.
-func (p *Planner) report(survey uint64, found []*wire.Openings, front []uint64) {
-	m := &wire.Survey{Front: front}
+// report sends some of a survey's openings in m, but for parts of which a later survey has already told, or whose last nodes linger.
+func (p *Planner) report(survey uint64, found []*wire.Openings, m *wire.Survey) {
 	for _, o := range found {
 		pt := p.parts.byJob[o.Job]
 		if pt != nil && pt.survey < survey && !p.lingers(pt) {

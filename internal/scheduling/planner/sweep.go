@@ -24,6 +24,8 @@ type sweep struct {
 	// item is the last entry as it was when the sweep began.
 	item  *fairshare.Item[*Entry]
 	loans loans
+	// places is the planner's parts.ordered, or a copy. A survey has none, and chooses afresh.
+	places map[uint64]sitePlace
 	// obstacles may be nil if none gives way to any entry, and none is below floor.
 	obstacles []obstacle
 	floor     int64
@@ -41,7 +43,7 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.now, s.cutoffs, s.risks = now, s.cutoffs[:0], s.risks[:0]
 	s.line.Borrow(p.padded, now)
 	s.walk.Reset(p.Tree)
-	s.loans, s.slips = p.newLoans(now), false
+	s.loans, s.slips, s.places = p.newLoans(now), false, p.parts.ordered
 	s.obstacles = p.obstaclesFor(p.topClout())
 	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }
@@ -71,18 +73,11 @@ func (s *sweep) earliest(e *Entry, from, last int64) int64 {
 // spanAt returns the room that the entry would take at a start that earliest gave. The
 // span's take is good until the next call.
 func (s *sweep) spanAt(e *Entry, at int64) Span {
-	if at == NoRoom {
-		return Span{From: NoRoom}
+	if at < 0 {
+		return Span{From: at}
 	}
 	s.take, _ = s.line.Take(e.Needs, at, e.Length, s.take[:0])
 	return Span{e.ID, at, at + e.Length, s.take}
-}
-
-// reserve takes that room.
-func (s *sweep) reserve(e *Entry, at int64) Span {
-	taken := s.spanAt(e, at)
-	taken.reserve(&s.line.Timeline)
-	return taken
 }
 
 // reserveAlso keeps a second start for an entry, which may use the spans that it has. find

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,9 +15,6 @@ const (
 	mostDisplacers = 512
 	// If their breadths add up to over quickTrial, a batch has no time for their trial.
 	quickTrial = 4096
-	// A part's new joint start may rest on an estimate, or on rivals that have yet to move. Surveys
-	// have put that right after aimSettles, and only then does a later hold give way to it.
-	aimSettles = 2 * time.Second
 )
 
 // A trial plans the entries above the lowest hold as a pass does, and finds the obstacles that must
@@ -78,10 +76,10 @@ func plaintiffOf(w waiter, now int64) plaintiff {
 	case pt.spec.Booked:
 		pl.displacesAt = now
 	// A joint start that has come is asked for at once. Until then it slips, like one that awaits absent nodes.
-	case pt.aimedAt != 0 && w.from > max(now, pt.slipsUntil):
-		pl.displacesAt = int64(pt.aimedAt.Add(aimSettles))
-		if pt.former.from > w.from {
-			pl.displacesAt = max(pl.displacesAt, pt.former.until)
+	case pt.aimed && w.from > max(now, pt.slipsUntil):
+		pl.displacesAt = now
+		if pt.former.stands(now) && pt.former.from > w.from {
+			pl.displacesAt = pt.former.until
 		}
 	}
 	if w.part != nil {
@@ -107,7 +105,7 @@ func (p *Planner) yieldToPriority(now core.Time) {
 	}
 	t.line.Detach()
 	t.bare.Detach()
-	t.busy = true
+	t.busy, t.places = true, maps.Clone(t.places)
 	p.env.Background(t.judge, func() {
 		p.enforce(t.verdicts)
 		if t.starting == waitForVerdict {

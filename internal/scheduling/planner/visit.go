@@ -27,16 +27,13 @@ func (p *pass) find(e *Entry, from int64) int64 {
 	return at
 }
 
-// place reserves the start that find gave, if it is sure. Otherwise the span is from a note.
+// place reserves the span for a start that find gave, if it is sure. Otherwise the span that it returns is from a note.
 // Its take is good until the pass next plans anything.
-func (p *pass) place(e *Entry, from, at int64) Span {
-	reserved := Span{From: at}
-	if at >= 0 {
-		reserved = p.spanToTest(e, at)
-		if !p.sure(reserved) {
-			p.addRisk(e, at)
-			reserved = Span{From: leftOut}
-		}
+func (p *pass) place(e *Entry, from int64, found Span) Span {
+	reserved := found
+	if !p.sure(found) {
+		p.addRisk(e, found.From)
+		reserved = Span{From: leftOut}
 	}
 	if reserved.Take != nil {
 		reserved.reserve(&p.line.Timeline)
@@ -46,12 +43,11 @@ func (p *pass) place(e *Entry, from, at int64) Span {
 		}
 	}
 	from = max(from, e.NotBefore)
-	p.shield(e, from, reserved)
 	mayBorrow := p.loans.serve(e.family)
 	if mayBorrow {
 		p.keep(p.borrow(e, from, p.lastStart(e.family), reserved))
 	}
-	if at == leftOut && from <= p.now && e.family.single && (!mayBorrow || e.Nodes == 1) {
+	if found.From == leftOut && from <= p.now && e.family.single && (!mayBorrow || e.Nodes == 1) {
 		p.skips.limit(e.family, e.Nodes, e.Length-1)
 	}
 	return reserved
@@ -73,14 +69,15 @@ func (p *pass) countAhead(e *Entry, at int64) {
 
 func (p *pass) visitJob(e *Entry) visit {
 	at := p.find(e, 0)
-	reserved := p.place(e, 0, at)
-	if t := p.tests[e]; t != nil {
-		// Where the cutoffs hide that, a more careful pass follows.
-		t.reached, t.due = at != p.now || reserved.Take != nil, reserved.From == p.now
+	found, allowed := p.spanAt(e, at), !p.quotes
+	if at == p.now && allowed && p.sure(found) {
+		found, allowed = p.allowedNow(e, found)
 	}
+	reserved := p.place(e, 0, found)
 	switch {
 	case at != p.now || p.mayDelayUnsaved(e):
 		p.countAhead(e, at)
+	case !allowed:
 	case reserved.Take == nil:
 		if e.family.inFocus(p.focus) {
 			p.beCautious(p.spanAt(e, at))
@@ -95,95 +92,101 @@ func (p *pass) visitJob(e *Entry) visit {
 
 // visitPart sees to a part's turn, and reserves it at its joint start.
 func (p *pass) visitPart(pt *part) visit {
-	v, w := visit{&pt.Entry, 0, unplanned}, p.waiter()
-	if p.settled {
-		w.from = w.settledFrom(p.now)
-	}
+	w := p.waiter()
 	var own []Span
-	var short bool
-	kept := len(p.extra)
 	p.lifted = p.yieldingTo(pt)
 	p.without(p.lifted, func() {
 		if pt.hold != nil {
-			p.visitHeld(pt)
-			if pt.state == pinned && !p.settled {
-				p.keepHope(pt, pt.pin)
-			} else {
-				p.keepHope(pt, p.extra[kept:])
-			}
-			return
-		}
-		if p.settled {
-			short = p.isShort(w)
-			return
-		}
-		at := p.takeTurn(pt)
-		short = pt.pin == nil && p.isShort(w)
-		if !short {
-			own = p.keepOwn(pt, at, &v)
+			own = p.visitHeld(pt)
+		} else if at := p.takeTurn(pt); pt.pin == nil && !p.isShort(w) {
+			own = p.ownStart(pt, at)
 		}
 	})
-	if p.lifted != nil {
-		p.clipExtra(kept)
+	p.keepUndecided(own...)
+	if pt.state == pinned {
+		own = pt.pin
+	}
+	if pt.hold != nil {
+		p.keepHopeBeside(pt, own)
 	}
 	p.lifted = nil
-	if pt.hold != nil {
-		return v
-	}
-	if short {
-		if !p.keepOverLower(w) {
-			p.keep(p.keepWhatIsLeft(w.Entry))
-		}
-		return v
-	}
-	if pt.From != 0 && pt.From < p.now-int64(overdue) {
+	if pt.hold == nil && pt.From != 0 && pt.From < p.now-int64(overdue) {
 		// Its start has not come about. A survey will have the parent look at it again.
 		p.planner.version++
 	}
-	asHeld, more := p.reserveAsHeld(w.Entry, own...)
-	p.keep(more)
-	switch shared := p.keptByAlternative(pt); {
-	case asHeld.Take != nil:
-	case own != nil && p.keepOverLower(w, own...), own == nil && p.keepOverLower(w, shared...):
-	case own != nil && w.from <= own[0].From:
-	case own != nil:
-		p.keepJoint(w, own...)
-	case shared != nil:
-		p.keepJoint(w, shared...)
-	case v.at == unplanned && w.from != plan.Never:
-		reserved := p.place(w.Entry, w.from, p.find(w.Entry, w.from))
-		v.from, v.at = w.from, reserved.From
-		if reserved.Take != nil && pt.slipsUntil > reserved.From {
-			p.keep(p.reserveSlip(w.Entry, reserved, pt.slipsUntil))
-		}
+	switch {
+	case pt.hold != nil:
+		return visit{w.Entry, 0, unplanned}
+	case !p.quotes:
+		return p.reserveSettled(pt, w)
+	case own == nil:
+		own = p.keptByAlternative(pt)
 	}
+	v, _ := p.reserveJoint(w, own)
 	return v
 }
 
-// keepOwn returns the earliest start that a part keeps while the parent is deciding, and notes that in its visit.
-func (p *pass) keepOwn(pt *part, at int64, v *visit) (own []Span) {
-	if pt.state == pinned && pt.pin != nil {
-		return pt.pin
+// reserveJoint reserves a waiting part's joint start, beside the spans that its workflow has in the line. It notes all as extra
+// but for a plain reserved start, which it returns.
+func (p *pass) reserveJoint(w waiter, own []Span) (v visit, reserved Span) {
+	v = visit{w.Entry, 0, unplanned}
+	asHeld, more := p.reserveAsHeld(w.Entry, own...)
+	p.keep(more)
+	switch {
+	case asHeld.Take != nil, w.from == plan.Never, p.keepOverLower(w, own...):
+	case own != nil && own[0].Job == w.ID && w.from <= own[0].From:
+	case own != nil:
+		p.keepJoint(w, own...)
+	case p.isShort(w):
+		p.keep(p.keepWhatIsLeft(w.Entry))
+	default:
+		found := p.spanAt(w.Entry, p.find(w.Entry, w.from))
+		plain := !p.asSurveyed(&found)
+		reserved = p.place(w.Entry, w.from, found)
+		if until := w.part.slipsUntil; reserved.Take != nil && until > reserved.From {
+			p.keep(p.reserveSlip(w.Entry, reserved, until))
+		}
+		if !plain && reserved.Take != nil {
+			p.keep([]Span{reserved})
+			return v, Span{}
+		}
+		v.from, v.at = w.from, reserved.From
 	}
-	if pt.state != pinned && pt.state != offered {
+	return v, reserved
+}
+
+// ownStart returns the room for its earliest start, if a part keeps that while the parent is deciding.
+func (p *pass) ownStart(pt *part, at int64) (own []Span) {
+	if pt.state != pinned && pt.state != offered || at < 0 {
 		return nil
 	}
-	reserved := p.place(&pt.Entry, 0, at)
-	v.at = reserved.From
-	if reserved.Take != nil {
-		reserved.Take = slices.Clone(reserved.Take)
-		own = append([]Span{reserved}, p.keepExtra(pt, at)...)
-		p.lastKept = own
-		if p.lifted != nil || pt.Cost == 0 {
-			// It is not the earliest start of the whole plan, or not that of an entry that counts in the order.
-			v.at = unplanned
-			p.keep(own[:1])
+	p.besideUndecided(func() {
+		first := p.spanAt(&pt.Entry, at)
+		first.Take = slices.Clone(first.Take)
+		if own = p.reserveIfSure(&pt.Entry, first); own != nil {
+			own = append(own, p.keepExtra(pt, at)...)
+			swap(&p.line.Timeline, own, nil)
+			p.lastKept = own
 		}
-	}
+	})
 	if pt.state == pinned {
 		pt.pin = own
 	}
 	return own
+}
+
+// findOwn is find for a part that may keep its earliest start, and so must leave the undecided room alone.
+func (p *pass) findOwn(pt *part) int64 {
+	at := p.find(&pt.Entry, 0)
+	if p.vetoes.room != nil && at >= 0 && (pt.state == offered || p.worthANudge(pt, at)) {
+		p.besideUndecided(func() {
+			var ok bool
+			if at, ok = p.line.Earliest(pt.Needs, at, p.lastStart(pt.family), pt.Length); !ok {
+				at = leftOut
+			}
+		})
+	}
+	return at
 }
 
 // keepOverLower reserves a part's joint start beside the spans that it has, if lower holds are all that is in
@@ -203,13 +206,6 @@ func (p *pass) keepOverLower(w waiter, own ...Span) bool {
 	return joint.Take != nil
 }
 
-// keepAlone reserves the joint start of a part that has no other spans.
-func (p *pass) keepAlone(w waiter) {
-	if !p.keepOverLower(w) {
-		p.keepJoint(w)
-	}
-}
-
 // keepJoint reserves a part's joint start beside the spans that it has.
 func (p *pass) keepJoint(w waiter, own ...Span) {
 	_, more := p.reserveSecond(w.Entry, max(w.from, w.NotBefore), p.lastStart(w.family), own...)
@@ -226,7 +222,7 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 	if pt.state != asked && !pt.inLine() {
 		return unplanned
 	}
-	at = p.find(&pt.Entry, 0)
+	at = p.findOwn(pt)
 	switch {
 	case p.turnHasCome(pt, at) && !p.sure(p.spanAt(&pt.Entry, at)):
 		if pt.state == asked || pt.state == watching && at == p.now && pt.family.inFocus(p.focus) {
@@ -268,17 +264,14 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 		return visit{w.Entry, 0, unplanned}
 	}
 	if pt.filed && pt.hold == nil && pt.state == watching {
-		at := p.find(w.Entry, 0)
+		at := p.findOwn(pt)
 		if p.worthANudge(pt, at) && !p.standsBack(pt, at) && p.sure(p.spanAt(w.Entry, at)) && !p.mayPassArrival(p.walk.Mark()) {
 			pt.found = &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
 			p.nudge(pt, at)
-			if pt.state == offered {
-				w.from = 0
-			}
+			p.keepUndecided(p.ownStart(pt, at)...)
 		}
 	}
-	p.keepAlone(w)
-	return visit{w.Entry, 0, unplanned}
+	return p.reserveSettled(pt, w)
 }
 
 // lastOffered is the latest start that a part may be held for. An ordinary job holds nothing ahead.

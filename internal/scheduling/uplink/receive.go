@@ -10,7 +10,7 @@ type Queue interface {
 	Watch(part *wire.Part)
 	Watched()
 	Withdraw(job uint64)
-	Aim(aim *wire.Aim)
+	Aims(m *wire.Aims)
 	Ask(m *wire.Ask)
 	AskEstimates(m *wire.AskEstimates)
 	Decline(m *wire.Decline)
@@ -47,9 +47,7 @@ func (l *Link) Receive(m *wire.ToChild) {
 	case *wire.ToChild_Withdraw:
 		l.queue.Withdraw(body.Withdraw.Job)
 	case *wire.ToChild_Aims:
-		for _, aim := range body.Aims.Parts {
-			l.queue.Aim(aim)
-		}
+		l.queue.Aims(body.Aims)
 	case *wire.ToChild_Ask:
 		l.queue.Ask(body.Ask)
 	case *wire.ToChild_AskEstimates:

@@ -1,14 +1,12 @@
 package planner
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 func plain(nodes int32) *tuttiv1.Piece {
@@ -35,7 +33,7 @@ func behindAWideJob(t *testing.T) *rig {
 }
 
 // Only the quoted start lets the first job have plain nodes. The second would take the others.
-func TestNoJobStartsAheadOfOneThatAwaitsConfirmation(t *testing.T) {
+func TestAQuoteLetsNoJobStartAheadOfAnEarlierOne(t *testing.T) {
 	r := behindAWideJob(t)
 	first := r.add("", "u", &tuttiv1.Piece{Nodes: 2}, 0, 2000, 2000)
 	second := r.add("", "u", &tuttiv1.Piece{Nodes: 2}, 0, 2000, 2000)
@@ -56,7 +54,7 @@ func TestAJobStartsThoughAQuoteChangesWhichNodesItTakes(t *testing.T) {
 }
 
 // Only the quoted start frees plain nodes for the job. It delays nobody on the others.
-func TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong(t *testing.T) {
+func TestAStreamOfQuotesStarvesNoJobThatHasOtherNodes(t *testing.T) {
 	r := behindAWideJob(t)
 	e := r.add("", "u", &tuttiv1.Piece{Nodes: 2}, 0, 2000, 2000)
 	if r.quoteEverySecond(1, 10); r.started[e.ID] == 0 {
@@ -65,7 +63,7 @@ func TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong(t *testing.T) {
 }
 
 // Only the quoted start makes room for the first job. The second ends before the wide one is due.
-func TestAJobWaitsOnlySoLongBehindOneThatIsNeverConfirmed(t *testing.T) {
+func TestAStreamOfQuotesOpensNoGapAndStopsNoBackfill(t *testing.T) {
 	r := behindAWideJob(t)
 	first, second := r.add("", "u", plain(1), 0, 2000, 2000), r.add("", "u", plain(1), 0, 100, 100)
 	if r.quoteEverySecond(1, 10); r.started[first.ID] != 0 || r.started[second.ID] == 0 {
@@ -81,7 +79,7 @@ func (r *rig) withNoJointStart(limit time.Duration) {
 	r.Replan()
 }
 
-func TestAJobTooDeepToConfirmStillStarts(t *testing.T) {
+func TestAJobThousandsDeepStartsBesideUndecidedRoom(t *testing.T) {
 	r, last, _ := deepGap(t)
 	r.withNoJointStart(time.Hour)
 	if r.until(20); r.started[last.ID] == 0 {
@@ -89,7 +87,7 @@ func TestAJobTooDeepToConfirmStillStarts(t *testing.T) {
 	}
 }
 
-func TestKnownAJobTooDeepToConfirmDelaysAHigherOne(t *testing.T) {
+func TestUndecidedRoomOpensNoGapForAJobThousandsDeep(t *testing.T) {
 	r, last, add := deepGap(t)
 	r.Remove(last)
 	long := add(1, 1, 150_000)
@@ -97,11 +95,9 @@ func TestKnownAJobTooDeepToConfirmDelaysAHigherOne(t *testing.T) {
 		t.Fatal("it fits the gap as it is")
 	}
 	r.withNoJointStart(100 * time.Hour)
-	var wrong error
 	if r.until(40); r.started[long.ID] != 0 {
-		wrong = errors.New("it has started, and delays the job that needs every node")
+		t.Error("it has started, and delays the job that needs every node")
 	}
-	knownbug.Expect(t, "a job thousands deep", wrong)
 }
 
 func TestAHoldThatFitsNowIsFoundBehindEntriesThatAreCostlyToPlan(t *testing.T) {

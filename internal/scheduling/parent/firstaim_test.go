@@ -1,0 +1,64 @@
+package parent
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+)
+
+// letInTwo lets in two workflows that share a. The later one has all its quotes, and b has yet to answer for the earlier.
+func letInTwo(t *testing.T) *rig {
+	r := newRig(t)
+	r.submit(spec("a", "b"))
+	for _, other := range []string{"b", "c"} {
+		s := spec("a", other)
+		s.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: first}}
+		r.submit(s)
+	}
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	r.transcript()
+	r.quote(a, 2*first, room(0, 10))
+	r.quoteKept(3*first, 10)
+	r.expect("")
+	return r
+}
+
+// quoteKept has a and c keep a start at once for a workflow, with room for so many nodes.
+func (r *rig) quoteKept(job uint64, nodes float64) {
+	for _, group := range []int{a, c} {
+		kept := room(0, nodes)
+		kept.KeptUntil = at(2)
+		r.quote(group, job, kept)
+	}
+}
+
+func TestAWorkflowAsksAgainIfAFirstJointStartIsInItsWay(t *testing.T) {
+	r := letInTwo(t)
+	r.quote(b, 2*first, &wire.Quote{Estimate: at(10)})
+	r.expect("a decline, a decline, c decline, a ask firm, c ask firm")
+	r.quoteKept(3*first, 10)
+	r.expect("a hold 1.1 at 0, c hold 1.1 at 0")
+}
+
+func TestAFirstJointStartAfterAWorkflowsEndCostsItNoRound(t *testing.T) {
+	r := letInTwo(t)
+	r.quote(b, 2*first, &wire.Quote{Estimate: at(100_000)})
+	r.expect("a decline, a hold 1.1 at 0, c hold 1.1 at 0")
+}
+
+func TestASilentClusterKeepsALaterWorkflowWaitingOnlyBriefly(t *testing.T) {
+	r := letInTwo(t)
+	r.until(0.49)
+	r.expect("")
+	r.until(0.5)
+	r.expect("a hold 1.1 at 0.5, c hold 1.1 at 0.5")
+}
+
+func TestAKeptStartWithRoomToSpareWaitsForNoEarlierQuote(t *testing.T) {
+	r := letInTwo(t)
+	r.submit(spec("a", "c"))
+	r.transcript()
+	r.quoteKept(4*first, 30)
+	r.expect("a hold 1.1 at 0, c hold 1.1 at 0")
+}

@@ -1,0 +1,99 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
+)
+
+// A survey finds each part's openings with the others still at their old joint starts, so only later ones put them right.
+// A new joint start is undecided until the parent says that every cluster has surveyed all its aims, with no
+// change. A busy site is never that still, so it counts after core.AimPatience in any case.
+
+// A formerAim is the joint start that a part had before its latest ones. It stands until a time, or until its wave has settled.
+type formerAim struct {
+	from, until int64
+	wave        *wave
+}
+
+// A wave is the aims that have come since the site last settled.
+type wave struct{ settled bool }
+
+func (f formerAim) stands(now int64) bool { return now < f.until && !f.wave.settled }
+
+// Aims takes waiting parts' joint starts.
+func (p *Planner) Aims(m *wire.Aims) {
+	for _, aim := range m.Parts {
+		p.Aim(aim)
+	}
+	p.parts.heard = m.Number
+	if m.Settled {
+		p.parts.wave.settled, p.parts.wave = true, &wave{}
+		p.replanIn(min(p.pace.patience(), shortestSurveyGap))
+	}
+}
+
+// unsettle comes before a part is given a new joint start.
+func (p *Planner) unsettle(pt *part) {
+	if now := p.env.Now(); !pt.former.stands(int64(now)) {
+		pt.former = formerAim{cmp.Or(pt.From, plan.Never), int64(now.Add(core.AimPatience)), p.parts.wave}
+	}
+}
+
+// settledFrom returns from when a waiting part's room is decided, given the From of its item.
+func (pt *part) settledFrom(latest, now int64) int64 {
+	switch {
+	case latest == 0 && !pt.spec.AtOnce, pt.spec.Booked && pt.spec.Priority != core.KeptPriority:
+		return plan.Never // The parent has yet to compare its start with its partners'.
+	case pt.presumed && !pt.spec.Booked:
+		return plan.Never
+	case pt.former.stands(now):
+		return pt.former.from
+	}
+	return latest
+}
+
+// reserveSettled is for a pass that starts jobs. It reserves a part's decided room, and lets the rest that it wants veto.
+func (p *pass) reserveSettled(pt *part, w waiter) visit {
+	wanted := p.vetoes.withdraw(pt.ID)
+	for _, other := range p.planner.parts.alternatives[pt.ID] {
+		wanted = append(wanted, p.vetoes.withdraw(other.ID)...)
+	}
+	v, reserved, kept := visit{w.Entry, 0, unplanned}, Span{}, len(p.extra)
+	if from := pt.settledFrom(w.from, p.now); from == w.from {
+		v, reserved = p.reserveJoint(w, nil)
+	} else {
+		own := wanted
+		for _, s := range p.wouldReserve(w) {
+			wanted = append(wanted, s.beyond(own...)...)
+		}
+		if w.from = from; from <= p.lastStart(w.family) && !p.keepOverLower(w) {
+			p.keepJoint(w)
+		}
+		if pt.former.stands(p.now) {
+			p.planner.replanIn(time.Duration(pt.former.until - p.now))
+		}
+	}
+	for _, s := range wanted {
+		p.keepUndecided(s.beyond(append(slices.Clip(p.extra[kept:]), reserved)...)...)
+	}
+	return v
+}
+
+// wouldReserve returns all that a part would keep for its latest joint start, and leaves the line as it was.
+func (p *pass) wouldReserve(w waiter) []Span {
+	if w.from > p.lastStart(w.family) {
+		return nil
+	}
+	w.slipsUntil = w.part.slipsUntil
+	reserved, spans := p.reserveWaiter(w)
+	if reserved.Take = slices.Clone(reserved.Take); reserved.Take != nil {
+		spans = append(spans, reserved)
+	}
+	swap(&p.line.Timeline, spans, nil)
+	return spans
+}

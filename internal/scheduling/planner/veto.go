@@ -1,0 +1,187 @@
+package planner
+
+import (
+	"math"
+
+	"tutti/internal/scheduling/plan"
+)
+
+// Some room is undecided: a workflow may be about to take it, or may never. That is a start that has been offered or quoted,
+// a move, a fallback, a presumed part, and a joint start that is not known or has not settled. To reserve it would push
+// higher jobs back, and a lower one might then seem to fit before them. A start is for good.
+//
+// So the pass that starts jobs has none of it in its line. It only vetoes a start that would take that room. The job
+// keeps its reserved start of now, so nothing passes it meanwhile.
+type vetoes struct {
+	// room has the undecided nodes as negative counts. It is nil while there have been none.
+	room    *plan.Timeline
+	byJob   map[uint64][]Span
+	margins []margin
+	// cast is set once a start has been held back, or given other nodes.
+	cast bool
+}
+
+// A margin is how many of a lot's nodes may yet go to jobs that would run past a time.
+type margin struct {
+	lot  int32
+	from int64
+	left int32
+}
+
+// eachStep calls f for every stretch of [from, until) in which a lot has undecided nodes.
+func (v *vetoes) eachStep(lot int32, from, until int64, f func(from, until int64, nodes int32)) {
+	for v.room != nil && from < until {
+		end := min(until, v.room.StepEnd(lot, from))
+		if nodes := -v.room.Lowest(lot, from, end); nodes > 0 {
+			f(from, end, nodes)
+		}
+		from = end
+	}
+}
+
+// withdraw takes a job's spans out of the undecided room, and returns them.
+func (v *vetoes) withdraw(job uint64) []Span {
+	spans := v.byJob[job]
+	delete(v.byJob, job)
+	swap(v.room, spans, nil)
+	return spans
+}
+
+// keepUndecided takes spans that are not in the line. A quote must leave them out, so a pass that quotes reserves them.
+func (p *pass) keepUndecided(spans ...Span) {
+	if p.quotes {
+		swap(&p.line.Timeline, nil, spans)
+		p.keep(spans)
+		return
+	}
+	v := &p.vetoes
+	for _, s := range spans {
+		if s.From = max(s.From, p.now); s.empty() {
+			continue
+		}
+		if v.room == nil {
+			v.room, v.byJob = plan.NewTimeline(make([]int32, len(p.capacity))), map[uint64][]Span{}
+		}
+		for i, n := range s.Take {
+			if lot := int32(i); n > 0 {
+				room := min(p.line.Lowest(lot, s.From, s.Until), p.leftBeside(lot, s.From, s.Until, n))
+				v.margins = append(v.margins, margin{lot, s.From, room - n})
+			}
+		}
+		v.byJob[s.Job] = append(v.byJob[s.Job], s)
+		s.reserve(v.room)
+	}
+}
+
+// leftBeside returns the fewest nodes of a lot that are free beside the undecided room, at the times when least are.
+// At other times that room would move some reserved start, whatever else is started.
+func (p *pass) leftBeside(lot int32, from, until int64, least int32) int32 {
+	fewest := int32(math.MaxInt32)
+	p.vetoes.eachStep(lot, from, until, func(from, until int64, nodes int32) {
+		if left := p.line.Lowest(lot, from, until) - nodes; left >= least {
+			fewest = min(fewest, left)
+		}
+		p.work += lookWork
+	})
+	return fewest
+}
+
+// besideUndecided runs look while the line has the undecided room.
+func (p *pass) besideUndecided(look func()) {
+	lay := func(sign int32) {
+		for lot := range int32(len(p.capacity)) {
+			p.vetoes.eachStep(lot, p.now, plan.Never, func(from, until int64, nodes int32) {
+				p.line.Add(lot, from, until, sign*nodes)
+				p.work += lookWork
+			})
+		}
+	}
+	lay(-1)
+	look()
+	lay(1)
+}
+
+// allowedNow takes a job's span from now, which is not yet in the line. It returns one that no undecided room vetoes: the same,
+// or else one on other lots. If there is none it returns the same, and false.
+func (p *pass) allowedNow(e *Entry, due Span) (Span, bool) {
+	v := &p.vetoes
+	if v.room == nil {
+		return due, true
+	}
+	free := make([]int32, len(due.Take))
+	for _, lot := range e.family.lots {
+		free[lot] = min(p.line.Lowest(lot, due.From, due.Until), p.leftBeside(lot, due.From, due.Until, 0))
+	}
+	for _, m := range v.margins {
+		if m.from < due.Until {
+			free[m.lot] = min(free[m.lot], max(0, m.left))
+		}
+	}
+	p.work += len(v.margins)
+	if !within(due.Take, free) {
+		v.cast = true
+		other := Span{e.ID, due.From, due.Until, takeFrom(p.lots.Needs(e.Needs), free)}
+		if other.Take == nil || !p.sure(other) {
+			p.vetoLater(e, due)
+			return due, false
+		}
+		due = other
+	}
+	for i, m := range v.margins {
+		if m.from < due.Until {
+			v.margins[i].left -= due.Take[m.lot]
+		}
+	}
+	return due, true
+}
+
+// vetoLater follows a veto. The job's reserved start overbooks the undecided room, which must not let a later job have it.
+func (p *pass) vetoLater(e *Entry, due Span) {
+	for _, lot := range e.family.lots {
+		p.vetoes.eachStep(lot, due.From, due.Until, func(from, until int64, nodes int32) {
+			if left := p.line.Lowest(lot, from, until) - nodes; left >= 0 && left < e.Nodes {
+				p.vetoes.margins = append(p.vetoes.margins, margin{lot, from, left})
+			}
+		})
+	}
+}
+
+// isUndecided reports whether the parent has yet to commit a first hold, for which no room was reserved before.
+func (h *Hold) isUndecided(now int64) bool {
+	return h.Row.Committed == nil && h.part != nil && h.part.settledFrom(h.part.From, now) == plan.Never
+}
+
+// heldRoom yields all that padded has for holds.
+func (p *Planner) heldRoom(now int64, yield func(spans []Span, decided bool)) {
+	for _, h := range p.holds.placed {
+		decided, first := !h.isUndecided(now), min(1, len(h.spans))
+		yield(h.spans[:first], decided)
+		yield(h.spans[first:], false)
+		yield(h.spare, decided)
+	}
+	for _, h := range p.holds.armed {
+		yield(h.spare, true)
+	}
+	for _, f := range p.holds.fallbacks {
+		yield(f.spans, false)
+	}
+}
+
+// liftUndecided follows beginPlan. It takes the holds' undecided room off the line, and returns it.
+func (s *sweep) liftUndecided(p *Planner) (lifted []Span) {
+	p.heldRoom(s.now, func(spans []Span, decided bool) {
+		if !decided {
+			lifted = append(lifted, spans...)
+		}
+	})
+	swap(&s.line.Timeline, lifted, nil)
+	for i := range s.obstacles {
+		switch o := &s.obstacles[i]; {
+		case o.kind == keptAsFallback, o.hold.isUndecided(s.now):
+			o.spans = nil
+		case o.kind == claimed:
+			o.spans = o.spans[:1]
+		}
+	}
+	return lifted
+}
