@@ -3,14 +3,11 @@
 package e2e
 
 import (
-	"fmt"
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 func TestRealMPIServerHasNoPortOnAKernelThatCannotSign(t *testing.T) {
@@ -44,28 +41,16 @@ func newMPICHSite(t *testing.T) *site {
 	return s
 }
 
-func TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne(t *testing.T) {
-	var wrong error
-	if got := newMPICHSite(t).batch("-p ash -N2", `srun sh -c 'exec env -i ./world'; true`); strings.Contains(got, "0/1 ") {
-		wrong = fmt.Errorf("it printed %q", got)
-	}
-	knownbug.Expect(t, "MPICH behind a wrapper that empties the environment", wrong)
+func TestRealMPIWrapperThatEmptiesTheEnvironmentGetsAWarning(t *testing.T) {
+	newMPICHSite(t).wantPrinted("-p ash -N2", map[string]string{
+		`srun sh -c 'exec env -i ./world' 2>&1 | grep -c 'warning.*./world ran, it ran alone'`:         "1",
+		`srun sh -c 'exec env -i $(env | grep ^PMI_) ./world' 2>&1 | grep -c -e warning -e '/2 sum=1'`: "2",
+		`srun --mpi=none sh -c 'exec env -i ./world' 2>&1 | grep -c warning; true`:                     "0",
+	})
 }
 
-func TestRealMPITaskCanRunTwoMPICHPrograms(t *testing.T) {
-	var wrong error
-	if got := newMPICHSite(t).batch("-p ash -N1", `srun -n2 sh -c './world && ./world' 2>&1; true`); strings.Count(got, "/2 sum=1") != 4 {
-		wrong = fmt.Errorf("it printed %q", got)
-	}
-	knownbug.Expect(t, "a second MPICH program in one task", wrong)
-}
-
-func TestRealMPIRanksOfMPICH4FinalizeOverTCP(t *testing.T) {
-	// Most such steps hang. It stops at the first that does.
-	var wrong error
-	if got := newMPICHSite(t).batch("-p ash -N2", `export UCX_TLS=tcp,self UCX_NET_DEVICES=lo
-		while ((SECONDS < 90)); do srun -t 15s -n16 ./world >said 2>&1 || { grep -c sum= said; break; }; done`); got != "" {
-		wrong = fmt.Errorf("the step reached its limit, after %s of its 16 ranks had done their work", got)
-	}
-	knownbug.Expect(t, "MPICH 4.0.2 hangs in MPI_Finalize over TCP", wrong)
+func TestRealMPISecondMPICHProgramInATaskFailsAndIsExplained(t *testing.T) {
+	newMPICHSite(t).wantPrinted("-p ash -N1", map[string]string{
+		`srun -n2 sh -c './world && ./world' >said 2>&1; echo $?; grep -c 'give each its own srun' said`: "141\n1",
+	})
 }

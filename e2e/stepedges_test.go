@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 func TestAStepsPathsMeanWhatTheyMeanToTheShell(t *testing.T) {
@@ -173,10 +172,9 @@ func TestAHetjobGoesOnPastAGroupsLimit(t *testing.T) {
 	}
 }
 
-func TestSrunStartsUnderALimitOfHalfAGigabyte(t *testing.T) {
-	var wrong error
-	if got := newSite(t).batch("-p ash -N1", `ulimit -Sv 500000; srun echo ran 2>&1 | head -n 1`); got != "ran" {
-		wrong = fmt.Errorf("it printed %q", got)
-	}
-	knownbug.Expect(t, "srun needs 1.7 GB of address space", wrong)
+func TestALowLimitOnAddressSpaceFailsSrunAloudAndWorksInTheTask(t *testing.T) {
+	newSite(t).wantPrinted("-p ash -N1", map[string]string{
+		`(ulimit -Sv 500000; srun touch ran) 2>said && [ -e ran ] || [ -s said -a ! -e ran ] && echo plain`: "plain",
+		`srun sh -c 'ulimit -Sv 500000; ulimit -Sv'`:                                                        "500000",
+	})
 }

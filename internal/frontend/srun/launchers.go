@@ -2,7 +2,6 @@ package srun
 
 import (
 	"cmp"
-	"debug/elf"
 	"errors"
 	"fmt"
 	"os"
@@ -65,37 +64,6 @@ func (w *words) serveLauncher(group *step.Group) error {
 		return fmt.Errorf("mpirun has only het group 0's nodes, and %w. `srun ./first : ./second` makes one MPI world of all the groups", err)
 	}
 	return nil
-}
-
-// checkWireUp refuses to run an MPI program behind "env -i". Each task would take itself for a
-// world of one, and might well exit with 0.
-func (w *words) checkWireUp() error {
-	if w.MPI == step.NoMPI || w.Tasks == 1 || filepath.Base(w.Args[0]) != "env" || len(w.Args) < 3 ||
-		!slices.Contains([]string{"-i", "-", "--ignore-environment"}, w.Args[1]) {
-		return nil
-	}
-	at := slices.IndexFunc(w.Args[2:], func(word string) bool { return word != "--" && !strings.Contains(word, "=") })
-	if at < 0 || !usesMPI(w.Dir, w.Args[2+at]) {
-		return nil
-	}
-	return errors.New("`env -i` would hide the other ranks from an MPI program: use --export=NONE, or --mpi=none if each task is to run alone")
-}
-
-// usesMPI reports whether a program is on this node, and is linked with an MPI library.
-func usesMPI(dir, program string) bool {
-	path := jobenv.Within(dir, program)
-	if !strings.Contains(program, "/") {
-		path, _ = exec.LookPath(program) // One that is not found is not opened.
-	}
-	file, err := elf.Open(path)
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	libraries, _ := file.ImportedLibraries() // A static program has none.
-	return slices.ContainsFunc(libraries, func(name string) bool {
-		return strings.HasPrefix(name, "libmpi") && !strings.HasPrefix(name, "libmpir")
-	})
 }
 
 // staysInGroup refuses arguments of mpirun that are meant for more het groups than the first,

@@ -76,6 +76,7 @@ func (d *driver) conclude(connected bool) (int, error) {
 	defer signal.Stop(signals)
 	if connected {
 		d.run(signals)
+		d.hub.concluded(d.parts)
 	}
 	if d.caught == 0 && len(d.lost) > 0 {
 		d.linger(signals)

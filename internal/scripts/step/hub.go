@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -135,6 +136,22 @@ func (h *hub) exited(rank int32, code int) {
 	defer h.mu.Unlock()
 	h.ranks[rank].code, h.running = &code, h.running-1
 	h.miss(&h.ranks[rank])
+}
+
+// concluded explains the ends that an MPI library causes without a word.
+func (h *hub) concluded(parts []*Part) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if i := slices.IndexFunc(h.ranks, func(m member) bool {
+		return m.protocol == wire.WireUp_PROTOCOL_PMI && m.code != nil && *m.code == 128+int(syscall.SIGPIPE)
+	}); i >= 0 {
+		h.warn(fmt.Sprintf("%s died of SIGPIPE, as a second MPICH program in one task does; give each its own srun", h.ranks[i]))
+	}
+	for _, p := range parts {
+		if h.worlds == 0 && len(h.ranks) > 1 && p.MPI != NoMPI && p.MPI != Daemons && p.Unjoined != nil {
+			p.Unjoined()
+		}
+	}
 }
 
 func (h *hub) hasExited(rank int32) bool {

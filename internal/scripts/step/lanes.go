@@ -18,7 +18,7 @@ import (
 )
 
 // Only a caller can open a lane, so it looks for cuts on behalf of both ends. A stream is known by its
-// first bytes, in which TLS has put a random number. An endpoint of an earlier version hangs up on a new lane.
+// first bytes, in which TLS has put a random number.
 const (
 	// openingSize is that of those bytes, and of a ticket, with which each later lane begins.
 	openingSize = 64

@@ -93,7 +93,7 @@ func PeerOf(conn *net.UnixConn) (peer syscall.Ucred, err error) {
 func DevicesOf(mark string) *net.UnixAddr { return Allocator("devices of " + mark) }
 
 // TakeDevices waits until no other supervisor below a watchdog has any of these GPUs, and keeps them
-// until they are released. A watchdog that is gone, or is of an earlier version, keeps none.
+// until they are released. A watchdog that is gone keeps none.
 func TakeDevices(mark string, devices *wire.Devices) (release func()) {
 	if len(devices.GetGpus()) == 0 {
 		return func() {}

@@ -36,6 +36,8 @@ type Request struct {
 	KillOnBadExit bool
 	Limit         time.Duration
 	MPI           MPI
+	// Unjoined, if set, is called once several tasks have ended, if none of them has joined the world that was offered.
+	Unjoined func()
 	// Umask, if set, replaces the caller's.
 	Umask *uint32
 }

@@ -173,7 +173,6 @@ func TestALaneThatIsTurnedAwayCostsNothing(t *testing.T) {
 		}
 		conn.Close()
 	}
-	// An endpoint of an earlier version does the same.
 	p.lock = stranger
 	p.openLane()
 	p.exchange(1 << 20)

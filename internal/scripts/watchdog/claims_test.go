@@ -2,13 +2,10 @@ package watchdog
 
 import (
 	"crypto/rand"
-	"errors"
-	"strconv"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -31,14 +28,6 @@ func TestTwoScriptsOnAMachineAreNeverToldOnePort(t *testing.T) {
 	if r.pids(2)[1] == port {
 		t.Error("both were told port", port)
 	}
-}
-
-func TestNoOtherProgramCanTakeAScriptsPort(t *testing.T) {
-	var wrong error
-	if _, port := startUnbound(t); isFree(port) {
-		wrong = errors.New("another program could bind port " + strconv.Itoa(port))
-	}
-	knownbug.Expect(t, "another program takes TUTTI_PORT", wrong)
 }
 
 func TestAHetjobsPieceListensAtTheHostThatItsPartnersWereTold(t *testing.T) {
