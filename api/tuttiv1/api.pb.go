@@ -1217,8 +1217,9 @@ type Summary struct {
 	Earlier []*ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Limits has each piece's time limit, if they differ. Limit is then the longest.
 	Limits []float64 `protobuf:"fixed64,82,rep,packed,name=limits,proto3" json:"limits,omitempty"`
-	// Cpus has, for each piece of a finished job, the cpus of its PieceRun.
+	// Cpus and gpus have, for each piece of a finished job, those of its PieceRun.
 	Cpus          []int64 `protobuf:"varint,100,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Gpus          []int64 `protobuf:"varint,160,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1452,6 +1453,13 @@ func (x *Summary) GetLimits() []float64 {
 func (x *Summary) GetCpus() []int64 {
 	if x != nil {
 		return x.Cpus
+	}
+	return nil
+}
+
+func (x *Summary) GetGpus() []int64 {
+	if x != nil {
+		return x.Gpus
 	}
 	return nil
 }
@@ -1818,7 +1826,9 @@ type PieceRun struct {
 	// show that if its nodes started or ended apart. Jobs from older versions may lack it.
 	NodeSeconds *float64 `protobuf:"fixed64,7,opt,name=node_seconds,json=nodeSeconds,proto3,oneof" json:"node_seconds,omitempty"`
 	// Cpus counts those that its nodes had. It is zero for older jobs, and on a cluster that keeps its own Slurm.
-	Cpus          int64 `protobuf:"varint,100,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	Cpus int64 `protobuf:"varint,100,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	// Gpus counts theirs in the same way.
+	Gpus          int64 `protobuf:"varint,160,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1909,6 +1919,13 @@ func (x *PieceRun) GetCpus() int64 {
 	return 0
 }
 
+func (x *PieceRun) GetGpus() int64 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // Event is one entry of a job's history.
 type Event struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1921,7 +1938,10 @@ type Event struct {
 	// Where is that attempt's, as in Summary, if the job has a choice.
 	Where string `protobuf:"bytes,5,opt,name=where,proto3" json:"where,omitempty"`
 	// Nodes are that attempt's, as in Summary, if the job is the parent's.
-	Nodes         []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,6,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Cpus and gpus are that attempt's, as in Summary.
+	Cpus          []int64 `protobuf:"varint,160,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Gpus          []int64 `protobuf:"varint,161,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1994,6 +2014,20 @@ func (x *Event) GetWhere() string {
 func (x *Event) GetNodes() []string {
 	if x != nil {
 		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Event) GetCpus() []int64 {
+	if x != nil {
+		return x.Cpus
+	}
+	return nil
+}
+
+func (x *Event) GetGpus() []int64 {
+	if x != nil {
+		return x.Gpus
 	}
 	return nil
 }
@@ -4537,7 +4571,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xf5\x06\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\x8a\a\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4569,7 +4603,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\achoices\x18P \x01(\tR\achoices\x12.\n" +
 	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x16\n" +
 	"\x06limits\x18R \x03(\x01R\x06limits\x12\x12\n" +
-	"\x04cpus\x18d \x03(\x03R\x04cpus\"_\n" +
+	"\x04cpus\x18d \x03(\x03R\x04cpus\x12\x13\n" +
+	"\x04gpus\x18\xa0\x01 \x03(\x03R\x04gpus\"_\n" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +
@@ -4595,7 +4630,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
 	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
-	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xe8\x01\n" +
+	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xfd\x01\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -4604,15 +4639,18 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06output\x18\x05 \x01(\tR\x06output\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12&\n" +
 	"\fnode_seconds\x18\a \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x12\n" +
-	"\x04cpus\x18d \x01(\x03R\x04cpusB\x0f\n" +
-	"\r_node_seconds\"\x83\x01\n" +
+	"\x04cpus\x18d \x01(\x03R\x04cpus\x12\x13\n" +
+	"\x04gpus\x18\xa0\x01 \x01(\x03R\x04gpusB\x0f\n" +
+	"\r_node_seconds\"\xad\x01\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x01R\x05start\x12\x14\n" +
 	"\x05ended\x18\x04 \x01(\x01R\x05ended\x12\x14\n" +
 	"\x05where\x18\x05 \x01(\tR\x05where\x12\x14\n" +
-	"\x05nodes\x18\x06 \x03(\tR\x05nodes\"\x83\x01\n" +
+	"\x05nodes\x18\x06 \x03(\tR\x05nodes\x12\x13\n" +
+	"\x04cpus\x18\xa0\x01 \x03(\x03R\x04cpus\x12\x13\n" +
+	"\x04gpus\x18\xa1\x01 \x03(\x03R\x04gpus\"\x83\x01\n" +
 	"\rSubmitRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x16\n" +

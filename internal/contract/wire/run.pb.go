@@ -606,6 +606,7 @@ type RunStatus struct {
 	ScriptUnstarted bool `protobuf:"varint,33,opt,name=script_unstarted,json=scriptUnstarted,proto3" json:"script_unstarted,omitempty"`
 	// AllCpus is the sum over its nodes, which may later be changed or removed.
 	AllCpus int64 `protobuf:"varint,100,opt,name=all_cpus,json=allCpus,proto3" json:"all_cpus,omitempty"`
+	AllGpus int64 `protobuf:"varint,160,opt,name=all_gpus,json=allGpus,proto3" json:"all_gpus,omitempty"`
 	// Cpus has the count of each node of a hetjob's piece.
 	Cpus []int32 `protobuf:"varint,50,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	// Told is as in the state of the share with the script.
@@ -812,6 +813,13 @@ func (x *RunStatus) GetScriptUnstarted() bool {
 func (x *RunStatus) GetAllCpus() int64 {
 	if x != nil {
 		return x.AllCpus
+	}
+	return 0
+}
+
+func (x *RunStatus) GetAllGpus() int64 {
+	if x != nil {
+		return x.AllGpus
 	}
 	return 0
 }
@@ -1046,7 +1054,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x8a\a\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xa6\a\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1070,7 +1078,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x1f \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x18\n" +
 	"\apartial\x18  \x01(\bR\apartial\x12)\n" +
 	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x19\n" +
-	"\ball_cpus\x18d \x01(\x03R\aallCpus\x12\x12\n" +
+	"\ball_cpus\x18d \x01(\x03R\aallCpus\x12\x1a\n" +
+	"\ball_gpus\x18\xa0\x01 \x01(\x03R\aallGpus\x12\x12\n" +
 	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x16\n" +

@@ -149,6 +149,7 @@ func queued(id uint64, where string, cause tuttiv1.Cause) *tuttiv1.Summary {
 func ended(id uint64, state tuttiv1.State, at float64) *tuttiv1.Summary {
 	job := queued(id, "basalt:2", 0)
 	job.State, job.Submitted, job.Start, job.Ended, job.Nodes = state, at-100, at-65, at, []string{"n[0001-0002]"}
+	job.Cpus = []int64{192}
 	return job
 }
 

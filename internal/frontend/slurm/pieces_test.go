@@ -1,12 +1,10 @@
 package slurm
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/apitest"
 )
 
@@ -39,7 +37,7 @@ func TestAnUnfinishedWorkflowIsListedThoughAllItsPiecesHaveEnded(t *testing.T) {
 
 func TestEachClusterIsChargedForItsOwnPiece(t *testing.T) {
 	job := halfEnded()
-	job.State, job.Ended, job.NodeSeconds = tuttiv1.State_STATE_FAILED, noon+100, 240
+	job.State, job.Ended, job.NodeSeconds, job.Cpus = tuttiv1.State_STATE_FAILED, noon+100, 240, []int64{192, 64}
 	job.Uses = []*tuttiv1.PieceUse{{Ended: noon + 100, NodeSeconds: 200}, {Ended: noon + 5, NodeSeconds: 40}}
 	newRig(t, job).prints("sacct -nP -j 7000 -o Cluster,State,ElapsedRaw,CPUTimeRAW", "basalt|FAILED|100|19200", "corvid|FAILED|5|320")
 }
@@ -77,17 +75,4 @@ func TestAnEmptyHostListDoesNotStandForTheJobsOwn(t *testing.T) {
 	r := newRig(t)
 	r.prints("scontrol show hostnames", "n1", "n2")
 	r.fails("scontrol show hostnames ~", 1, "empty")
-}
-
-func TestKnownTheCPUsOfAnOldJobAreCountedOnTodaysNodes(t *testing.T) {
-	r := newRig(t, ended(1001, tuttiv1.State_STATE_COMPLETED, noon))
-	before, _, _ := r.run("sacct -nP -j 1001 -o AllocCPUS")
-	r.nodes = func(int) []*tuttiv1.NodeSet {
-		return []*tuttiv1.NodeSet{{Names: "n0001", Attributes: &tuttiv1.Piece{Cpus: 64}}}
-	}
-	var wrong error
-	if after, _, code := r.run("sacct -nP -j 1001 -o AllocCPUS"); code == 0 && after != before {
-		wrong = fmt.Errorf("its CPUs went from %q to %q when a node was removed", before, after)
-	}
-	knownbug.Expect(t, "sacct lacks what was not saved", wrong)
 }

@@ -97,11 +97,11 @@ func (r *row) recordNodes(w *records) {
 	w.line("NodeList", r.hosts())
 	if r.hosts() != "" {
 		w.line("BatchHost", r.firstHost())
-		allocated = r.resources("")
+		allocated = r.trackable(r.allocated(), "")
 	}
-	w.line("NumNodes", strconv.Itoa(r.size), "NumCPUs", strconv.Itoa(r.cpus), "NumTasks", strconv.Itoa(cmp.Or(int(request.GetTasks()), r.size)),
+	w.line("NumNodes", strconv.Itoa(r.size), "NumCPUs", r.cpuCount(), "NumTasks", strconv.Itoa(cmp.Or(int(request.GetTasks()), r.size)),
 		"CPUs/Task", strconv.Itoa(max(int(request.GetCpusPerTask()), 1)), "ReqB:S:C:T", "0:0:*:*")
-	w.line("ReqTRES", r.resources(""))
+	w.line("ReqTRES", r.trackable(r.asked(), ""))
 	w.line("AllocTRES", allocated)
 	w.line("MinCPUsNode", strconv.Itoa(max(int(request.GetCpus()), 1)), "MinMemoryNode", memory(request.GetMemory(), ""), "MinTmpDiskNode", memory(request.GetStorage(), ""))
 	w.line("Features", asValue(strings.Join(request.GetFeatures(), "&")), "DelayBoot", "00:00:00")

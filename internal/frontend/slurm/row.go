@@ -2,7 +2,6 @@ package slurm
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"slices"
 	"strconv"
@@ -24,8 +23,8 @@ type row struct {
 	tasks []uint32
 	// now is when the listing was made.
 	now float64
-	// cpus and details are set only if a field needs them.
-	cpus    int
+	// has and details are set only if a field needs them.
+	has     resources
 	details *tuttiv1.Details
 	// oneRun is set if the row stands for one of a job's several runs, and superseded if that is not the last.
 	oneRun, superseded bool
@@ -238,16 +237,4 @@ func (r *row) dependencies() string {
 		return null
 	}
 	return cmp.Or(jobspec.FormatAfter(r.details.GetAfter()...), null)
-}
-
-// resources sums up the row in Slurm's "trackable resources".
-func (r *row) resources(unit string) string {
-	text := fmt.Sprint("cpu=", r.cpus)
-	if gpus := r.request().GetGpus(); gpus > 0 {
-		text += fmt.Sprint(",gres/gpu=", int(gpus)*r.size)
-	}
-	if bytes := r.request().GetMemory(); bytes > 0 {
-		text += ",mem=" + memory(bytes*int64(r.size), unit)
-	}
-	return fmt.Sprint(text, ",node=", r.size)
 }

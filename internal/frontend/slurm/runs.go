@@ -3,6 +3,7 @@ package slurm
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/units"
 )
 
 // historiesAtOnce is the most jobs whose histories are being fetched at a time.
@@ -38,11 +40,25 @@ func (c *command) histories(ctx context.Context, rows []*row) (map[uint64][]*tut
 				mu.Lock()
 				defer mu.Unlock()
 				found[id] = whole.GetHistory()
+				if lacking := int(job.Attempt-1-job.FalseStarts) - earlierRunsIn(found[id]); err == nil && lacking > 0 {
+					c.say("warning", fmt.Sprintf("the history of job %d lacks %s that it may have had", id, units.Count(lacking, "earlier run")))
+				}
 				return err
 			})
 		}
 	}
 	return found, all.Wait()
+}
+
+func earlierRunsIn(history []*tuttiv1.Event) (n int) {
+	running := false
+	for _, event := range history {
+		if running && jobspec.IsRequeue(event) {
+			n, running = n+1, false
+		}
+		running = running || jobspec.IsStart(event)
+	}
+	return n
 }
 
 // runs gives each of a job's runs a row. As in Slurm, each counts as submitted when the one before was requeued.
@@ -57,10 +73,11 @@ func (r *row) runs(history []*tuttiv1.Event) (rows []*row) {
 	for _, event := range history {
 		if jobspec.IsStart(event) {
 			start = event
-		} else if start != nil && strings.HasPrefix(event.Text, "requeued: ") {
+		} else if start != nil && jobspec.IsRequeue(event) {
 			earlier := proto.CloneOf(last)
 			earlier.State, earlier.Start, earlier.Ended = tuttiv1.State_STATE_FAILED, start.At, max(start.At, cmp.Or(event.Ended, event.At))
-			earlier.Nodes, earlier.Cpus, earlier.Uses, earlier.Silence, earlier.Recorded = nil, nil, nil, nil, 0
+			earlier.Nodes, earlier.Uses, earlier.Silence, earlier.Recorded = nil, nil, nil, 0
+			earlier.Cpus, earlier.Gpus = event.Cpus, event.Gpus
 			if len(event.Nodes) > 0 {
 				earlier.Nodes = event.Nodes
 			} else if nodes := strings.TrimPrefix(start.Text, "started on "); !strings.Contains(nodes, " ") {

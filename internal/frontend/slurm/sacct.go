@@ -179,7 +179,7 @@ func accountingFields(unit string) fields[row] {
 		}
 		return n
 	}
-	cpuTime := func(r *row) float64 { return r.charged() * float64(r.cpus) }
+	cpuTime := func(r *row) float64 { return r.charged() * float64(r.has.cpus) }
 	all := fields[row]{
 		word("JobID", "", whole, (*row).label).wide(-12),
 		count("JobIDRaw", "", 0, func(r *row) int { return int(r.number()) }).wide(-12),
@@ -201,12 +201,15 @@ func accountingFields(unit string) fields[row] {
 		count("NNodes", "", 0, func(r *row) int { return r.size }).wide(8),
 		count("ReqNodes", "", 0, func(r *row) int { return r.size }).wide(8),
 		count("AllocNodes", "", 0, func(r *row) int { return allocated(r, r.size) }),
-		count("AllocCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.cpus) }),
-		count("NCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.cpus) }),
-		count("ReqCPUS", "", needsPiece, func(r *row) int { return r.size * max(int(r.request().GetCpus()), 1) }).wide(8),
+		byCPUs(count("AllocCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.has.cpus) })),
+		byCPUs(count("NCPUS", "", needsCPUs, func(r *row) int { return allocated(r, r.has.cpus) })),
+		count("ReqCPUS", "", needsPiece, func(r *row) int { return r.asked().cpus }).wide(8),
 		word("ReqMem", "", needsPiece|whole, func(r *row) string { return memory(r.request().GetMemory()*int64(r.size), unit) }),
-		word("ReqTRES", "", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit) }),
-		word("AllocTRES", "", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit)[:allocated(r, len(r.resources(unit)))] }),
+		word("ReqTRES", "", needsPiece, func(r *row) string { return r.trackable(r.asked(), unit) }),
+		word("AllocTRES", "", needsPiece|needsCPUs, func(r *row) string {
+			text := r.trackable(r.allocated(), unit)
+			return text[:allocated(r, len(text))]
+		}),
 		word("WorkDir", "", needsPaths|free, func(r *row) string { return r.paths().GetDir() }).wide(20),
 		word("StdOut", "", needsPaths|free, (*row).outputFile).wide(20),
 		word("StdErr", "", needsPaths|free, (*row).errorFile).wide(20),
@@ -215,8 +218,8 @@ func accountingFields(unit string) fields[row] {
 		measure("End", "", 0, (*row).ended, moment).wide(19),
 		measure("Elapsed", "", whole, (*row).elapsed, fully),
 		measure("ElapsedRaw", "", whole, (*row).elapsed, integer),
-		measure("CPUTime", "", whole|needsCPUs, cpuTime, fully),
-		measure("CPUTimeRAW", "", whole|needsCPUs, cpuTime, integer),
+		byCPUs(measure("CPUTime", "", whole|needsCPUs, cpuTime, fully)),
+		byCPUs(measure("CPUTimeRAW", "", whole|needsCPUs, cpuTime, integer)),
 		measure("Timelimit Time", "", whole, func(r *row) float64 { return r.limit() }, fully),
 		measure("TimelimitRaw", "", whole, func(r *row) float64 { return math.Ceil(r.limit() / 60) }, integer),
 	}

@@ -135,7 +135,7 @@ func queueFields(exact bool) fields[row] {
 		word("N NodeList", "NODELIST", 0, (*row).hosts),
 		word("B BatchHost", "EXEC_HOST", 0, (*row).firstHost),
 		count("D NumNodes", "NODES", 0, func(r *row) int { return r.size }),
-		count("C NumCPUs", "CPUS", needsCPUs, func(r *row) int { return r.cpus }),
+		byCPUs(count("C NumCPUs", "CPUS", needsCPUs, func(r *row) int { return r.has.cpus })),
 		count("p Q Priority PriorityLong", "PRIORITY", 0, func(r *row) int { return int(r.Priority) }),
 		count("exit_code", "EXIT_CODE", 0, func(r *row) int { return r.exitCode() << 8 }),
 		measure("M TimeUsed", "TIME", whole, (*row).elapsed, briefly),
@@ -153,7 +153,7 @@ func queueFields(exact bool) fields[row] {
 		word("StdErr", "STDERR", needsPaths|free, func(r *row) string { return cmp.Or(r.errorFile(), null) }),
 		word("f Feature", "FEATURES", needsPiece|free, func(r *row) string { return cmp.Or(strings.Join(r.request().GetFeatures(), "&"), null) }),
 		word("b tres-per-node Gres", "TRES_PER_NODE", needsPiece, (*row).gpus),
-		word("tres-alloc tres", "TRES_ALLOC", needsPiece|needsCPUs, func(r *row) string { return r.resources(unit) }),
+		word("tres-alloc tres", "TRES_ALLOC", needsPiece|needsCPUs, func(r *row) string { return r.trackable(r.allocated(), unit) }),
 		count("c MinCpus", "MIN_CPUS", needsPiece, func(r *row) int { return max(int(r.request().GetCpus()), 1) }),
 		word("m MinMemory", "MIN_MEMORY", needsPiece|whole, func(r *row) string { return memory(r.request().GetMemory(), unit) }).
 			by(func(r *row) float64 { return float64(r.request().GetMemory()) }),

@@ -164,7 +164,7 @@ func lossOf(status *wire.RunStatus) string {
 func (c *Child) note(j *job, text string) {
 	row := j.row
 	row.History = append(row.History, &tuttiv1.Event{At: c.env.Now().Seconds(), Text: text})
-	row.History = row.History[max(0, len(row.History)-maxHistory):]
+	row.History = jobspec.Trim(row.History, 0, maxHistory)
 }
 
 func (c *Child) requeue(j *job, status *wire.RunStatus) {

@@ -82,7 +82,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 		s.Corrections = v.corrections
 	}
 	if jobspec.Finished(v.state) && v.run.GetAllCpus() > 0 {
-		s.Cpus = []int64{v.run.AllCpus}
+		s.Cpus, s.Gpus = []int64{v.run.AllCpus}, []int64{v.run.AllGpus}
 	}
 	if v.queued != nil {
 		est := o.of(v.queued)

@@ -15,9 +15,10 @@ func (f *Fleet) name(r *Run, status *wire.RunStatus) {
 	nodes := f.nodesIn(r)
 	status.Nodes = f.hostList(nodes)
 	cpus := f.cpus(nodes)
-	status.AllCpus = 0
-	for _, count := range cpus {
+	status.AllCpus, status.AllGpus = 0, 0
+	for i, count := range cpus {
 		status.AllCpus += int64(count)
+		status.AllGpus += int64(f.cluster.Classes[f.cluster.Nodes[nodes[i]].Class].GPUs)
 	}
 	if r.script.GetHetjob() {
 		status.Cpus = cpus

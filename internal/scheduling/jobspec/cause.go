@@ -85,10 +85,11 @@ func Stopped(run *wire.RunStatus) core.Time {
 	return core.Time(cmp.Or(run.GetStopped(), run.GetScriptEnded(), run.GetEnded(), int64(core.Never)))
 }
 
-// DateRequeue says in a history's last event when the last of an attempt's runs stopped.
+// DateRequeue says in a history's last event when the last of an attempt's runs stopped, and what they had.
 func DateRequeue(history []*tuttiv1.Event, runs ...*wire.RunStatus) {
 	event := history[len(history)-1]
 	for _, run := range runs {
+		event.Cpus, event.Gpus = append(event.Cpus, run.GetAllCpus()), append(event.Gpus, run.GetAllGpus())
 		if run.GetStarted() != 0 {
 			event.Ended = max(event.Ended, min(Stopped(run).Seconds(), event.At))
 		}

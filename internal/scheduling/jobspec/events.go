@@ -12,3 +12,31 @@ func IsStart(event *tuttiv1.Event) bool { return strings.HasPrefix(event.Text, "
 
 // HasRun reports whether any of a job's attempts is known to have started.
 func HasRun(job *tuttiv1.Job) bool { return slices.ContainsFunc(job.History, IsStart) }
+
+// IsRequeue reports whether an event ends an attempt that was not the last.
+func IsRequeue(event *tuttiv1.Event) bool { return strings.HasPrefix(event.Text, "requeued: ") }
+
+// latestEvents is how many of a history's last events stay, whatever they are.
+const latestEvents = 8
+
+// Trim returns a history of at most so many events, and leaves the given one as it is. The oldest after some
+// that are kept make way, but those that begin and end a run go last, since accounts are made from them.
+func Trim(history []*tuttiv1.Event, kept, most int) []*tuttiv1.Event {
+	for len(history) > most {
+		spare := kept + spareEvent(history[kept:len(history)-latestEvents])
+		history = slices.Concat(history[:spare], history[spare+1:])
+	}
+	return history
+}
+
+// spareEvent finds the first that neither begins nor ends a run, or else returns 0.
+func spareEvent(events []*tuttiv1.Event) int {
+	running := false
+	for i, event := range events {
+		if !IsStart(event) && (!running || !IsRequeue(event)) {
+			return i
+		}
+		running = IsStart(event)
+	}
+	return 0
+}

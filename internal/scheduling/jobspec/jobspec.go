@@ -167,7 +167,7 @@ func StateNamed(word string) (tuttiv1.State, bool) {
 func PieceRun(nodes int32, status *wire.RunStatus) *tuttiv1.PieceRun {
 	run := &tuttiv1.PieceRun{
 		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
-		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(), Cpus: status.GetAllCpus(),
+		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(), Cpus: status.GetAllCpus(), Gpus: status.GetAllGpus(),
 	}
 	if run.Ended != 0 {
 		run.NodeSeconds = new(Used(nodes, status))

@@ -62,7 +62,7 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s.Account, s.Ended, s.ExitCode, s.Nodes = job.Spec.Account, job.Ended, job.ExitCode, nil
 	s.Uses, s.Recorded = storedUses(job), jobspec.Recorded(s)
 	for piece, run := range job.Runs {
-		s.Nodes, s.Cpus = append(s.Nodes, run.Nodes), append(s.Cpus[:piece], run.Cpus)
+		s.Nodes, s.Cpus, s.Gpus = append(s.Nodes, run.Nodes), append(s.Cpus[:piece], run.Cpus), append(s.Gpus[:piece], run.Gpus)
 		used := run.GetNodeSeconds()
 		if run.NodeSeconds == nil && run.Started != 0 {
 			// The row is from a version that did not store the figure, or the run has yet to end.

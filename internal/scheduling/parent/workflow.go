@@ -250,11 +250,9 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	}
 }
 
-// note adds to the history. The oldest event after the submission makes way.
+// note adds to the history. An old event after the submission may make way.
 func (p *Parent) note(w *workflow, start core.Time, format string, args ...any) {
-	if len(w.row.History) == maxHistory {
-		w.row.History = slices.Delete(w.row.History, 1, 2)
-	}
+	w.row.History = jobspec.Trim(w.row.History, 1, maxHistory-1)
 	w.row.History = append(w.row.History, &tuttiv1.Event{
 		At:    p.env.Now().Seconds(),
 		Text:  fmt.Sprintf(format, args...),
