@@ -5,7 +5,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
@@ -110,13 +109,15 @@ func TestATaskThatWasHeldWhileItRanKeepsItsSeatWhileItMayBeRunning(t *testing.T)
 	})
 }
 
-func TestKnownHoldingALostTaskLetsTheNextRunBesideIt(t *testing.T) {
+func TestHoldingALostTaskDoesNotLetTheNextRunBesideIt(t *testing.T) {
 	withSerialArray(t, func(s *stage, group string, task func(int) *tuttiv1.Job) {
 		s.silence(trace.Isolate, task(0).Runs[0].Nodes, 0)
 		s.RunUntil(200)
 		ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: task(0).Summary.Id, Held: new(true)})
 		s.RunUntil(220)
-		knownbug.Expect(s.t, "holding a lost task", errorIf(task(1).Summary.State == running, "the next task runs during its fence"))
+		if task(1).Summary.State == running {
+			s.t.Error("the next task runs during its fence")
+		}
 	})
 }
 

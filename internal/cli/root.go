@@ -28,6 +28,7 @@ var verbs = []verb{
 	{"signal", newSignalCommand},
 	{"hold", newHoldCommand},
 	{"release", newReleaseCommand},
+	{"settle", newSettleCommand},
 	{"limit", newLimitCommand},
 	{"priority", newPriorityCommand},
 	{"wait", newWaitCommand},

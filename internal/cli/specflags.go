@@ -76,7 +76,7 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.VarP(typedFlag[*tuttiv1.Array]{&f.job.Array, jobspec.ParseArray, nil}, "array", "a", "make a task for each of these `indices`, as 1-99:2; add %4 to run 4 at a time")
 	set.StringArrayVar(&f.after, "after", nil, "wait for `jobs` to end: ID or afterok:ID, afterany:ID, afternotok:ID; may be repeated")
 	set.BoolVar(&f.job.Held, "hold", false, "do not start until 'tutti release'")
-	set.BoolVar(&f.job.NoRequeue, "no-requeue", false, "fail, and do not run again, if a node is lost")
+	set.BoolVar(&f.job.NoRequeue, "no-requeue", false, "run at most once, even if a node is lost")
 	set.Var(typedFlag[*tuttiv1.Warning]{&f.warning, jobspec.ParseWarning, nil}, "signal", "send a `signal` before the limit: B:USR1@300 to the script, USR1@300 to its steps")
 	set.StringVar(&f.job.Comment, "comment", "", "your own `note` on the job")
 	set.StringVarP(&f.job.Account, "account", "A", "", "the `account` to charge")

@@ -37,13 +37,19 @@ that is not held changes nothing.`,
 }
 
 func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
+	var freeTurn bool
+	if held {
+		// This gets an array past a dead machine at once. It is off since the array then passes its throttle
+		// if the machine is alive, so it is for throttles that guard nothing: see journal/two-contracts.md.
+		cmd.Flags().BoolVar(&freeTurn, "free-turn", false, "let an array's next task start, though this one may be running on a silent machine")
+	}
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
 		apply := v.advanceJobs
 		if held {
 			apply = v.withdrawJobs
 		}
 		return apply(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: &held})
+			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: &held, FreeTurn: freeTurn})
 		})
 	})
 }

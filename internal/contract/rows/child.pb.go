@@ -275,7 +275,7 @@ func (x *ChildClock) GetAt() int64 {
 	return 0
 }
 
-// ChildLateEnd is an attempt that was put down as lost, and had come to its own end.
+// ChildLateEnd is an attempt that was put down as lost, as it is now known.
 type ChildLateEnd struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -482,11 +482,8 @@ type ChildJob struct {
 	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Unheard then names the nodes.
 	Unheard string `protobuf:"bytes,41,opt,name=unheard,proto3" json:"unheard,omitempty"`
-	// Late is the end of an earlier attempt, which was heard of while this one was being started.
-	// It ends the job if this one turns out to be a false start. A lost one is kept only while it may have completed.
-	Late *ChildLateEnd `protobuf:"bytes,90,opt,name=late,proto3" json:"late,omitempty"`
-	// Began is the latest lost attempt that is known to have begun its work. If a row lacks it, all may be.
-	Began *uint32 `protobuf:"varint,91,opt,name=began,proto3,oneof" json:"began,omitempty"`
+	// Late has the earlier attempts that may yet end the job, or for which it is held, oldest first.
+	Late []*ChildLateEnd `protobuf:"bytes,90,rep,name=late,proto3" json:"late,omitempty"`
 	// Recorded is when its end was heard of. Rows that lack it go by ended.
 	Recorded int64 `protobuf:"varint,92,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	// Uncounted has, for each false start that is not yet among false_starts, its count of restarts.
@@ -647,18 +644,11 @@ func (x *ChildJob) GetUnheard() string {
 	return ""
 }
 
-func (x *ChildJob) GetLate() *ChildLateEnd {
+func (x *ChildJob) GetLate() []*ChildLateEnd {
 	if x != nil {
 		return x.Late
 	}
 	return nil
-}
-
-func (x *ChildJob) GetBegan() uint32 {
-	if x != nil && x.Began != nil {
-		return *x.Began
-	}
-	return 0
 }
 
 func (x *ChildJob) GetRecorded() int64 {
@@ -1176,7 +1166,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\x85\x06\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xe6\x05\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1197,15 +1187,13 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\brestored\x18  \x01(\bR\brestored\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12,\n" +
-	"\x04late\x18Z \x01(\v2\x18.tutti.rows.ChildLateEndR\x04late\x12\x19\n" +
-	"\x05began\x18[ \x01(\rH\x00R\x05began\x88\x01\x01\x12\x1a\n" +
+	"\x04late\x18Z \x03(\v2\x18.tutti.rows.ChildLateEndR\x04late\x12\x1a\n" +
 	"\brecorded\x18\\ \x01(\x03R\brecorded\x12\x1c\n" +
 	"\tuncounted\x18] \x03(\rR\tuncounted\x12\x1d\n" +
-	"\acharged\x18p \x01(\x01H\x01R\acharged\x88\x01\x01\x126\n" +
-	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrectionsB\b\n" +
-	"\x06_beganB\n" +
+	"\acharged\x18p \x01(\x01H\x00R\acharged\x88\x01\x01\x126\n" +
+	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrectionsB\n" +
 	"\n" +
-	"\b_charged\"f\n" +
+	"\b_chargedJ\x04\b[\x10\\\"f\n" +
 	"\tChildPart\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x1f\n" +

@@ -86,8 +86,10 @@ type FleetRun struct {
 	// ScriptEnded is when that script was gone.
 	ScriptEnded int64 `protobuf:"varint,102,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
 	// Nodes is how many a run with a script has. Graces is the node-seconds that those without the script took to stop.
-	Nodes         int32   `protobuf:"varint,103,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Graces        float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
+	Nodes  int32   `protobuf:"varint,103,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Graces float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
+	// Traceless says that the script's machine came back with no record of it.
+	Traceless     bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -372,6 +374,13 @@ func (x *FleetRun) GetGraces() float64 {
 		return x.Graces
 	}
 	return 0
+}
+
+func (x *FleetRun) GetTraceless() bool {
+	if x != nil {
+		return x.Traceless
+	}
+	return false
 }
 
 // FleetLosses sums up the shares that a run has lost.
@@ -1072,7 +1081,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xcd\b\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xeb\b\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1115,7 +1124,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\x12!\n" +
 	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\x12\x14\n" +
 	"\x05nodes\x18g \x01(\x05R\x05nodes\x12\x16\n" +
-	"\x06graces\x18h \x01(\x01R\x06graces\"{\n" +
+	"\x06graces\x18h \x01(\x01R\x06graces\x12\x1c\n" +
+	"\ttraceless\x18i \x01(\bR\ttraceless\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +

@@ -97,7 +97,9 @@ type Ticket struct {
 	Tries   uint32 `protobuf:"varint,70,opt,name=tries,proto3" json:"tries,omitempty"`
 	LastTry string `protobuf:"bytes,71,opt,name=last_try,json=lastTry,proto3" json:"last_try,omitempty"`
 	// Tries is 0 while the job may have completed. TriesBefore has what it was.
-	TriesBefore   uint32 `protobuf:"varint,72,opt,name=tries_before,json=triesBefore,proto3" json:"tries_before,omitempty"`
+	TriesBefore uint32 `protobuf:"varint,72,opt,name=tries_before,json=triesBefore,proto3" json:"tries_before,omitempty"`
+	// Doubted is the attempt whose end the job was last held for. It outlasts a release.
+	Doubted       uint32 `protobuf:"varint,73,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *Ticket) GetLastTry() string {
 func (x *Ticket) GetTriesBefore() uint32 {
 	if x != nil {
 		return x.TriesBefore
+	}
+	return 0
+}
+
+func (x *Ticket) GetDoubted() uint32 {
+	if x != nil {
+		return x.Doubted
 	}
 	return 0
 }
@@ -360,10 +369,13 @@ type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	By    string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`
 	// A hold of CAUSE_UNSPECIFIED is a release. Only an admin's ends an admin's hold.
-	Hold          *tuttiv1.Cause `protobuf:"varint,2,opt,name=hold,proto3,enum=tutti.v1.Cause,oneof" json:"hold,omitempty"`
-	Admin         bool           `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
-	Priority      *int32         `protobuf:"varint,4,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
-	Limit         *float64       `protobuf:"fixed64,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	Hold     *tuttiv1.Cause `protobuf:"varint,2,opt,name=hold,proto3,enum=tutti.v1.Cause,oneof" json:"hold,omitempty"`
+	Admin    bool           `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	Priority *int32         `protobuf:"varint,4,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Limit    *float64       `protobuf:"fixed64,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	// These are as in an UpdateRequest.
+	Settle        tuttiv1.State `protobuf:"varint,10,opt,name=settle,proto3,enum=tutti.v1.State" json:"settle,omitempty"`
+	FreeTurn      bool          `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +443,20 @@ func (x *Change) GetLimit() float64 {
 		return *x.Limit
 	}
 	return 0
+}
+
+func (x *Change) GetSettle() tuttiv1.State {
+	if x != nil {
+		return x.Settle
+	}
+	return tuttiv1.State(0)
+}
+
+func (x *Change) GetFreeTurn() bool {
+	if x != nil {
+		return x.FreeTurn
+	}
+	return false
 }
 
 // Tally sums up some of an array's tasks.
@@ -509,7 +535,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x84\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x9e\x02\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -518,7 +544,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12\x14\n" +
 	"\x05tries\x18F \x01(\rR\x05tries\x12\x19\n" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
-	"\ftries_before\x18H \x01(\rR\vtriesBefore\"\xea\x01\n" +
+	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
+	"\adoubted\x18I \x01(\rR\adoubted\"\xea\x01\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -538,13 +565,16 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\xb4\x01\n" +
+	"\vKIND_CANCEL\x10\x04\"\xfa\x01\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
 	"\x05admin\x18\x03 \x01(\bR\x05admin\x12\x1f\n" +
 	"\bpriority\x18\x04 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x19\n" +
-	"\x05limit\x18\x05 \x01(\x01H\x02R\x05limit\x88\x01\x01B\a\n" +
+	"\x05limit\x18\x05 \x01(\x01H\x02R\x05limit\x88\x01\x01\x12'\n" +
+	"\x06settle\x18\n" +
+	" \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
+	"\tfree_turn\x18\v \x01(\bR\bfreeTurnB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"l\n" +
@@ -577,22 +607,24 @@ var file_tutti_rows_lobby_proto_goTypes = []any{
 	(*Tally)(nil),              // 5: tutti.rows.Tally
 	(tuttiv1.Cause)(0),         // 6: tutti.v1.Cause
 	(*tuttiv1.Dependency)(nil), // 7: tutti.v1.Dependency
+	(tuttiv1.State)(0),         // 8: tutti.v1.State
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	6, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	7, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	6, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	7, // 3: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	5, // 4: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
-	3, // 5: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
-	0, // 6: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
-	4, // 7: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	6, // 8: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	6,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	7,  // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	6,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	7,  // 3: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	5,  // 4: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	3,  // 5: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
+	0,  // 6: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
+	4,  // 7: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	6,  // 8: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	8,  // 9: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }

@@ -642,8 +642,8 @@ func (x *ParentDying) GetExitCode() int32 {
 	return 0
 }
 
-// ParentLoss is a requeued attempt with nodes that were given up on. It is kept until
-// they are heard from, since their word may correct it.
+// ParentLoss is a requeued attempt. It is kept while word from nodes that were given up on may
+// correct it, and while it may decide what becomes of its workflow.
 type ParentLoss struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -655,10 +655,10 @@ type ParentLoss struct {
 	Groups []int32          `protobuf:"varint,4,rep,packed,name=groups,proto3" json:"groups,omitempty"`
 	// FalseStarts is the workflow's count as the attempt began. Formats 1 to 4 lack it.
 	FalseStarts *uint32 `protobuf:"varint,90,opt,name=false_starts,json=falseStarts,proto3,oneof" json:"false_starts,omitempty"`
-	// Superseded says that a later attempt may have undone this one's work.
+	// Superseded is only in rows of format 5, in place of a follower that is known to have begun.
 	Superseded bool `protobuf:"varint,91,opt,name=superseded,proto3" json:"superseded,omitempty"`
-	// Doubts has the later attempts of which it is not known whether a script began.
-	Doubts        []uint32 `protobuf:"varint,92,rep,packed,name=doubts,proto3" json:"doubts,omitempty"`
+	// Followers are the later attempts that may have undone this one's work.
+	Followers     []uint32 `protobuf:"varint,92,rep,packed,name=followers,proto3" json:"followers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,9 +742,9 @@ func (x *ParentLoss) GetSuperseded() bool {
 	return false
 }
 
-func (x *ParentLoss) GetDoubts() []uint32 {
+func (x *ParentLoss) GetFollowers() []uint32 {
 	if x != nil {
-		return x.Doubts
+		return x.Followers
 	}
 	return nil
 }
@@ -876,7 +876,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18) \x01(\x05R\bexitCode\"\x95\x02\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\"\x9b\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -887,8 +887,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\ffalse_starts\x18Z \x01(\rH\x00R\vfalseStarts\x88\x01\x01\x12\x1e\n" +
 	"\n" +
 	"superseded\x18[ \x01(\bR\n" +
-	"superseded\x12\x16\n" +
-	"\x06doubts\x18\\ \x03(\rR\x06doubtsB\x0f\n" +
+	"superseded\x12\x1c\n" +
+	"\tfollowers\x18\\ \x03(\rR\tfollowersB\x0f\n" +
 	"\r_false_startsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (

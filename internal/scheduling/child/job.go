@@ -127,15 +127,15 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	if status.Fence != 0 {
 		row.Fence, row.Unheard = status.Fence, status.Unheard
 	}
-	switch state := jobspec.StateOf(status.Outcome); {
+	switch v := jobspec.Decide(j.spec.NoRequeue, j.attempt(j.ending(status))); {
 	case row.State == tuttiv1.State_STATE_CANCELLED:
-	case state == tuttiv1.State_STATE_PENDING && j.spec.NoRequeue && j.mayHaveRun(status) && !exitedInDoubt(status):
-		c.finish(row, tuttiv1.State_STATE_FAILED, status.Ended, lossOf(status)+jobspec.NotRequeued)
-	case state == tuttiv1.State_STATE_PENDING:
+	case v.Fate == jobspec.Stands:
+		c.finish(row, jobspec.StateOf(status.Outcome), status.Ended, status.Detail)
+	case v.Fate == jobspec.Fails && !row.Restored:
+		c.finish(row, tuttiv1.State_STATE_FAILED, status.Ended, v.Why)
+	default:
 		c.requeue(j, status)
 		return
-	default:
-		c.finish(row, state, status.Ended, status.Detail)
 	}
 	row.Run = status
 	c.archive(j)
@@ -175,8 +175,10 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	}
 	c.note(j, "requeued: "+lossOf(status))
 	jobspec.DateRequeue(row.History, status)
-	noteBegan(row, row.Attempt, status)
-	noteLate(row, row.Attempt, row.FalseStarts, status)
+	restored := row.Restored
+	if !restored {
+		j.noteLate(j.ending(status))
+	}
 	if !j.mayHaveRun(status) {
 		row.FalseStarts++
 	}
@@ -186,18 +188,14 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row.NodeSeconds += jobspec.Used(j.Nodes, status)
 	j = c.redescribe(j)
 	c.planner.Add(&j.Entry)
-	if c.finishLate(j) {
-		return
-	}
 	// Its end has asked for no pass if its nodes were all drained.
 	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
-	doubt := doubtAbout(row)
-	if jobspec.CostsTry(status) && doubt != jobspec.CompletedInDoubt {
-		c.lobby.LostTry(j.ID, lossOf(status), jobspec.RanFor(status))
+	if restored && j.spec.NoRequeue {
+		c.lobby.Untold(j.ID, "it was under way in the backup that was restored")
 	}
-	if doubt != "" {
-		c.lobby.Untold(j.ID, doubt)
+	if c.decide(j) == jobspec.RunsAgain && jobspec.CostsTry(status) {
+		c.lobby.LostTry(j.ID, lossOf(status), jobspec.RanFor(status))
 	}
 }
 

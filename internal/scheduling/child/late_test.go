@@ -67,7 +67,7 @@ func TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStart(t *testing.T) {
 		"it completed":         {0, false, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED}, tuttiv1.State_STATE_COMPLETED},
 		"it failed":            {3, false, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED}, tuttiv1.State_STATE_FAILED},
 		"word comes meanwhile": {0, true, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED}, tuttiv1.State_STATE_COMPLETED},
-		"the second one ran":   {0, true, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true}, tuttiv1.State_STATE_RUNNING},
+		"the second one ran":   {0, true, &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true}, tuttiv1.State_STATE_PENDING},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, s := withTwoAgents(t, halved, nil), spec("u", 8, 30, 10)
@@ -90,7 +90,7 @@ func TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStart(t *testing.T) {
 				r.hearFirstAgent()
 			}
 			job := r.stored(id)
-			if finished := c.want != tuttiv1.State_STATE_RUNNING; job.Summary.State != c.want || finished && (job.Attempt != 1 || job.FalseStarts != 0 || job.ExitCode != c.exitCode) {
+			if finished := jobspec.Finished(c.want); job.Summary.State != c.want || finished && (job.Attempt != 1 || job.FalseStarts != 0 || job.ExitCode != c.exitCode) {
 				t.Errorf("got %v", job)
 			}
 		})
@@ -140,7 +140,7 @@ func TestAJobThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp(t *tes
 			greet(r, order.Window.Incarnation, &wire.ShareState{
 				Share: order.Share, Phase: wire.ShareState_PHASE_ENDED, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true, Started: at(130), Ended: at(131),
 			})
-		}, tuttiv1.State_STATE_RUNNING, 3},
+		}, tuttiv1.State_STATE_PENDING, 3},
 		"its owner releases it": {func(r *rig, order *wire.StartShare) {
 			coretest.Call(r.Child, "u", held(order.Job, false))
 		}, tuttiv1.State_STATE_RUNNING, 3},
@@ -303,7 +303,7 @@ func TestAJobThatMayNotRunTwiceIsNotSentToAMachineThatHasJustFrozen(t *testing.T
 	}
 }
 
-func TestAnAttemptFromBeforeAnUpgradeIsTakenToHaveBegun(t *testing.T) {
+func TestAJobThatHadCompletedIsNotRunAThirdTimeAfterALostSecond(t *testing.T) {
 	r := withTwoAgents(t, halved, nil)
 	id := r.submit(spec("u", 8, 30, 10))
 	r.Disconnected(agentPeer)
@@ -311,9 +311,8 @@ func TestAnAttemptFromBeforeAnUpgradeIsTakenToHaveBegun(t *testing.T) {
 	r.tellAs(secondPeer, &wire.ShareState{Share: r.orderFor(secondPeer).Share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: at(130)})
 	r.Disconnected(secondPeer)
 	r.untilAlone(400)
-	r.jobs.get(id).row.Began = nil
 	r.hearFirstAgent()
-	if row := r.findJob(id); row.State != tuttiv1.State_STATE_RUNNING || row.Attempt != 3 {
+	if row := r.findJob(id); row.Ticket.GetHold() != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 		t.Errorf("got %v", row)
 	}
 }
@@ -336,7 +335,7 @@ func TestAJobThatItsOwnerHoldsSaysThatItMayHaveCompleted(t *testing.T) {
 		Shares: []*wire.ShareState{{Share: order.Share, Phase: wire.ShareState_PHASE_ENDED, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Ran: true, Started: at(130), Ended: at(131)}},
 	}}})
 	r.untilAlone(401)
-	if got := r.stored(id).Summary; got.Reason != "it is held" {
+	if got := r.stored(id).Summary; got.Cause != tuttiv1.Cause_CAUSE_HELD || !strings.Contains(got.Reason, "may have completed") {
 		t.Errorf("once its second attempt is known to have begun, it is %v", got)
 	}
 }
@@ -373,6 +372,10 @@ func TestAChargeThatIsCorrectedLateIsInTheNextBill(t *testing.T) {
 		r.Disconnected(agentPeer)
 		if cancelled {
 			coretest.Call(r.Child, "u", &tuttiv1.CancelRequest{Id: id})
+		}
+		r.untilAlone(199)
+		if !cancelled {
+			coretest.Call(r.Child, "u", &tuttiv1.UpdateRequest{Id: id, Settle: tuttiv1.State_STATE_FAILED})
 		}
 		r.untilAlone(200)
 		cut, never := r.host.Time.Seconds(), core.Never.Seconds()

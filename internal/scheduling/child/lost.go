@@ -1,7 +1,6 @@
 package child
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -68,9 +67,7 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 	if row.Attempt == run.ID.Attempt || jobspec.Finished(row.State) {
 		return
 	}
-	doubted := doubtAbout(row)
-	noteBegan(row, run.ID.Attempt, status)
-	noteLate(row, run.ID.Attempt, run.FalseStarts(), status)
+	j.noteLate(&rows.ChildLateEnd{Attempt: run.ID.Attempt, FalseStarts: run.FalseStarts(), Run: status})
 	if jobspec.MayHaveRun(was) && !jobspec.MayHaveRun(status) {
 		row.Uncounted = append(row.Uncounted, jobspec.Restarts(run.ID.Attempt, run.FalseStarts()))
 	}
@@ -78,54 +75,9 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 		row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
 	}
 	c.saveJob(j)
-	if row.State == tuttiv1.State_STATE_PENDING && !c.finishLate(j) && c.lobby.FollowDoubt(j.ID, doubted, doubtAbout(row)) {
-		late := &rows.ChildLateEnd{Attempt: run.ID.Attempt, FalseStarts: run.FalseStarts(), Run: status}
-		c.finishAs(j, late, tuttiv1.State_STATE_FAILED, lossOf(status)+jobspec.NotRequeued)
+	if row.State == tuttiv1.State_STATE_PENDING {
+		c.decide(j)
 	}
-}
-
-// noteLate keeps the end of an attempt that was put down as lost, if that may yet stand. It does so
-// even behind a later attempt, which may turn out never to have started.
-func noteLate(row *rows.ChildJob, attempt, falseStarts uint32, status *wire.RunStatus) {
-	switch {
-	case attempt < row.Late.GetAttempt():
-	case !jobspec.Lost(status.Outcome) || exitedInDoubt(status):
-		row.Late = &rows.ChildLateEnd{Attempt: attempt, FalseStarts: falseStarts, Run: status}
-	case attempt == row.Late.GetAttempt():
-		row.Late = nil
-	}
-}
-
-func exitedInDoubt(status *wire.RunStatus) bool {
-	return status.GetIfAlive().GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
-}
-
-func noteBegan(row *rows.ChildJob, attempt uint32, status *wire.RunStatus) {
-	row.Began = new(lastBegun(row))
-	if jobspec.Began(status) {
-		*row.Began = max(*row.Began, attempt)
-	}
-}
-
-// lastBegun takes all the earlier attempts of a row from an earlier version to have begun.
-func lastBegun(row *rows.ChildJob) uint32 {
-	if row.Began == nil {
-		return row.Attempt - 1
-	}
-	return *row.Began
-}
-
-// doubtAbout says why it is as wrong to finish a job as to run it again, or returns "". An earlier
-// attempt may have completed then, and no later one is known to have begun.
-func doubtAbout(row *rows.ChildJob) string {
-	switch late := row.Late; {
-	case late == nil || lastBegun(row) > late.Attempt:
-	case late.Run.Outcome == wire.Outcome_OUTCOME_COMPLETED:
-		return jobspec.CompletedInDoubt
-	case exitedInDoubt(late.Run):
-		return jobspec.ExitedInDoubt
-	}
-	return ""
 }
 
 // moveFence takes a job's fence from its lost attempt, and returns the job as it now is.
@@ -165,35 +117,6 @@ func (c *Child) redescribe(j *job) *job {
 	c.addJob(j)
 	c.saveJob(j)
 	return j
-}
-
-// finishLate finishes a pending job if the last attempt in which it ran has turned out not to have been lost.
-func (c *Child) finishLate(j *job) (finished bool) {
-	row, late := j.row, j.row.Late
-	if late == nil || jobspec.Lost(late.Run.Outcome) || !jobspec.RanLast(late.Attempt, late.FalseStarts, row.Attempt, row.FalseStarts) {
-		return false
-	}
-	reason := jobspec.HeardLate
-	if late.Run.Detail != "" {
-		reason = late.Run.Detail + "; " + reason
-	}
-	c.finishAs(j, late, jobspec.StateOf(late.Run.Outcome), reason)
-	return true
-}
-
-// finishAs finishes a waiting job as if an earlier attempt had never been requeued.
-func (c *Child) finishAs(j *job, late *rows.ChildLateEnd, state tuttiv1.State, reason string) {
-	if j.queued() {
-		c.planner.Remove(&j.Entry)
-	}
-	row, status := j.row, late.Run
-	started := core.Time(cmp.Or(status.Started, status.Stopped)).Seconds()
-	row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
-	row.Attempt, row.FalseStarts = late.Attempt, late.FalseStarts
-	row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Nodes, status))
-	row.Run = status
-	c.finish(row, state, status.Ended, reason)
-	c.archive(j)
 }
 
 // serveDrain gives a machine that is said to be dead a moment, since one that has only

@@ -153,7 +153,7 @@ func TestAForetoldExitStandsIfItsAgentComesBackOnAnOldDisk(t *testing.T) {
 	}
 }
 
-func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
+func TestALossSaysWhetherItRestsOnSilenceAndWhetherTheScriptExitedWithZero(t *testing.T) {
 	for name, c := range map[string]struct {
 		exit time.Duration
 		then func(*world)
@@ -161,7 +161,7 @@ func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
 	}{
 		"nothing more is heard":        {3 * time.Second, func(*world) {}, true},
 		"the leader changes":           {3 * time.Second, func(w *world) { w.failOver(); w.connect(w.hosts[0]) }, true},
-		"the script was still running": {10 * time.Minute, func(*world) {}, false},
+		"the script was still running": {10 * time.Minute, func(*world) {}, true},
 		"the machine has restarted":    {3 * time.Second, func(w *world) { w.restart(w.hosts[1]); w.connect(w.hosts[1]) }, false},
 		"the machine is replaced after its fence, and the leader changes": {3 * time.Second, func(w *world) {
 			w.pass(13 * time.Minute)
@@ -182,7 +182,7 @@ func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
 			if w.pass(time.Second); w.status(job1).Fence != 0 {
 				w.Errorf("it is still fenced: %v", w.status(job1))
 			}
-		}, true},
+		}, false},
 		"it is declared dead, and the leader changes": {3 * time.Second, func(w *world) {
 			w.do(func(f *Fleet) { _ = f.DeclareDead([]int32{1}) })
 			w.failOver()
@@ -200,7 +200,7 @@ func TestALossThatRestsOnSilenceAloneSaysWhatElseMayHaveHappened(t *testing.T) {
 			c.then(w)
 			w.pass(10 * time.Second)
 			w.wantEnded(job1, nodeFailure)
-			if got := w.status(job1); (got.IfAlive.GetOutcome() == completed) != c.want {
+			if got := w.status(job1); got.ExitedWithZero != (c.exit < time.Minute) || (got.Basis == wire.Basis_BASIS_SILENCE) != c.want {
 				t.Errorf("it is %v", got)
 			}
 		})
@@ -218,7 +218,7 @@ func TestAScriptThatExitsAfterItsMachinesWereGivenUpMayHaveCompleted(t *testing.
 	w.pass(5 * time.Minute)
 	w.connect(w.hosts[0])
 	w.pass(10 * time.Second)
-	if got := w.status(job1); got.IfAlive.GetOutcome() != completed {
+	if got := w.status(job1); !got.ExitedWithZero {
 		t.Errorf("it is %v", got)
 	}
 }

@@ -24,26 +24,6 @@ func TestNoNodeIsReusedWhileItsScriptMayLiveOnASilentMachine(t *testing.T) {
 	knownbug.Expect(t, "a stopped job's script outlives its other nodes on a silent machine", wrong)
 }
 
-func TestAJobIsKnownNotToHaveRunIfItsMachineDiesJustBeforeItsOrderArrives(t *testing.T) {
-	w := newWorld(t, newCluster(1, 1, 1))
-	w.do(func(f *Fleet) {
-		if _, err := f.LaunchWarily(job1, oneHour, []int32{1}); err != nil {
-			t.Fatal(err)
-		}
-	})
-	w.pass(2500 * time.Microsecond) // The agent has answered.
-	w.cut(w.hosts[0])
-	w.pass(3 * time.Minute)
-	if len(w.starts()) > 0 || w.status(job1).Ended == 0 {
-		t.Fatalf("it is %v, with starts %v", w.status(job1), w.starts())
-	}
-	var wrong error
-	if jobspec.MayHaveRun(w.status(job1)) {
-		wrong = errors.New("it counts as having run")
-	}
-	knownbug.Expect(t, "a start that is lost with its machine counts as a run", wrong)
-}
-
 // An agent tells of a watchdog's stall only once that has lasted 3 s.
 func TestKnownAnAgentsLastWordVouchesForAWatchdogThatHasJustStalled(t *testing.T) {
 	w := newWorld(t, newCluster(1, 1, 1))

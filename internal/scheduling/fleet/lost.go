@@ -50,6 +50,7 @@ func (f *Fleet) noteVanished(s *share, end *wire.End) {
 		// Simulated nodes die with every restart of their agent.
 		end.CostsTry = end.CostsTry && (r.row.Scripted || s.row.GivenUp != 0)
 		addLoss(r.row.Losses, end)
+		r.row.Traceless = r.row.Traceless || s.runsScript() && !s.row.Dead
 	}
 	f.save(r)
 }
@@ -86,7 +87,7 @@ func (f *Fleet) writeOff(s *share) {
 
 // presume sums up the run's lost shares afresh, and judges it by them.
 func (f *Fleet) presume(r *Run) {
-	r.presumed, r.hoped = &rows.FleetLosses{}, &rows.FleetLosses{}
+	r.presumed = &rows.FleetLosses{}
 	for _, s := range r.lost {
 		r.presumeOf(s)
 	}
@@ -97,18 +98,7 @@ func (r *Run) presumeOf(s *share) {
 	r.presumed.Unstarted = r.presumed.Unstarted || !s.started
 	if s.row.Presumed != nil {
 		addLoss(r.presumed, s.row.Presumed)
-		addLoss(r.hoped, s.atBest())
 	}
-}
-
-// atBest returns the presumed end of a lost share, as late as its machine's silence allows.
-func (s *share) atBest() *wire.End {
-	if s.row.Dead {
-		return s.row.Presumed
-	}
-	// Nothing has told it of the give-up, so it may have lasted until its fence, which is sooner than this.
-	at := max(s.row.Presumed.At, s.row.GivenUp+int64(time.Hour))
-	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: at}
 }
 
 func (f *Fleet) enrolLost(s *share) {
@@ -198,11 +188,6 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 			continue
 		case s.leftBehind() && (s.row.Fence != 0 || s.run.inDoubt()):
 			continue // Its agent knows nothing of it, so whether it lasted stays in doubt.
-		case s.row.Window.GetMachine() == anyMachine && s.run.inDoubt():
-			// A restore has stopped it, and taken any record of whether it had lasted.
-			f.liftFence(s)
-			f.reviewSoon(s.run)
-			continue
 		case s.neverOrdered():
 			f.noteUnstarted(s, f.tooLate(), false)
 		default:
@@ -215,9 +200,10 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 
 // inDoubt reports whether a lost run's job may have completed, if its silent machines lasted.
 func (r *Run) inDoubt() bool {
-	other := r.Status.IfAlive
-	return other != nil && (!jobspec.Lost(other.Outcome) || r.servesHetjob())
+	return r.Status.Basis == wire.Basis_BASIS_SILENCE && (r.Status.ExitedWithZero || r.servesHetjob())
 }
+
+func (s *share) runsScript() bool { return s.run.row.Scripted && s.row.Lead && !s.run.servesHetjob() }
 
 // hearLost takes an agent's account of a lost share.
 func (f *Fleet) hearLost(s *share, state *wire.ShareState) {

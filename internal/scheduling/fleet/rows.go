@@ -73,7 +73,7 @@ func (f *Fleet) loadRun(row *rows.FleetRun) error {
 		ID: RunID{row.Job, row.Attempt, row.Piece}, Take: make([]int32, len(f.taken)),
 		Ready: row.Going, Going: row.Going, Status: row.Status,
 		row: row, inherited: true, lease: row.LeaseBound, wanted: min(row.LeaseBound, int64(core.LeaseStep)),
-		lastStart: core.Time(row.LastStart), lastEnd: core.Time(row.LastEnd), presumed: &rows.FleetLosses{}, hoped: &rows.FleetLosses{},
+		lastStart: core.Time(row.LastStart), lastEnd: core.Time(row.LastEnd), presumed: &rows.FleetLosses{},
 	}
 	f.runs[r.ID] = r
 	if r.Status.Ended != 0 {

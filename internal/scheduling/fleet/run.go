@@ -44,9 +44,8 @@ type Run struct {
 	kept    []*share // those that have ended before the script
 	lost    []*share // those that were given up on, and are not among shares
 	lead    *share   // the one with the first node, or nil once it has ended
-	// presumed sums up the lost shares, and hoped does so as if their machines had only been cut off.
+	// presumed sums up the lost shares.
 	presumed  *rows.FleetLosses
-	hoped     *rows.FleetLosses
 	inherited bool  // from an earlier leader
 	lease     int64 // the longest that any agent may have been sent
 	wanted    int64 // the lease that this leader gives
@@ -233,8 +232,8 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	}
 	r := &Run{
 		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece}, script: task.Script,
-		presumed: &rows.FleetLosses{}, hoped: &rows.FleetLosses{},
-		row: &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}},
+		presumed: &rows.FleetLosses{},
+		row:      &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}},
 	}
 	if !f.env.Faultless() {
 		r.row.FirstFence, r.row.Fence = int64(f.nodeTimeout+firstMargin), int64(f.fence())

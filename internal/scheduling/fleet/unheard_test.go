@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestAPieceSaysWhetherItsStartIsOnlyUnheard(t *testing.T) {
+func TestAnExitWithZeroIsToldThoughAnotherNodesStartIsUnheard(t *testing.T) {
 	for name, ordered := range map[string]bool{"the silent node started": true, "it never had its go": false} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, newCluster(2, 1, 1))
@@ -22,12 +22,12 @@ func TestAPieceSaysWhetherItsStartIsOnlyUnheard(t *testing.T) {
 			w.at(start.Add(time.Second), func() { w.do(func(f *Fleet) { f.Disconnected(silent.number) }) })
 			w.at(start.Add(2*time.Second), func() { actors[0].exit(0) })
 			w.pass(3 * time.Minute)
-			if got := w.status(job1); !got.StartUnheard || got.IfAlive.GetOutcome() != completed {
+			if got := w.status(job1); !got.ExitedWithZero {
 				t.Errorf("before any word, it is %v", got)
 			}
 			w.connect(silent)
 			w.pass(10 * time.Second)
-			if got := w.status(job1); got.StartUnheard || (got.Outcome == completed) != ordered {
+			if got := w.status(job1); got.ExitedWithZero == ordered || (got.Outcome == completed) != ordered {
 				t.Errorf("it is %v", got)
 			}
 		})

@@ -100,7 +100,8 @@ func (r *Run) expiry() *wire.End {
 func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	row, wasLost := r.row, jobspec.Lost(status.Outcome)
 	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
-	status.Detail, status.CostsTry, status.IfAlive = cause.Detail, cause.CostsTry, r.ifAlive(cause)
+	status.Detail, status.CostsTry, status.Basis = cause.Detail, cause.CostsTry, r.basis(cause)
+	status.ExitedWithZero = jobspec.Lost(cause.Outcome) && row.Scripted && row.Own.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
 	if !row.Scripted {
 		status.ExitCode = row.Own.GetExitCode()
 	}
@@ -113,7 +114,6 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	if whole := !row.Losses.Unstarted && !r.presumed.Unstarted; status.Started == 0 && r.unstarted == 0 && (whole || worked) {
 		status.Started = int64(r.lastStart)
 	}
-	status.StartUnheard = status.IfAlive != nil && status.Started == 0 && r.unstarted == 0 && r.presumed.Unstarted && !row.Losses.Unstarted
 	if status.Started == 0 && row.Stop.Ordered && row.Stop.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && cause.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
 		// A piece that never had its joint start is not held against its owner.
 		status.Outcome, status.CostsTry = r.killedAs(), false
@@ -126,15 +126,13 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	}
 }
 
-// ifAlive returns what would take the place of a loss if the silent machines had only been cut off, or nil.
-func (r *Run) ifAlive(cause *wire.End) *wire.End {
-	if !r.row.Scripted || !jobspec.Lost(cause.Outcome) || len(r.lost) == 0 {
-		return nil
+// basis says whether a cause is a loss that some machine's word could yet have changed.
+func (r *Run) basis(cause *wire.End) wire.Basis {
+	unheard := func(s *share) bool { return s.row.Presumed != nil && !s.row.Dead }
+	if jobspec.Lost(cause.Outcome) && (r.row.Traceless || slices.ContainsFunc(r.lost, unheard)) {
+		return wire.Basis_BASIS_SILENCE
 	}
-	if other := r.cause(r.hoped); !proto.Equal(other, cause) {
-		return other
-	}
-	return nil
+	return wire.Basis_BASIS_UNSPECIFIED
 }
 
 // ifStarted returns what an outcome becomes once some share may have run.

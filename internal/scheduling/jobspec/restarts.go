@@ -44,12 +44,6 @@ func Began(run *wire.RunStatus) bool {
 	return run.GetStarted() != 0 || run.GetScriptEnded() != 0 || run.GetOutput() != ""
 }
 
-// CompletedInDoubt is why a job is held if an attempt has completed, and a later one may have undone its work.
-const CompletedInDoubt = "an attempt did complete, but it is not known whether a later one began and undid its work"
-
-// ExitedInDoubt is why a job is held if it has completed, unless a machine that is not heard from had failed.
-const ExitedInDoubt = "it exited with 0, but a node had fallen silent, and it is not known whether that had failed"
-
 // RunsScript is false of a task whose nodes are only occupied, or stand by for a script's commands.
 func RunsScript(task *wire.Task) bool {
 	script := task.GetScript()

@@ -88,10 +88,14 @@ func (a *array) seat(t *rows.Ticket) {
 	}
 }
 
-// reseat seats a task afresh. One that has begun stays inside.
+// reseat seats a task afresh. One that may be running stays inside.
 func (l *Lobby) reseat(a *array, id uint64, job Job) {
 	t := revised(job.Ticket)
-	if !job.Begun {
+	switch {
+	case job.Begun:
+	case job.Fenced && seated(t) && t.Hold != 0:
+		t.Outside = heldInSeat
+	default:
 		if seated(t) {
 			a.inside--
 		}

@@ -5,7 +5,7 @@
 // The invariants:
 //  1. A job competes for nodes only while its ticket is [Open].
 //  2. A task is inside from when its array lets it in until it has ended for good, or
-//     is held with no attempt begun. No more tasks are inside than the throttle.
+//     is held with no attempt that may be running. No more tasks are inside than the throttle.
 //  3. A job depends only on jobs that existed before it, so there are no cycles.
 //  4. Tickets and arrays are saved. Who waits for whom is rebuilt from them by each
 //     leader, and told again in each session.
@@ -60,6 +60,8 @@ type Host interface {
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
+	// Settle ends one that is held because nobody knows how it ended.
+	Settle(id uint64, state tuttiv1.State, reason string)
 	// Tell sends news to a neighbour, if there is a session. A child's only
 	// neighbour is the parent.
 	Tell(group int, news *wire.JobNews)
@@ -78,8 +80,6 @@ type Job struct {
 	Begun bool
 	// Due is the earliest that it can start, once it has begun. Started is set when it is known to have.
 	Due core.Time
-	// NoRequeue is as in its spec.
-	NoRequeue bool
 	// Fenced is set while a lost attempt may still be running.
 	Fenced bool
 	// Deaf is set if it began in format 3 or earlier, whose watchdogs deliver no signal.

@@ -60,6 +60,6 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 func revised(t *rows.Ticket) *rows.Ticket {
 	return &rows.Ticket{
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
-		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(),
+		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(),
 	}
 }

@@ -34,7 +34,8 @@ func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
 		return err
 	}
 	change := &rows.Change{By: call.User, Admin: call.Admin, Hold: holdOf(request, call.User == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
-	if err := cmp.Or(l.checkLimit(request, ids), l.checkHold(change, request.Id, ids)); err != nil {
+	change.Settle, change.FreeTurn = request.Settle, request.FreeTurn
+	if err := cmp.Or(l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids)); err != nil {
 		return err
 	}
 	if a := l.arrays[request.Id]; a != nil {
@@ -69,6 +70,7 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	if c.Hold != nil && was != *c.Hold && (was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || c.Admin) {
 		l.setHold(id, *c.Hold, c.By)
 	}
+	l.takeWord(id, c)
 	if c.Limit != nil && !job.Placed && job.Limit != *c.Limit {
 		l.host.Note(id, fmt.Sprintf("limit set to %s by %s", units.FormatDuration(core.DurationOf(*c.Limit)), c.By))
 		l.host.SetLimit(id, *c.Limit)

@@ -71,8 +71,8 @@ func (p *Parent) lapsed(w *workflow) string {
 
 // failBooking ends one that has lapsed. If it was released from a doubt, it keeps the record of its run.
 func (p *Parent) failBooking(w *workflow, why string) {
-	if losses := p.losses[w.id]; p.doubtAbout(w) != "" {
-		p.finishAs(w, losses[len(losses)-1])
+	if loss := p.lossOf(w.id, w.row.Ticket.GetDoubted()); loss != nil {
+		p.finishAs(w, loss, tuttiv1.State_STATE_FAILED, p.attemptOf(w, loss).Loss+jobspec.NotRequeued, 0)
 	} else {
 		p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
 	}
@@ -81,9 +81,9 @@ func (p *Parent) failBooking(w *workflow, why string) {
 // bookedInDoubt reports whether w is a booking that ran, and may have completed. Nothing else holds one.
 func (w *workflow) bookedInDoubt() bool { return w.spec.Book && !w.eligible() }
 
-// mayChangeBooking refuses all but the release of one that is in doubt.
+// mayChangeBooking refuses all but releasing or settling one that is in doubt.
 func (w *workflow) mayChangeBooking(request *tuttiv1.UpdateRequest) error {
-	if w.bookedInDoubt() && request.Held != nil && !*request.Held && request.Priority == nil && request.Limit == nil {
+	if w.bookedInDoubt() && (request.Settle != 0 || request.Held != nil && !*request.Held) && request.Priority == nil && request.Limit == nil {
 		return nil
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition, "job %d is a booking, which cannot be changed or held: cancel it, and book again", w.id)

@@ -218,7 +218,7 @@ func TestAWorkflowThatIsKnownToHaveCompletedWaitsForWordOfAStartThatWasGivenUp(t
 	}{
 		"it never began": {second(over(b, wire.Outcome_OUTCOME_NOT_STARTED, 244)), tuttiv1.State_STATE_COMPLETED, false},
 		"nobody knows":   {unconfirmed(""), tuttiv1.State_STATE_WAITING, true},
-		"it began":       {second(stopped(b, killedAlone, 260, 0)), tuttiv1.State_STATE_WAITING, false},
+		"it began":       {second(stopped(b, killedAlone, 260, 0)), tuttiv1.State_STATE_WAITING, true},
 	} {
 		for _, early := range []bool{true, false} {
 			t.Run(fmt.Sprint(name, ", word is early: ", early), func(t *testing.T) {
@@ -261,7 +261,9 @@ func TestACompletionThatIsHeardDuringAFalseStartStands(t *testing.T) {
 		r.failOver()
 		r.open(a, second(over(a, outcomes[0], 241)))
 		r.open(b, second(over(b, outcomes[1], 241)))
-		if r.wantState(want, ""); len(r.losses) > 0 {
+		if want == tuttiv1.State_STATE_WAITING {
+			r.wantState(want, "an attempt did complete")
+		} else if r.wantState(want, ""); len(r.losses) > 0 {
 			t.Errorf("losses %v are left", r.losses)
 		}
 	}
@@ -466,95 +468,8 @@ func TestAHetjobWhoseScriptIsStoppedInAnOutageIsNotChargedForStandingBy(t *testi
 // doubtful builds the report on a piece whose script exited with 0 after another of its machines had fallen silent.
 func doubtful() *wire.Report {
 	report := unheardOf(a, 101)
-	report.Pieces[0].IfAlive = &wire.End{Outcome: completed, At: at(103)}
+	report.Pieces[0].ExitedWithZero = true
 	return report
-}
-
-func TestAWorkflowThatExitsWithZeroBesideAMachineThatIsDeadForGoodRunsAgain(t *testing.T) {
-	r := scriptsGoing(t, false)
-	r.until(230)
-	r.report(a, doubtful())
-	r.report(b, stopped(b, completed, 102, 0))
-	r.until(1000)
-	var wrong error
-	if summary := r.job().Summary; jobspec.Held(summary.Cause) {
-		wrong = fmt.Errorf("after 15 minutes, %s", summary.Reason)
-	}
-	knownbug.Expect(t, "a job that exits with 0 beside a dead machine", wrong)
-}
-
-func TestAWorkflowThatHasCompletedUnlessASilentMachineFailedWaitsForWordOfThat(t *testing.T) {
-	for name, c := range map[string]struct {
-		partner, then *wire.Report
-		held          bool
-		state         tuttiv1.State
-	}{
-		"it had lasted":           {stopped(b, completed, 102, 0), stopped(a, completed, 103, 0), true, tuttiv1.State_STATE_COMPLETED},
-		"it had failed":           {stopped(b, completed, 102, 0), stopped(a, nodeFailure, 101, 0), true, tuttiv1.State_STATE_WAITING},
-		"its partner was stopped": {released(stopped(b, killedAlone, 225, 0)), doubtful(), false, tuttiv1.State_STATE_WAITING},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := scriptsGoing(t, false)
-			held := func() bool { return r.job().Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES }
-			r.until(230)
-			r.report(a, doubtful())
-			r.report(b, c.partner)
-			r.failOver()
-			r.open(a, doubtful())
-			if r.open(b); held() != c.held {
-				t.Fatalf("before any word, it is %v", r.job().Summary)
-			}
-			r.report(a, c.then)
-			if r.wantState(c.state, ""); held() {
-				t.Errorf("it is %v", r.job().Summary)
-			}
-		})
-	}
-}
-
-func TestAStartThatIsNotKnownIsADoubtAndOneKnownToBePartialIsNot(t *testing.T) {
-	unstarted := func(report *wire.Report, mayHave bool) *wire.Report {
-		report.Pieces[0].Started, report.Pieces[0].StartUnheard = 0, mayHave
-		return report
-	}
-	for name, c := range map[string]struct {
-		then  *wire.Report
-		state tuttiv1.State
-	}{
-		"it had started and lasted":  {stopped(a, completed, 103, 0), tuttiv1.State_STATE_COMPLETED},
-		"it never started":           {unstarted(stopped(a, nodeFailure, 100, 0), false), tuttiv1.State_STATE_WAITING},
-		"one of two had not started": {unstarted(doubtful(), false), tuttiv1.State_STATE_WAITING},
-	} {
-		t.Run(name, func(t *testing.T) {
-			r := scriptsGoing(t, false)
-			r.until(230)
-			r.report(a, unstarted(doubtful(), true))
-			r.report(b, stopped(b, completed, 102, 0))
-			if summary := r.job().Summary; !jobspec.Held(summary.Cause) {
-				t.Fatalf("before any word, it is %v", summary)
-			}
-			r.report(a, c.then)
-			if r.wantState(c.state, ""); jobspec.Held(r.job().Summary.Cause) {
-				t.Errorf("it is %v", r.job().Summary)
-			}
-		})
-	}
-}
-
-func TestADoubtThatEndsAsALossKeepsItsTry(t *testing.T) {
-	r := scriptsGoing(t, false)
-	lost := doubtful()
-	lost.Pieces[0].CostsTry = true
-	r.until(230)
-	r.report(a, lost)
-	r.report(b, stopped(b, completed, 102, 0))
-	r.failOver()
-	r.open(a, lost)
-	r.open(b)
-	r.report(a, stopped(a, nodeFailure, 101, 0))
-	if ticket := r.live[first].row.Ticket; ticket.Tries != 1 || ticket.Hold != 0 {
-		t.Errorf("its ticket is %v", ticket)
-	}
 }
 
 func TestADoubtOutlastsAClusterThatHasForgottenTheAttempt(t *testing.T) {
@@ -570,29 +485,5 @@ func TestADoubtOutlastsAClusterThatHasForgottenTheAttempt(t *testing.T) {
 		if summary := r.job().Summary; summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 			t.Errorf("with %q unheard on its other cluster, it is %v", partnerUnheard, summary)
 		}
-	}
-}
-
-func TestAWorkflowWithNoRequeueThatMayHaveCompletedWaitsForWordOfThat(t *testing.T) {
-	for state, word := range map[tuttiv1.State]*wire.Report{
-		tuttiv1.State_STATE_COMPLETED: stopped(a, completed, 103, 0), tuttiv1.State_STATE_FAILED: stopped(a, nodeFailure, 101, 0),
-	} {
-		r, s := newRig(t), spec("a", "b")
-		s.NoRequeue = true
-		for _, piece := range s.Pieces {
-			piece.Script = &tuttiv1.Script{Text: "true"}
-		}
-		r.decided(s)
-		r.until(98)
-		r.report(a, ready(a))
-		r.report(b, ready(b))
-		r.until(230)
-		r.report(a, doubtful())
-		r.report(b, stopped(b, completed, 102, 0))
-		if summary := r.job().Summary; summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
-			t.Fatalf("before any word, it is %v", summary)
-		}
-		r.report(a, word)
-		r.wantState(state, "")
 	}
 }

@@ -90,12 +90,12 @@ func (p *Parent) stepStopping(w *workflow) {
 	switch v, bad := p.judge(w); {
 	case !bad:
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
-	case v.lost() && w.spec.NoRequeue && p.mayHaveRun(w) && !p.exitedInDoubt(w):
-		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
-	case v.lost():
-		p.requeue(w, v)
-	default:
+	case !v.lost():
 		p.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
+	case jobspec.Decide(w.spec.NoRequeue, p.attemptOf(w, p.asLoss(w))).Fate == jobspec.Fails:
+		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
+	default:
+		p.requeue(w, v)
 	}
 }
 
@@ -109,16 +109,7 @@ func (p *Parent) mayHaveRun(w *workflow) bool {
 }
 
 func (p *Parent) anyMayHaveRun(w *workflow, runs []*wire.RunStatus) bool {
-	var scripts []*wire.RunStatus
-	for piece, run := range runs {
-		if jobspec.RunsScript(p.task(w, piece)) {
-			scripts = append(scripts, run)
-		}
-	}
-	if scripts != nil {
-		runs = scripts
-	}
-	return slices.ContainsFunc(runs, jobspec.MayHaveRun)
+	return slices.ContainsFunc(p.workOf(w, runs), jobspec.MayHaveRun)
 }
 
 // releaseParts ends what is left of an attempt, once for each session, and again when a hetjob's script has gone.

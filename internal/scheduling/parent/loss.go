@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -16,9 +17,7 @@ import (
 // An attempt can end without word from some of its nodes. If it is requeued, it is kept as a
 // loss until they are heard from, and its children go on reporting it. The invariants:
 //  1. No round begins while a loss has a fence. So only the latest loss can have one.
-//  2. One that turns out not to have been lost ends its workflow, unless a later attempt may have undone its work.
-//     If it completed, and it is not known whether any of those began, the workflow is held. So it is if it
-//     completed unless a silent machine had failed.
+//  2. A loss outlasts that word for as long as it may decide its workflow's fate.
 //  3. A loss's runs are counted in its workflow's use exactly as they are saved.
 
 func lossKey(loss *rows.ParentLoss) core.Key {
@@ -35,81 +34,55 @@ func (p *Parent) loadLoss(value []byte) error {
 func unheard(run *wire.RunStatus) bool { return run.GetUnheard() != "" }
 func fenced(run *wire.RunStatus) bool  { return run.GetFence() != 0 }
 
-// noteLoss keeps the current attempt, which has ended, if word of it may yet come.
-func (p *Parent) noteLoss(w *workflow) {
-	p.supersede(w.id, w.row.Attempt, w.runs())
-	if !w.anyRun(unheard) {
-		return
-	}
+// asLoss returns the current attempt, which has ended.
+func (p *Parent) asLoss(w *workflow) *rows.ParentLoss {
 	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt, Chosen: w.row.Chosen, FalseStarts: new(w.row.FalseStarts)}
 	for piece, run := range w.runs() {
-		if run == nil {
-			run = &wire.RunStatus{}
-		}
-		loss.Runs, loss.Groups = append(loss.Runs, run), append(loss.Groups, int32(p.site.Cluster(w.spec.Pieces[piece].Cluster).Group))
+		loss.Runs = append(loss.Runs, cmp.Or(run, &wire.RunStatus{}))
+		loss.Groups = append(loss.Groups, int32(p.site.Cluster(w.spec.Pieces[piece].Cluster).Group))
 	}
-	p.losses[w.id] = append(p.losses[w.id], loss)
-	p.env.Put(lossKey(loss), loss)
+	return loss
 }
 
-// supersede marks the losses before an attempt, if that may have undone their work: it had its joint
-// start, or a script of it began and did not complete. While its end is not known, its fence holds them back.
-// While even its beginning is not, they are in doubt.
-func (p *Parent) supersede(job uint64, attempt uint32, runs []*wire.RunStatus) {
-	w, spoilt := p.live[job], !slices.ContainsFunc(runs, notStarted)
-	doubtful := false
-	for piece, run := range runs {
-		if w != nil && jobspec.RunsScript(p.task(w, piece)) && jobspec.MayHaveRun(run) && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
-			spoilt, doubtful = spoilt || jobspec.Began(run) && !fenced(run), doubtful || !jobspec.Began(run)
-		}
-	}
-	for _, loss := range p.losses[job] {
-		if loss.Attempt >= attempt || loss.Superseded {
-			continue
-		}
-		loss.Superseded, loss.Doubts = spoilt, slices.DeleteFunc(loss.Doubts, func(other uint32) bool { return other == attempt })
-		if doubtful {
-			loss.Doubts = append(loss.Doubts, attempt)
-		}
+// noteLoss keeps the current attempt, which has ended, if it is still needed.
+func (p *Parent) noteLoss(w *workflow) {
+	p.noteFollower(w, w.row.Attempt, w.runs())
+	if loss := p.asLoss(w); p.needs(loss) {
+		p.losses[w.id] = append(p.losses[w.id], loss)
 		p.env.Put(lossKey(loss), loss)
 	}
 }
 
-// doubtAbout says why it is as wrong to finish a workflow, which may be nil, as to run it again, or returns "".
-func (p *Parent) doubtAbout(w *workflow) string {
-	if w == nil {
-		return ""
+// needs reports whether word of a loss may yet come, or it may decide its workflow's fate.
+func (p *Parent) needs(loss *rows.ParentLoss) bool {
+	w := p.live[loss.Job]
+	return slices.ContainsFunc(loss.Runs, unheard) || w != nil && jobspec.Matters(w.spec.NoRequeue, p.attemptOf(w, loss))
+}
+
+// lossOf returns one of a workflow's attempts, or nil if it is not kept.
+func (p *Parent) lossOf(job uint64, attempt uint32) *rows.ParentLoss {
+	if i := slices.IndexFunc(p.losses[job], func(loss *rows.ParentLoss) bool { return loss.Attempt == attempt }); i >= 0 {
+		return p.losses[job][i]
 	}
+	return nil
+}
+
+// noteFollower tells the losses before an attempt whether that may have undone their work: it had its
+// joint start, or a script of it may have begun and did not complete.
+func (p *Parent) noteFollower(w *workflow, attempt uint32, runs []*wire.RunStatus) {
+	follows := !slices.ContainsFunc(runs, notStarted) || slices.ContainsFunc(p.scriptsOf(w, runs), func(run *wire.RunStatus) bool {
+		return jobspec.MayHaveRun(run) && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED
+	})
 	for _, loss := range p.losses[w.id] {
-		switch _, bad := p.judgeLoss(w, loss); {
-		case loss.Superseded:
-		case !bad && len(loss.Doubts) > 0:
-			return jobspec.CompletedInDoubt
-		case bad && p.completedIfAlive(w, loss):
-			return jobspec.ExitedInDoubt
+		if loss.Attempt >= attempt || follows == slices.Contains(loss.Followers, attempt) {
+			continue
 		}
-	}
-	return ""
-}
-
-// exitedInDoubt reports whether an attempt that has just been lost is one for which its workflow will be held.
-func (p *Parent) exitedInDoubt(w *workflow) bool {
-	return w.anyRun(unheard) && !slices.Contains(w.runs(), nil) && p.completedIfAlive(w, &rows.ParentLoss{Runs: w.runs()})
-}
-
-// completedIfAlive reports whether a loss may have had its joint start, and has completed if its silent machines were only cut off.
-func (p *Parent) completedIfAlive(w *workflow, loss *rows.ParentLoss) bool {
-	hoped := proto.CloneOf(loss)
-	for _, run := range hoped.Runs {
-		if end := run.IfAlive; end != nil {
-			run.Outcome, run.Stopped, run.Released = end.Outcome, end.At, end.Ordered
-			if run.StartUnheard {
-				run.Started = end.At // It matters only that it has one.
-			}
+		loss.Followers = slices.DeleteFunc(loss.Followers, func(other uint32) bool { return other == attempt })
+		if follows {
+			loss.Followers = append(loss.Followers, attempt)
 		}
+		p.env.Put(lossKey(loss), loss)
 	}
-	_, bad := p.judgeLoss(w, hoped)
-	return !bad && !slices.ContainsFunc(hoped.Runs, notStarted)
 }
 
 // fencedLoss returns the loss that may still be running, or nil.
@@ -161,12 +134,11 @@ func (p *Parent) followFence(w *workflow) {
 
 // correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss. It returns the time after which they do not count, or zero.
 func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) (until core.Time) {
-	i := slices.IndexFunc(p.losses[job], func(loss *rows.ParentLoss) bool { return loss.Attempt == attempt })
-	if i < 0 || int(p.losses[job][i].Groups[pieces[0].Piece]) != l.cluster.Group {
+	loss, w := p.lossOf(job, attempt), p.live[job]
+	if loss == nil || int(loss.Groups[pieces[0].Piece]) != l.cluster.Group {
 		return 0
 	}
-	loss, w := p.losses[job][i], p.live[job]
-	wasFenced, doubted := loss == p.fencedLoss(job), p.doubtAbout(w)
+	wasFenced := loss == p.fencedLoss(job)
 	counted := w != nil && loss.FalseStarts != nil && p.anyMayHaveRun(w, loss.Runs)
 	for _, run := range pieces {
 		p.chargeMore(loss, run)
@@ -177,19 +149,16 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 	if counted && !p.anyMayHaveRun(w, loss.Runs) {
 		p.noteFalseStart(w, loss)
 	}
-	p.supersede(job, attempt, loss.Runs)
-	p.dropHeardLosses(job)
-	if w == nil || !w.begun() && p.finishLate(w) {
-		return until
+	if w != nil {
+		p.noteFollower(w, attempt, loss.Runs)
+		if !w.begun() {
+			p.followVerdict(w)
+		}
 	}
-	if wasFenced {
+	p.dropHeardLosses(job)
+	if wasFenced && p.live[job] != nil {
 		p.followFence(w)
 		p.lobby.Unfenced(job)
-	}
-	// Word of a silent machine settles what else may have happened. A cluster that has only forgotten it, as in a restore, does not.
-	forgotten := slices.ContainsFunc(loss.Runs, func(run *wire.RunStatus) bool { return run.IfAlive != nil && !unheard(run) })
-	if !w.begun() && (!forgotten || doubted != jobspec.ExitedInDoubt) && p.lobby.FollowDoubt(job, doubted, p.doubtAbout(w)) {
-		p.finishAs(w, loss)
 	}
 	return until
 }
@@ -203,18 +172,6 @@ func (p *Parent) dropLoss(loss *rows.ParentLoss) {
 	}
 }
 
-// judgeLoss is judge for an attempt that was put down as lost.
-func (p *Parent) judgeLoss(w *workflow, loss *rows.ParentLoss) (v verdict, bad bool) {
-	verdicts := make([]verdict, len(loss.Runs))
-	for piece, run := range loss.Runs {
-		verdicts[piece] = verdictOn(piece, run, true)
-		if toldAmiss(run, p.groupsOf(w, loss.Runs)) {
-			return verdict{piece: piece, run: run, outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, true
-		}
-	}
-	return p.blame(w, loss.Runs, verdicts, nil)
-}
-
 // noteFalseStart takes a loss that has turned out never to have run. Once the next attempt's
 // tasks have been given the count of restarts, it is put right only for the one after.
 func (p *Parent) noteFalseStart(w *workflow, loss *rows.ParentLoss) {
@@ -226,64 +183,13 @@ func (p *Parent) noteFalseStart(w *workflow, loss *rows.ParentLoss) {
 	p.save(w)
 }
 
-// standsFor reports whether a loss came to its own end after all, and its work is still there.
-func (p *Parent) standsFor(w *workflow, loss *rows.ParentLoss) bool {
-	v, bad := p.judgeLoss(w, loss)
-	return !loss.Superseded && (!bad || !v.lost())
-}
-
-// finishLate finishes a workflow whose current attempt has not begun, if a loss stands for it,
-// and no later one may still be running, or is in doubt.
-func (p *Parent) finishLate(w *workflow) (finished bool) {
-	for _, loss := range p.losses[w.id] {
-		if fenced := p.fencedLoss(w.id); (fenced == nil || fenced == loss) && len(loss.Doubts) == 0 && p.standsFor(w, loss) {
-			p.finishAs(w, loss)
-			return true
-		}
-	}
-	p.dropHeardLosses(w.id)
-	return false
-}
-
 // dropHeardLosses drops those of which no more word can come, unless one may yet end its workflow.
 func (p *Parent) dropHeardLosses(job uint64) {
 	for _, loss := range slices.Clone(p.losses[job]) {
-		if w := p.live[job]; !slices.ContainsFunc(loss.Runs, unheard) && (w == nil || !p.standsFor(w, loss)) {
+		if !p.needs(loss) {
 			p.dropLoss(loss)
 		}
 	}
-}
-
-// finishAs finishes a workflow that has not started again, as a loss turned out to have ended. One that is still lost fails it.
-func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss) {
-	if w.decided() {
-		p.giveUp(w, "an earlier attempt had come to its end")
-	}
-	if w.menu != nil {
-		p.dropRound(w)
-		p.take(w, loss.Chosen)
-	}
-	ended := p.endWithScript(w, loss.Runs, p.endOf(loss.Runs))
-	switch v, bad := p.judgeLoss(w, loss); {
-	case !bad:
-		p.finishAt(w, ended, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
-	case v.lost():
-		p.finishAt(w, ended, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
-	default:
-		p.finishAt(w, ended, v.state(), w.describe(v)+"; "+jobspec.HeardLate, v.run.GetExitCode())
-	}
-	job := p.stored(w.id)
-	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
-	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil
-	for piece, run := range loss.Runs {
-		shown := jobspec.PieceRun(w.spec.Pieces[piece].Nodes, run)
-		addUse(job, piece, w.spec.Pieces[piece].Cluster, -shown.GetNodeSeconds())
-		job.Runs = append(job.Runs, shown)
-		if piece == 0 || shown.Started < job.Summary.Start {
-			job.Summary.Start = shown.Started
-		}
-	}
-	archive.Put(p.env, w.id, job)
 }
 
 // chargeMore adds to a workflow's earlier attempts what a correction adds to one of their pieces.

@@ -29,27 +29,12 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 	p.noteLoss(w)
 	p.lobby.Ran(w.row.Ticket, w.forLobby().Started)
 	p.restart(w, why)
-	if p.finishLate(w) {
-		return
-	}
 	if p.fencedLoss(w.id) != nil {
 		p.followFence(w)
 	}
 	p.lobby.Requeued(w.id)
-	doubt := p.doubtAbout(w)
-	if mayHaveCompleted(runs) {
-		doubt = why
-	} else if piece >= 0 && doubt != jobspec.CompletedInDoubt {
+	if p.followVerdict(w) == jobspec.RunsAgain && piece >= 0 {
 		p.lobby.LostTry(w.id, why, jobspec.RanFor(runs[piece]))
 	}
-	if doubt != "" {
-		p.lobby.Untold(w.id, doubt)
-	}
-}
-
-// mayHaveCompleted reports whether no piece of an attempt is known to have fallen short.
-func mayHaveCompleted(runs []*wire.RunStatus) bool {
-	return slices.ContainsFunc(runs, (*wire.RunStatus).GetUntold) && !slices.ContainsFunc(runs, func(run *wire.RunStatus) bool {
-		return !run.GetUntold() && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED
-	})
+	p.dropHeardLosses(w.id)
 }

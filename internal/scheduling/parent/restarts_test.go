@@ -89,9 +89,12 @@ func TestAfterGoOnlyAScriptThatMayHaveRunMakesARestart(t *testing.T) {
 				r.until(104)
 				r.report(a, c.onA)
 				r.report(b, c.onB)
-				if noRequeue && c.want > 0 {
+				switch {
+				case noRequeue && len(c.onB.Pieces) == 0:
+					r.wantState(tuttiv1.State_STATE_WAITING, "there is no word of its end")
+				case noRequeue && c.want > 0:
 					r.wantState(tuttiv1.State_STATE_FAILED, jobspec.NotRequeued)
-				} else {
+				default:
 					r.wantRestarts(c.want)
 				}
 			}

@@ -16,6 +16,13 @@ type verdict struct {
 	// run is nil if the piece's cluster has no record of it.
 	run     *wire.RunStatus
 	outcome wire.Outcome
+	// misinformed says that its script was told of a node that was then replaced.
+	misinformed bool
+}
+
+// misinformedAt is the verdict on such a piece. It is lost however its script ends.
+func misinformedAt(piece int, run *wire.RunStatus) verdict {
+	return verdict{piece: piece, run: run, outcome: wire.Outcome_OUTCOME_NODE_FAILURE, misinformed: true}
 }
 
 // lost reports whether the piece was ended by the site and not by its own
@@ -44,8 +51,7 @@ func (v verdict) end() *wire.End {
 func (p *Parent) judge(w *workflow) (v verdict, bad bool) {
 	runs := w.runs()
 	if piece := w.misinformed(runs); piece >= 0 {
-		// However its script ends, that says nothing of the job.
-		return verdict{piece: piece, run: runs[piece], outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, true
+		return misinformedAt(piece, runs[piece]), true
 	}
 	verdicts := make([]verdict, len(runs))
 	for _, pt := range w.parts {
@@ -134,7 +140,7 @@ func (w *workflow) describe(v verdict) string {
 		what = "was cancelled"
 	case wire.Outcome_OUTCOME_NODE_FAILURE:
 		what = "lost a node"
-		if v.piece == w.misinformed(w.runs()) {
+		if v.misinformed {
 			what = "was told of a node that was then replaced"
 		} else if v.run.GetUntold() {
 			what = "left no word of how it ended"
@@ -146,7 +152,7 @@ func (w *workflow) describe(v verdict) string {
 		}
 	default:
 		what = "did not start"
-		if v.run == nil {
+		if v.run.GetOutcome() == wire.Outcome_OUTCOME_UNSPECIFIED {
 			what = "is no longer known there"
 		}
 	}

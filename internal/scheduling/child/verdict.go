@@ -1,0 +1,90 @@
+package child
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
+)
+
+// attempt describes one of a job's attempts for jobspec.Decide.
+func (j *job) attempt(late *rows.ChildLateEnd) jobspec.Attempt {
+	runs := []*wire.RunStatus{late.Run}
+	return jobspec.Attempt{
+		Number: late.Attempt, Outcome: late.Run.Outcome, Loss: lossOf(late.Run), Runs: runs, Work: runs,
+		Followed: !jobspec.RanLast(late.Attempt, late.FalseStarts, j.row.Attempt, j.row.FalseStarts),
+		Waived:   lobby.Waived(j.row.Ticket, late.Attempt),
+	}
+}
+
+// ending returns the end of the job's present attempt.
+func (j *job) ending(status *wire.RunStatus) *rows.ChildLateEnd {
+	return &rows.ChildLateEnd{Attempt: j.row.Attempt, FalseStarts: j.row.FalseStarts, Run: status}
+}
+
+// noteLate takes the latest word of an attempt that was put down as lost, and keeps those that matter.
+func (j *job) noteLate(late *rows.ChildLateEnd) {
+	all := slices.DeleteFunc(append(j.row.Late, late), func(other *rows.ChildLateEnd) bool {
+		return other != late && other.Attempt == late.Attempt || !jobspec.Matters(j.spec.NoRequeue, j.attempt(other))
+	})
+	slices.SortFunc(all, func(a, b *rows.ChildLateEnd) int { return cmp.Compare(a.Attempt, b.Attempt) })
+	j.row.Late = all
+}
+
+// late returns the attempt with a number, or nil if it is not kept.
+func (j *job) late(attempt uint32) *rows.ChildLateEnd {
+	if i := slices.IndexFunc(j.row.Late, func(late *rows.ChildLateEnd) bool { return late.Attempt == attempt }); i >= 0 {
+		return j.row.Late[i]
+	}
+	return nil
+}
+
+// decide carries out the verdict on a pending job's earlier attempts.
+func (c *Child) decide(j *job) jobspec.Fate {
+	var attempts []jobspec.Attempt
+	for _, late := range j.row.Late {
+		attempts = append(attempts, j.attempt(late))
+	}
+	v := jobspec.Decide(j.spec.NoRequeue, attempts...)
+	switch late := j.late(v.Attempt); v.Fate {
+	case jobspec.Stands:
+		reason := jobspec.HeardLate
+		if late.Run.Detail != "" {
+			reason = late.Run.Detail + "; " + reason
+		}
+		c.finishAs(j, late, jobspec.StateOf(late.Run.Outcome), reason)
+	case jobspec.Fails:
+		c.finishAs(j, late, tuttiv1.State_STATE_FAILED, v.Why)
+	default:
+		c.lobby.Follow(j.ID, v)
+	}
+	return v.Fate
+}
+
+// finishAs finishes a waiting job as if an earlier attempt, which may be nil, had never been requeued.
+func (c *Child) finishAs(j *job, late *rows.ChildLateEnd, state tuttiv1.State, reason string) {
+	if j.queued() {
+		c.planner.Remove(&j.Entry)
+	}
+	row, status := j.row, late.GetRun()
+	if late != nil {
+		started := core.Time(cmp.Or(status.Started, status.Stopped)).Seconds()
+		row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
+		row.Attempt, row.FalseStarts = late.Attempt, late.FalseStarts
+		row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Nodes, status))
+		row.Run = status
+	}
+	c.finish(row, state, cmp.Or(status.GetEnded(), int64(c.env.Now())), reason)
+	c.archive(j)
+}
+
+// Settle implements lobby.Host.
+func (c host) Settle(id uint64, state tuttiv1.State, reason string) {
+	j := c.jobs.get(id)
+	c.finishAs(j, j.late(j.row.Ticket.Doubted), state, reason)
+}

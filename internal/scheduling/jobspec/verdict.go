@@ -1,0 +1,107 @@
+package jobspec
+
+import (
+	"slices"
+
+	"tutti/internal/contract/wire"
+)
+
+// There are two contracts for an attempt that the site has ended, and Decide is the only place that has them.
+//  1. A job that may be requeued runs again, unless something says that its scripts exited with 0. Then it
+//     completes, or is held.
+//  2. A job that may not runs at most once, and gets no verdict on a guess. It is held until its machines
+//     are heard, or a person settles it.
+
+// An Attempt is what is known of one that has ended. Later word may correct it.
+type Attempt struct {
+	Number uint32
+	// Outcome is that of the end which explains the others. Loss puts it into words, if it is the site's doing.
+	Outcome wire.Outcome
+	Loss    string
+	// Runs has every piece, and Work those with a script or, if there is none, all. A forgotten one is nil or empty.
+	Runs, Work []*wire.RunStatus
+	// Followed says that a later attempt may have undone its work.
+	Followed bool
+	// Waived says that the job was held for it, and a person has since asked for another run.
+	Waived bool
+}
+
+// A Fate is what becomes of a job that has no attempt under way.
+type Fate int
+
+const (
+	// RunsAgain leaves it in the queue. It starts once its last attempt has surely stopped.
+	RunsAgain Fate = iota
+	// Stands ends it as an attempt ended by itself.
+	Stands
+	// Fails ends one that is known to have been cut short, and may not be requeued.
+	Fails
+	// InDoubt holds it, and so keeps its dependents waiting.
+	InDoubt
+)
+
+// A Verdict is a fate and, unless that is RunsAgain, the number of the attempt that leads to it.
+type Verdict struct {
+	Fate    Fate
+	Attempt uint32
+	// Why is the reason for Fails and InDoubt.
+	Why string
+}
+
+// Decide gives the verdict on a job from its attempts, oldest first. One may be left out unless it [Matters].
+func Decide(noRequeue bool, attempts ...Attempt) (verdict Verdict) {
+	for _, a := range attempts {
+		switch fate, why := a.fate(noRequeue); {
+		case fate == Stands:
+			return Verdict{Fate: Stands, Attempt: a.Number}
+		case fate != RunsAgain && !a.Waived:
+			verdict = Verdict{fate, a.Number, why}
+		}
+	}
+	return verdict
+}
+
+// Matters reports whether an attempt may yet decide its job's fate, with no more word of itself.
+func Matters(noRequeue bool, a Attempt) bool {
+	a.Followed = false // What followed may turn out never to have begun.
+	return Decide(noRequeue, a).Fate != RunsAgain
+}
+
+func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
+	switch {
+	case !Lost(a.Outcome) && !a.Followed:
+		return Stands, ""
+	case a.Outcome == wire.Outcome_OUTCOME_COMPLETED:
+		return InDoubt, "an attempt did complete, but a later one may have begun and undone its work"
+	case !Lost(a.Outcome):
+		return RunsAgain, ""
+	case slices.ContainsFunc(a.Runs, hasTwoReadings):
+		return InDoubt, "its end can be read in two ways: " + a.Loss
+	case !slices.ContainsFunc(a.Work, MayHaveRun):
+		return RunsAgain, ""
+	case !slices.ContainsFunc(a.Work, func(run *wire.RunStatus) bool { return !ExitedWithZero(run) }):
+		return InDoubt, "it exited with 0, but " + a.Loss
+	case !slices.ContainsFunc(a.Work, func(run *wire.RunStatus) bool { return !ExitedWithZero(run) && !run.GetUntold() }):
+		return InDoubt, a.Loss
+	case !noRequeue:
+		return RunsAgain, ""
+	case slices.ContainsFunc(a.Runs, presumed):
+		return InDoubt, "there is no word of its end: " + a.Loss
+	case !slices.ContainsFunc(a.Work, Began):
+		return InDoubt, "it is not known whether it began: " + a.Loss
+	}
+	return Fails, a.Loss + NotRequeued
+}
+
+// ExitedWithZero reports whether a piece's work did so by itself, even if the piece counts as lost.
+func ExitedWithZero(run *wire.RunStatus) bool {
+	return run.GetExitedWithZero() || run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED ||
+		run.GetIfAlive().GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
+}
+
+func hasTwoReadings(run *wire.RunStatus) bool { return run.GetBasis() == wire.Basis_BASIS_TWO_READINGS }
+
+// presumed reports whether nobody who saw a piece's end has told of it.
+func presumed(run *wire.RunStatus) bool {
+	return run.GetBasis() == wire.Basis_BASIS_SILENCE || run.GetUntold() || run.GetOutcome() == wire.Outcome_OUTCOME_UNSPECIFIED
+}

@@ -1,0 +1,109 @@
+package parent
+
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
+)
+
+// attemptOf describes a loss for jobspec.Decide.
+func (p *Parent) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
+	a := jobspec.Attempt{
+		Number: loss.Attempt, Outcome: wire.Outcome_OUTCOME_COMPLETED, Runs: loss.Runs, Work: p.workOf(w, loss.Runs),
+		Followed: loss.Superseded || len(loss.Followers) > 0 || p.fencedLoss(w.id).GetAttempt() > loss.Attempt,
+		Waived:   lobby.Waived(w.row.Ticket, loss.Attempt),
+	}
+	if v, bad := p.judgeLoss(w, loss); bad {
+		a.Outcome, a.Loss = v.outcome, w.describe(v)
+	}
+	return a
+}
+
+// scriptsOf returns those of an attempt's pieces that run a script.
+func (p *Parent) scriptsOf(w *workflow, runs []*wire.RunStatus) (scripts []*wire.RunStatus) {
+	for piece, run := range runs {
+		if jobspec.RunsScript(p.task(w, piece)) {
+			scripts = append(scripts, run)
+		}
+	}
+	return scripts
+}
+
+// workOf is like scriptsOf, but every piece counts in a workflow that has no script.
+func (p *Parent) workOf(w *workflow, runs []*wire.RunStatus) []*wire.RunStatus {
+	if scripts := p.scriptsOf(w, runs); scripts != nil {
+		return scripts
+	}
+	return runs
+}
+
+// judgeLoss is judge for an attempt that was put down as lost.
+func (p *Parent) judgeLoss(w *workflow, loss *rows.ParentLoss) (v verdict, bad bool) {
+	verdicts := make([]verdict, len(loss.Runs))
+	for piece, run := range loss.Runs {
+		verdicts[piece] = verdictOn(piece, run, true)
+		if toldAmiss(run, p.groupsOf(w, loss.Runs)) {
+			return misinformedAt(piece, run), true
+		}
+	}
+	return p.blame(w, loss.Runs, verdicts, nil)
+}
+
+// followVerdict carries out the verdict on the losses of a workflow whose current attempt has not begun.
+func (p *Parent) followVerdict(w *workflow) jobspec.Fate {
+	var attempts []jobspec.Attempt
+	for _, loss := range p.losses[w.id] {
+		attempts = append(attempts, p.attemptOf(w, loss))
+	}
+	v := jobspec.Decide(w.spec.NoRequeue, attempts...)
+	if v.Fate == jobspec.RunsAgain || v.Fate == jobspec.InDoubt {
+		p.lobby.Follow(w.id, v)
+		return v.Fate
+	}
+	loss := p.lossOf(w.id, v.Attempt)
+	switch cause, bad := p.judgeLoss(w, loss); {
+	case !bad:
+		p.finishAs(w, loss, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
+	case v.Fate == jobspec.Fails:
+		p.finishAs(w, loss, tuttiv1.State_STATE_FAILED, v.Why, cause.run.GetExitCode())
+	default:
+		p.finishAs(w, loss, cause.state(), w.describe(cause)+"; "+jobspec.HeardLate, cause.run.GetExitCode())
+	}
+	return v.Fate
+}
+
+// finishAs finishes a workflow that has not started again, with the record of a loss as its last run.
+func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.State, reason string, exitCode int32) {
+	if w.decided() {
+		p.giveUp(w, "an earlier attempt had come to its end")
+	}
+	if w.menu != nil {
+		p.dropRound(w)
+		p.take(w, loss.Chosen)
+	}
+	p.finishAt(w, p.endWithScript(w, loss.Runs, p.endOf(loss.Runs)), state, reason, exitCode)
+	job := p.stored(w.id)
+	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
+	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil
+	for piece, run := range loss.Runs {
+		shown := jobspec.PieceRun(w.spec.Pieces[piece].Nodes, run)
+		addUse(job, piece, w.spec.Pieces[piece].Cluster, -shown.GetNodeSeconds())
+		job.Runs = append(job.Runs, shown)
+		if piece == 0 || shown.Started < job.Summary.Start {
+			job.Summary.Start = shown.Started
+		}
+	}
+	archive.Put(p.env, w.id, job)
+}
+
+// Settle implements lobby.Host.
+func (p host) Settle(id uint64, state tuttiv1.State, reason string) {
+	w := p.live[id]
+	if loss := p.lossOf(id, w.row.Ticket.Doubted); loss != nil {
+		p.finishAs(w, loss, state, reason, 0)
+	} else {
+		p.finish(w, state, reason, 0)
+	}
+}
