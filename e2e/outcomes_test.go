@@ -125,17 +125,29 @@ func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *t
 				} else {
 					cluster := s.Config.GroupName(s.agentOf(node).Group)
 					check(t, s.client.Drain(s.ctx, cluster, &tuttiv1.DrainRequest{Nodes: node, Dead: true}))
+					s.staysHeld(id)
 					if job.Spec.NoRequeue {
+						must(s.client.Settle(s.ctx, id, false))(t)
 						if job := s.finish(id, tuttiv1.State_STATE_FAILED); job.Attempt != 1 || job.Summary.Start == 0 || job.Runs[0].Output == "" {
 							t.Errorf("its run is not on record: %v", job)
 						}
 						return
 					}
+					must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(false)}))(t)
 				}
 				if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != attempts || s.ran(0, 2) != (attempts == 2) {
 					t.Errorf("job = %v", job)
 				}
 			})
 		}
+	}
+}
+
+// staysHeld leaves time for news to reach the parent.
+func (s *site) staysHeld(id uint64) {
+	s.Helper()
+	time.Sleep(time.Second)
+	if job := must(s.client.Peek(s.ctx, id))(s); job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+		s.Fatalf("it is not held: %v", job)
 	}
 }

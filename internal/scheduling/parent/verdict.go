@@ -69,7 +69,13 @@ func (p *Parent) judge(w *workflow) (v verdict, bad bool) {
 // its partner's lease ran out later.
 func (p *Parent) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, stoppedFor *rows.ParentProgress_Culprit) (v verdict, bad bool) {
 	ends := make([]*wire.End, len(verdicts))
+	over := !slices.ContainsFunc(runs, func(run *wire.RunStatus) bool { return run.GetEnded() == 0 })
 	for piece, v := range verdicts {
+		if over && v.run.GetUntold() {
+			// A completion that may not be one has let its partners run on.
+			v.outcome = wire.Outcome_OUTCOME_NODE_FAILURE
+			verdicts[piece] = v
+		}
 		if !p.atFault(w, runs, v) {
 			continue
 		}
