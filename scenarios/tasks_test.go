@@ -31,8 +31,11 @@ func TestACancelledTaskThatMayStillRunIsNotLetIn(t *testing.T) {
 			s.silence(trace.Pause, ask[*tuttiv1.GetResponse](s, group, &tuttiv1.GetRequest{Id: first}).Job.Runs[0].Nodes, 0)
 			s.RunUntil(10 + nodeTimeout + stopping)
 			for _, held := range []bool{true, false} {
-				ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: first, Held: &held})
+				ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: first, Held: &held, FreeTurn: held})
 				s.RunUntil(s.Now() + 5)
+			}
+			if lost, next := s.summaryOf(group, first), s.summaryOf(group, second); lost.Cause != tuttiv1.Cause_CAUSE_THROTTLE || next.State != running {
+				t.Fatalf("the turn has not passed from %v to %v", lost, next)
 			}
 			for _, id := range []uint64{first, second} {
 				ask[*tuttiv1.CancelResponse](s, group, &tuttiv1.CancelRequest{Id: id})
