@@ -101,9 +101,7 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 		case slices.Contains([]uint64{single.Summary.Id, promised.Id, heldID}, job.Id):
 			must(s.client.Cancel(s.ctx, job.Id))(t)
 		case slices.Contains(once, job.Id):
-			s.await(job.Id, "its hold", func(job *tuttiv1.Job) bool { return jobspec.Held(job.Summary.Cause) })
-			must(s.client.Settle(s.ctx, job.Id, false))(t)
-			s.finish(job.Id, tuttiv1.State_STATE_FAILED)
+			s.settleAsFailed(job.Id)
 		default:
 			rest = append(rest, job.Id)
 		}

@@ -127,8 +127,7 @@ func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *t
 					check(t, s.client.Drain(s.ctx, cluster, &tuttiv1.DrainRequest{Nodes: node, Dead: true}))
 					s.staysHeld(id)
 					if job.Spec.NoRequeue {
-						must(s.client.Settle(s.ctx, id, false))(t)
-						if job := s.finish(id, tuttiv1.State_STATE_FAILED); job.Attempt != 1 || job.Summary.Start == 0 || job.Runs[0].Output == "" {
+						if job := s.settleAsFailed(id); job.Attempt != 1 || job.Summary.Start == 0 || job.Runs[0].Output == "" {
 							t.Errorf("its run is not on record: %v", job)
 						}
 						return
@@ -150,4 +149,11 @@ func (s *site) staysHeld(id uint64) {
 	if job := must(s.client.Peek(s.ctx, id))(s); job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 		s.Fatalf("it is not held: %v", job)
 	}
+}
+
+func (s *site) settleAsFailed(id uint64) *tuttiv1.Job {
+	s.Helper()
+	s.await(id, "its hold", func(job *tuttiv1.Job) bool { return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES })
+	must(s.client.Settle(s.ctx, id, false))(s)
+	return s.finish(id, tuttiv1.State_STATE_FAILED)
 }
