@@ -318,7 +318,7 @@ type JobSpec struct {
 	Held bool `protobuf:"varint,14,opt,name=held,proto3" json:"held,omitempty"`
 	// Comment is the owner's own note.
 	Comment string `protobuf:"bytes,15,opt,name=comment,proto3" json:"comment,omitempty"`
-	// NoRequeue makes a job fail where it would otherwise be run a second time.
+	// NoRequeue runs a job at most once. It fails if it is known to have been cut short, and is held while that is not known.
 	NoRequeue bool `protobuf:"varint,16,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
 	// Book asks for a start at exactly begin, for an account that has the right. The job goes to the
 	// parent. Submit promises it, or fails with FailedPrecondition if its nodes are not free then.
@@ -3011,7 +3011,13 @@ type UpdateRequest struct {
 	// Limit replaces the time limit of a job that has neither started nor been promised a start.
 	Limit *float64 `protobuf:"fixed64,60,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// AsOwner makes an admin's hold one that the job's owner may release.
-	AsOwner       bool `protobuf:"varint,100,opt,name=as_owner,json=asOwner,proto3" json:"as_owner,omitempty"`
+	AsOwner bool `protobuf:"varint,100,opt,name=as_owner,json=asOwner,proto3" json:"as_owner,omitempty"`
+	// Settle ends a job that is held because nobody knows how it ended. It is STATE_COMPLETED or
+	// STATE_FAILED, and goes with no other change. Of an array, it ends every such task.
+	Settle State `protobuf:"varint,110,opt,name=settle,proto3,enum=tutti.v1.State" json:"settle,omitempty"`
+	// FreeTurn goes with a hold. A task then stops counting against its array's throttle at once,
+	// though its last attempt may still be running on a silent machine.
+	FreeTurn      bool `protobuf:"varint,111,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3084,6 +3090,20 @@ func (x *UpdateRequest) GetLimit() float64 {
 func (x *UpdateRequest) GetAsOwner() bool {
 	if x != nil {
 		return x.AsOwner
+	}
+	return false
+}
+
+func (x *UpdateRequest) GetSettle() State {
+	if x != nil {
+		return x.Settle
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+func (x *UpdateRequest) GetFreeTurn() bool {
+	if x != nil {
+		return x.FreeTurn
 	}
 	return false
 }
@@ -4721,14 +4741,16 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\vonly_queued\x18\x02 \x01(\bR\n" +
 	"onlyQueued\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xc1\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x87\x02\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
 	"\bpriority\x18\x03 \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x19\n" +
 	"\x05limit\x18< \x01(\x01H\x02R\x05limit\x88\x01\x01\x12\x19\n" +
-	"\bas_owner\x18d \x01(\bR\aasOwnerB\a\n" +
+	"\bas_owner\x18d \x01(\bR\aasOwner\x12'\n" +
+	"\x06settle\x18n \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
+	"\tfree_turn\x18o \x01(\bR\bfreeTurnB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"5\n" +
@@ -4989,55 +5011,56 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	5,  // 35: tutti.v1.Details.array:type_name -> tutti.v1.Array
 	6,  // 36: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
 	13, // 37: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	13, // 38: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	9,  // 39: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	13, // 40: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	13, // 41: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	45, // 42: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	48, // 43: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	45, // 44: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	58, // 45: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	7,  // 46: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	48, // 47: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	53, // 48: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	7,  // 49: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	56, // 50: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	13, // 51: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	21, // 52: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	23, // 53: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	25, // 54: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	27, // 55: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	29, // 56: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	31, // 57: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	35, // 58: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	51, // 59: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	54, // 60: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	37, // 61: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	39, // 62: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	41, // 63: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	43, // 64: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	46, // 65: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	49, // 66: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	22, // 67: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	24, // 68: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	26, // 69: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	28, // 70: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	30, // 71: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	32, // 72: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	36, // 73: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	52, // 74: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	55, // 75: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	38, // 76: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	40, // 77: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	42, // 78: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	44, // 79: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	47, // 80: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	50, // 81: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	67, // [67:82] is the sub-list for method output_type
-	52, // [52:67] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	0,  // 38: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	13, // 39: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	9,  // 40: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	13, // 41: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	13, // 42: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	45, // 43: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	48, // 44: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	45, // 45: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	58, // 46: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	7,  // 47: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	48, // 48: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	53, // 49: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	7,  // 50: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	56, // 51: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	13, // 52: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	21, // 53: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	23, // 54: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	25, // 55: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	27, // 56: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	29, // 57: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	31, // 58: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	35, // 59: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	51, // 60: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	54, // 61: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	37, // 62: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	39, // 63: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	41, // 64: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	43, // 65: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	46, // 66: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	49, // 67: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	22, // 68: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	24, // 69: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	26, // 70: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	28, // 71: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	30, // 72: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	32, // 73: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	36, // 74: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	52, // 75: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	55, // 76: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	38, // 77: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	40, // 78: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	42, // 79: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	44, // 80: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	47, // 81: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	50, // 82: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	68, // [68:83] is the sub-list for method output_type
+	53, // [53:68] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }

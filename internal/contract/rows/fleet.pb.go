@@ -88,7 +88,7 @@ type FleetRun struct {
 	// Nodes is how many a run with a script has. Graces is the node-seconds that those without the script took to stop.
 	Nodes  int32   `protobuf:"varint,103,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Graces float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
-	// Traceless says that the script's machine came back with no record of it.
+	// Traceless says that the script's machine came back with no record of it, or that a restore took some machine's.
 	Traceless     bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

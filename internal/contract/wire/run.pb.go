@@ -89,6 +89,59 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_wire_run_proto_rawDescGZIP(), []int{0}
 }
 
+// Basis is the ground for saying that the site ended a run.
+type Basis int32
+
+const (
+	// It is known.
+	Basis_BASIS_UNSPECIFIED Basis = 0
+	// Some machine has not said how its part ended, and no admin has declared it dead.
+	Basis_BASIS_SILENCE Basis = 1
+	// The same evidence fits an end after which the job must not run again, such as a cancel.
+	Basis_BASIS_TWO_READINGS Basis = 2
+)
+
+// Enum value maps for Basis.
+var (
+	Basis_name = map[int32]string{
+		0: "BASIS_UNSPECIFIED",
+		1: "BASIS_SILENCE",
+		2: "BASIS_TWO_READINGS",
+	}
+	Basis_value = map[string]int32{
+		"BASIS_UNSPECIFIED":  0,
+		"BASIS_SILENCE":      1,
+		"BASIS_TWO_READINGS": 2,
+	}
+)
+
+func (x Basis) Enum() *Basis {
+	p := new(Basis)
+	*p = x
+	return p
+}
+
+func (x Basis) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Basis) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_run_proto_enumTypes[1].Descriptor()
+}
+
+func (Basis) Type() protoreflect.EnumType {
+	return &file_tutti_wire_run_proto_enumTypes[1]
+}
+
+func (x Basis) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Basis.Descriptor instead.
+func (Basis) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1}
+}
+
 // Task is what one piece does on its nodes.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -615,6 +668,7 @@ type RunStatus struct {
 	// A job is held after a few of those, since it may be their cause.
 	CostsTry bool `protobuf:"varint,70,opt,name=costs_try,json=costsTry,proto3" json:"costs_try,omitempty"`
 	// Untold says of a node failure that nobody can tell how the run ended. It may have completed.
+	// Of a completion it says the same, but that stops no partner.
 	Untold bool `protobuf:"varint,71,opt,name=untold,proto3" json:"untold,omitempty"`
 	// Silence is set while some nodes that may be running it are out of touch.
 	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
@@ -624,13 +678,14 @@ type RunStatus struct {
 	// Fence is set while one of those may still be running it, and says until when. The next
 	// attempt may be planned for that time, but may start only once this is zero.
 	Fence int64 `protobuf:"varint,42,opt,name=fence,proto3" json:"fence,omitempty"`
-	// IfAlive is set while a loss is dated by their silence alone. It is the cause of the run's end if
-	// they lasted until they were given up.
+	// IfAlive is only in runs of format 5. A completion there stands for exited_with_zero.
 	IfAlive *End `protobuf:"bytes,43,opt,name=if_alive,json=ifAlive,proto3" json:"if_alive,omitempty"`
-	// StartUnheard goes with IfAlive, if only their word is missing for the run to have a start.
-	StartUnheard  bool `protobuf:"varint,44,opt,name=start_unheard,json=startUnheard,proto3" json:"start_unheard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Basis says what a loss rests on.
+	Basis Basis `protobuf:"varint,45,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
+	// ExitedWithZero says of a loss that the script did so all the same, and not because it was told to stop.
+	ExitedWithZero bool `protobuf:"varint,46,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
@@ -880,9 +935,16 @@ func (x *RunStatus) GetIfAlive() *End {
 	return nil
 }
 
-func (x *RunStatus) GetStartUnheard() bool {
+func (x *RunStatus) GetBasis() Basis {
 	if x != nil {
-		return x.StartUnheard
+		return x.Basis
+	}
+	return Basis_BASIS_UNSPECIFIED
+}
+
+func (x *RunStatus) GetExitedWithZero() bool {
+	if x != nil {
+		return x.ExitedWithZero
 	}
 	return false
 }
@@ -1054,7 +1116,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xa6\a\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xda\a\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1087,9 +1149,10 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\asilence\x18( \x01(\v2\x13.tutti.wire.SilenceR\asilence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12\x14\n" +
 	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +
-	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAlive\x12#\n" +
-	"\rstart_unheard\x18, \x01(\bR\fstartUnheardB\x0f\n" +
-	"\r_node_seconds\"O\n" +
+	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAlive\x12'\n" +
+	"\x05basis\x18- \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
+	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZeroB\x0f\n" +
+	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
@@ -1102,7 +1165,11 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x11OUTCOME_CANCELLED\x10\x04\x12\x18\n" +
 	"\x14OUTCOME_NODE_FAILURE\x10\x05\x12\x18\n" +
 	"\x14OUTCOME_KILLED_ALONE\x10\x06\x12\x17\n" +
-	"\x13OUTCOME_NOT_STARTED\x10\aB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x13OUTCOME_NOT_STARTED\x10\a*I\n" +
+	"\x05Basis\x12\x15\n" +
+	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rBASIS_SILENCE\x10\x01\x12\x16\n" +
+	"\x12BASIS_TWO_READINGS\x10\x02B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_run_proto_rawDescOnce sync.Once
@@ -1116,40 +1183,42 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_run_proto_rawDescData
 }
 
-var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),            // 0: tutti.wire.Outcome
-	(*Task)(nil),            // 1: tutti.wire.Task
-	(*Signals)(nil),         // 2: tutti.wire.Signals
-	(*Meeting)(nil),         // 3: tutti.wire.Meeting
-	(*NodeList)(nil),        // 4: tutti.wire.NodeList
-	(*End)(nil),             // 5: tutti.wire.End
-	(*RunStatus)(nil),       // 6: tutti.wire.RunStatus
-	(*Silence)(nil),         // 7: tutti.wire.Silence
-	(*Signals_Streak)(nil),  // 8: tutti.wire.Signals.Streak
-	(*tuttiv1.Script)(nil),  // 9: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 10: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 11: tutti.v1.Warning
-	(*tuttiv1.Signal)(nil),  // 12: tutti.v1.Signal
+	(Basis)(0),              // 1: tutti.wire.Basis
+	(*Task)(nil),            // 2: tutti.wire.Task
+	(*Signals)(nil),         // 3: tutti.wire.Signals
+	(*Meeting)(nil),         // 4: tutti.wire.Meeting
+	(*NodeList)(nil),        // 5: tutti.wire.NodeList
+	(*End)(nil),             // 6: tutti.wire.End
+	(*RunStatus)(nil),       // 7: tutti.wire.RunStatus
+	(*Silence)(nil),         // 8: tutti.wire.Silence
+	(*Signals_Streak)(nil),  // 9: tutti.wire.Signals.Streak
+	(*tuttiv1.Script)(nil),  // 10: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 11: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 12: tutti.v1.Warning
+	(*tuttiv1.Signal)(nil),  // 13: tutti.v1.Signal
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	9,  // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	10, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	11, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
-	12, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	8,  // 4: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
-	4,  // 5: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	10, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	11, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	12, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	13, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	9,  // 4: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	5,  // 5: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
 	0,  // 6: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
 	0,  // 7: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	7,  // 8: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	5,  // 9: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
-	12, // 10: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 8: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	6,  // 9: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	1,  // 10: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
+	13, // 11: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -1164,7 +1233,7 @@ func file_tutti_wire_run_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -182,7 +182,7 @@ func TestALossSaysWhetherItRestsOnSilenceAndWhetherTheScriptExitedWithZero(t *te
 			if w.pass(time.Second); w.status(job1).Fence != 0 {
 				w.Errorf("it is still fenced: %v", w.status(job1))
 			}
-		}, false},
+		}, true},
 		"it is declared dead, and the leader changes": {3 * time.Second, func(w *world) {
 			w.do(func(f *Fleet) { _ = f.DeclareDead([]int32{1}) })
 			w.failOver()

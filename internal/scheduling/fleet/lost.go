@@ -50,7 +50,7 @@ func (f *Fleet) noteVanished(s *share, end *wire.End) {
 		// Simulated nodes die with every restart of their agent.
 		end.CostsTry = end.CostsTry && (r.row.Scripted || s.row.GivenUp != 0)
 		addLoss(r.row.Losses, end)
-		r.row.Traceless = r.row.Traceless || s.runsScript() && !s.row.Dead
+		r.row.Traceless = r.row.Traceless || (s.runsScript() || s.row.Window.GetMachine() == anyMachine) && !s.row.Dead
 	}
 	f.save(r)
 }
