@@ -37,7 +37,7 @@ func TestAnUnfinishedWorkflowIsListedThoughAllItsPiecesHaveEnded(t *testing.T) {
 
 func TestEachClusterIsChargedForItsOwnPiece(t *testing.T) {
 	job := halfEnded()
-	job.State, job.Ended, job.NodeSeconds, job.Cpus = tuttiv1.State_STATE_FAILED, noon+100, 240, []int64{192, 64}
+	job.State, job.Ended, job.NodeSeconds, job.Cpus = tuttiv1.State_STATE_FAILED, noon+100, 240, []int64{192, 16}
 	job.Uses = []*tuttiv1.PieceUse{{Ended: noon + 100, NodeSeconds: 200}, {Ended: noon + 5, NodeSeconds: 40}}
 	newRig(t, job).prints("sacct -nP -j 7000 -o Cluster,State,ElapsedRaw,CPUTimeRAW", "basalt|FAILED|100|19200", "corvid|FAILED|5|320")
 }
