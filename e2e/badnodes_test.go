@@ -1,14 +1,18 @@
 package e2e
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
 )
@@ -73,4 +77,52 @@ func TestAWorkflowLeavesANodeWhoseDiskIsTooSlowForItsStarts(t *testing.T) {
 	s := newSiteWithBadNode(t, "strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=2500ms")
 	s.finish(s.submit(s.spec(1, time.Minute, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
 	s.wantBadNodeDrained("takes over 2s")
+}
+
+// smallMemory makes a control group of version 1 with little memory, below this process's own.
+func smallMemory(t *testing.T) string {
+	_, own, _ := strings.Cut(string(must(os.ReadFile("/proc/self/cgroup"))(t)), ":memory:")
+	own, _, _ = strings.Cut(own, "\n")
+	group, err := os.MkdirTemp("/sys/fs/cgroup/memory"+own, "tutti-test-") //nolint:usetesting // It is a control group.
+	if err != nil {
+		t.Skip("this needs the right to limit memory:", err)
+	}
+	t.Cleanup(func() { check(t, os.Remove(group)) })
+	check(t, os.WriteFile(filepath.Join(group, "memory.limit_in_bytes"), []byte("150M"), 0))
+	check(t, os.WriteFile(filepath.Join(group, "memory.swappiness"), []byte("0"), 0))
+	return group
+}
+
+func TestAJobThatFillsMemoryDiesAloneAndSaysSo(t *testing.T) {
+	// Each of these 120 processes fills 2 MB, and so is smaller than any of Tutti's.
+	const hog = `for i in $(seq 120); do (dd if=/dev/zero bs=2M count=1; [ $? != 137 ] || kill -9 $$) | sleep 3 & sleep 0.01; done; wait`
+	s := newSiteWithBadNode(t, fmt.Sprintf(`sh -c 'echo $$ >%s/cgroup.procs && exec "$@"' -`, smallMemory(t)))
+	agent := s.pids()["ash-agent-1"]
+	check(t, os.WriteFile(filepath.Join(s.work, "hog"), []byte(`grep -q tutti-test- /proc/self/cgroup || exit 0; `+hog), 0o600))
+	remote := s.spec(1, time.Minute, "true", "srun --het-group 1 sh hog")
+	slices.Reverse(remote.Pieces)
+	remote.Pieces[0].Script.Hetjob, remote.Pieces[1].Script.Hetjob = true, true
+	for _, spec := range []*tuttiv1.JobSpec{s.spec(1, time.Minute, "sh hog"), s.spec(2, time.Minute, "srun sh hog"), remote} {
+		job := s.finish(s.submit(spec).Id, tuttiv1.State_STATE_FAILED)
+		if job.Attempt != 1 || !strings.Contains(job.Summary.Reason, "out of memory") || s.pids()["ash-agent-1"] != agent {
+			t.Errorf("the agent went from %d to %d, and the job is %v", agent, s.pids()["ash-agent-1"], job)
+		}
+	}
+}
+
+func TestScriptsGetControlGroupsWhereClone3IsForbidden(t *testing.T) {
+	mount, _ := exec.Command("findmnt", "-nfo", "TARGET", "-t", "cgroup2").Output() // Without one, the test is skipped.
+	_, own, _ := strings.Cut(string(must(os.ReadFile("/proc/self/cgroup"))(t)), "0::")
+	group, err := os.MkdirTemp(cmp.Or(strings.TrimSpace(string(mount)), os.DevNull)+strings.TrimSpace(own), "tutti-test-") //nolint:usetesting // It is a control group.
+	if err != nil {
+		t.Skip("this needs the right to make a control group:", err)
+	}
+	t.Cleanup(func() { check(t, os.Remove(group)) })
+	check(t, unix.Setxattr(group, "user.delegate", []byte("1"), 0))
+	s := newSiteWithBadNode(t, fmt.Sprintf(
+		`strace -D -f --seccomp-bpf -o /dev/null -e trace=clone3 -e inject=clone3:error=ENOSYS sh -c 'echo $$ >%s/cgroup.procs && exec "$@"' -`, group))
+	s.finish(s.submit(s.spec(1, time.Minute, "grep "+filepath.Base(group)+"/tutti- /proc/self/cgroup")).Id, tuttiv1.State_STATE_COMPLETED)
+	if none := must(s.client.Status(s.ctx, "ash"))(t).NoCgroup; none != "ash[2-4]" {
+		t.Errorf("the nodes without a control group are given as %q", none)
+	}
 }

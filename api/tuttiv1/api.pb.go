@@ -4044,7 +4044,9 @@ type StatusResponse struct {
 	// MaxLimit is the longest time limit that a cluster takes.
 	MaxLimit float64 `protobuf:"fixed64,20,opt,name=max_limit,json=maxLimit,proto3" json:"max_limit,omitempty"`
 	// KeepsSlurm marks a cluster that its own Slurm runs. It takes only pieces of workflows.
-	KeepsSlurm    bool `protobuf:"varint,21,opt,name=keeps_slurm,json=keepsSlurm,proto3" json:"keeps_slurm,omitempty"`
+	KeepsSlurm bool `protobuf:"varint,21,opt,name=keeps_slurm,json=keepsSlurm,proto3" json:"keeps_slurm,omitempty"`
+	// NoCgroup names the nodes whose scripts get no control group. A long list is cut short.
+	NoCgroup      string `protobuf:"bytes,40,opt,name=no_cgroup,json=noCgroup,proto3" json:"no_cgroup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4161,6 +4163,13 @@ func (x *StatusResponse) GetKeepsSlurm() bool {
 		return x.KeepsSlurm
 	}
 	return false
+}
+
+func (x *StatusResponse) GetNoCgroup() string {
+	if x != nil {
+		return x.NoCgroup
+	}
+	return ""
 }
 
 // NodeClass counts the nodes that have the same attributes.
@@ -4821,7 +4830,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x10MaintainResponse\x12 \n" +
 	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\")\n" +
 	"\rStatusRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xd6\x02\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xf3\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rlacks_account\x18\x1e \x01(\bR\flacksAccount\x12\x10\n" +
@@ -4835,7 +4844,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bwarnings\x18\t \x03(\tR\bwarnings\x12\x1b\n" +
 	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\x12\x1f\n" +
 	"\vkeeps_slurm\x18\x15 \x01(\bR\n" +
-	"keepsSlurm\"\xd0\x01\n" +
+	"keepsSlurm\x12\x1b\n" +
+	"\tno_cgroup\x18( \x01(\tR\bnoCgroup\"\xd0\x01\n" +
 	"\tNodeClass\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +

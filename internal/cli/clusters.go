@@ -46,6 +46,9 @@ scheduler does not answer, the others are still shown, and the exit code is 5.`,
 			if drained > 0 {
 				fmt.Fprintf(v.stdout, "%s has %s: see `tutti nodes`.\n", report.Name, units.Count(drained, "drained node"))
 			}
+			if nodes := report.Status.GetNoCgroup(); nodes != "" {
+				fmt.Fprintf(v.stdout, "Scripts get no control group on %s.\n", term.Escape(nodes))
+			}
 			for _, warning := range report.Status.GetWarnings() {
 				fmt.Fprintf(v.stdout, "Warning from %s: %s\n", report.Name, term.Escape(warning))
 			}
@@ -94,7 +97,7 @@ func reportAsJSON(report client.Report) map[string]any {
 	s := report.Status
 	return map[string]any{
 		"name": report.Name, "now": s.Now, "leader": s.Leader, "term": s.Term,
-		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": orEmpty(s.Warnings),
+		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": orEmpty(s.Warnings), "no_cgroup": s.NoCgroup,
 		"classes": eachAsJSON(s.Classes, func(c *tuttiv1.NodeClass) classJSON {
 			return classJSON{c.Description, c.Nodes, c.Busy, c.Down, c.Drained, c.Unknown}
 		}),

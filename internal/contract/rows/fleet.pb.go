@@ -89,7 +89,9 @@ type FleetRun struct {
 	Nodes  int32   `protobuf:"varint,103,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Graces float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
 	// Traceless says that the script's machine came back with no record of it, or that a restore took some machine's.
-	Traceless     bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
+	Traceless bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
+	// OutOfMemory names a node of the first share that said so.
+	OutOfMemory   string `protobuf:"bytes,140,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +383,13 @@ func (x *FleetRun) GetTraceless() bool {
 		return x.Traceless
 	}
 	return false
+}
+
+func (x *FleetRun) GetOutOfMemory() string {
+	if x != nil {
+		return x.OutOfMemory
+	}
+	return ""
 }
 
 // FleetLosses sums up the shares that a run has lost.
@@ -903,7 +912,9 @@ type WatchdogSpec struct {
 	// HasEndpoint says that the watchdog inherits a socket that already listens.
 	HasEndpoint bool `protobuf:"varint,6,opt,name=has_endpoint,json=hasEndpoint,proto3" json:"has_endpoint,omitempty"`
 	// Cgroup is the folder of the control group to make for the script, if it is to have one.
-	Cgroup        string `protobuf:"bytes,10,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
+	Cgroup string `protobuf:"bytes,10,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
+	// Tag marks the script's processes. A record of version 1 has none, and its tag follows from scratch.
+	Tag           uint64 `protobuf:"fixed64,11,opt,name=tag,proto3" json:"tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -985,6 +996,13 @@ func (x *WatchdogSpec) GetCgroup() string {
 		return x.Cgroup
 	}
 	return ""
+}
+
+func (x *WatchdogSpec) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
 }
 
 // WatchdogReport is the file in which a watchdog says how its script is doing.
@@ -1081,7 +1099,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xeb\b\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x90\t\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1125,7 +1143,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\x12\x14\n" +
 	"\x05nodes\x18g \x01(\x05R\x05nodes\x12\x16\n" +
 	"\x06graces\x18h \x01(\x01R\x06graces\x12\x1c\n" +
-	"\ttraceless\x18i \x01(\bR\ttraceless\"{\n" +
+	"\ttraceless\x18i \x01(\bR\ttraceless\x12#\n" +
+	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +
@@ -1169,7 +1188,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd5\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe7\x01\n" +
 	"\fWatchdogSpec\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12\x12\n" +
@@ -1178,7 +1197,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05links\x18\x05 \x01(\tR\x05links\x12!\n" +
 	"\fhas_endpoint\x18\x06 \x01(\bR\vhasEndpoint\x12\x16\n" +
 	"\x06cgroup\x18\n" +
-	" \x01(\tR\x06cgroup\"\xb5\x01\n" +
+	" \x01(\tR\x06cgroup\x12\x10\n" +
+	"\x03tag\x18\v \x01(\x06R\x03tag\"\xb5\x01\n" +
 	"\x0eWatchdogReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +

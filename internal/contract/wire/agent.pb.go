@@ -1516,7 +1516,9 @@ type Greeting struct {
 	// Machine tells the agent's machine from one that it has replaced.
 	Machine uint64 `protobuf:"varint,3,opt,name=machine,proto3" json:"machine,omitempty"`
 	// Place is a digest of its host's name and its folder's path, which tells it from a copy with the same credential.
-	Place         uint64 `protobuf:"fixed64,4,opt,name=place,proto3" json:"place,omitempty"`
+	Place uint64 `protobuf:"fixed64,4,opt,name=place,proto3" json:"place,omitempty"`
+	// NoCgroup says that it runs scripts, and cannot give them control groups.
+	NoCgroup      bool `protobuf:"varint,5,opt,name=no_cgroup,json=noCgroup,proto3" json:"no_cgroup,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1579,6 +1581,13 @@ func (x *Greeting) GetPlace() uint64 {
 	return 0
 }
 
+func (x *Greeting) GetNoCgroup() bool {
+	if x != nil {
+		return x.NoCgroup
+	}
+	return false
+}
+
 // ShareState is the whole state of a share.
 type ShareState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1611,6 +1620,8 @@ type ShareState struct {
 	// Misfired says that its launch failed, hung or was too late, and that the agent cannot tell
 	// whether the job or the machine is to blame. The outcome assumes the job.
 	Misfired bool `protobuf:"varint,72,opt,name=misfired,proto3" json:"misfired,omitempty"`
+	// OutOfMemory says that its machine's kernel killed some process for lack of memory, between its launch and stopped.
+	OutOfMemory bool `protobuf:"varint,73,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	// FrozenAt is set while it is frozen, and frozen_for adds up the earlier times.
 	FrozenAt  int64 `protobuf:"varint,40,opt,name=frozen_at,json=frozenAt,proto3" json:"frozen_at,omitempty"`
 	FrozenFor int64 `protobuf:"varint,41,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
@@ -1798,6 +1809,13 @@ func (x *ShareState) GetUnfit() string {
 func (x *ShareState) GetMisfired() bool {
 	if x != nil {
 		return x.Misfired
+	}
+	return false
+}
+
+func (x *ShareState) GetOutOfMemory() bool {
+	if x != nil {
+		return x.OutOfMemory
 	}
 	return false
 }
@@ -1993,12 +2011,13 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\"R\n" +
 	"\vSignalShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
-	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"t\n" +
+	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\x91\x01\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x04 \x01(\x06R\x05place\"\xbc\a\n" +
+	"\x05place\x18\x04 \x01(\x06R\x05place\x12\x1b\n" +
+	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\xe0\a\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -2020,7 +2039,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04told\x182 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x14\n" +
 	"\x05unfit\x18G \x01(\tR\x05unfit\x12\x1a\n" +
-	"\bmisfired\x18H \x01(\bR\bmisfired\x12\x1b\n" +
+	"\bmisfired\x18H \x01(\bR\bmisfired\x12\"\n" +
+	"\rout_of_memory\x18I \x01(\bR\voutOfMemory\x12\x1b\n" +
 	"\tfrozen_at\x18( \x01(\x03R\bfrozenAt\x12\x1d\n" +
 	"\n" +
 	"frozen_for\x18) \x01(\x03R\tfrozenFor\x12\x18\n" +

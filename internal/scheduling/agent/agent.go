@@ -79,6 +79,9 @@ func (a *Agent) SetMachine(number uint64) { a.greeting.Machine = number }
 // SetPlace gives the number that tells this agent from a copy of it that runs elsewhere. It comes before any session.
 func (a *Agent) SetPlace(number uint64) { a.greeting.Place = number }
 
+// SetNoCgroup says whether scripts run without control groups. It comes before any session.
+func (a *Agent) SetNoCgroup(none bool) { a.greeting.NoCgroup = none }
+
 // Layout returns a digest of an agent's nodes. A scheduler and an agent that
 // agree on it mean the same nodes by the same numbers.
 func Layout(cluster *site.Cluster, number int) uint64 {

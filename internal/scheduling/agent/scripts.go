@@ -72,7 +72,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	if news.Stopped != 0 || news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.Stopped, s.state.Outcome, s.state.Killed = news.Stopped, news.Outcome, news.Killed && s.state.Detail == ""
 		s.state.HeldUp, s.state.HadTasks, s.state.Whole, s.state.WholePieces = news.HeldUp, news.HadTasks, news.Whole, news.WholePieces
-		s.state.ExitCode, s.state.Detail = news.ExitCode, cmp.Or(news.Detail, s.state.Detail)
+		s.state.ExitCode, s.state.Detail, s.state.OutOfMemory = news.ExitCode, cmp.Or(news.Detail, s.state.Detail), news.OutOfMemory
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.CostsTry, s.state.Unfit, s.state.Misfired, s.state.Inferred = news.CostsTry, news.Unfit, news.Misfired, news.Inferred

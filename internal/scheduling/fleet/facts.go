@@ -35,6 +35,9 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	}
 	row.Ran = row.Ran || s.started || state.Outcome != wire.Outcome_OUTCOME_NOT_STARTED
 	row.Losses.Unstarted = row.Losses.Unstarted || !s.started
+	if state.OutOfMemory {
+		row.OutOfMemory = cmp.Or(row.OutOfMemory, f.hostList(s.row.Nodes[:1]))
+	}
 	if script {
 		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
 	}

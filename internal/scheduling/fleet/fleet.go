@@ -80,6 +80,7 @@ type Fleet struct {
 	changed   []*Run
 	thawing   []*Run
 	warnings  []string // nil when out of date
+	noCgroup  *string  // likewise
 
 	// welcomedAt is when an agent's inventory last came.
 	welcomedAt core.Time

@@ -31,6 +31,9 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	f.welcome(p)
 	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
 	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
+	if p.noCgroup != inventory.Greeting.NoCgroup {
+		p.noCgroup, f.noCgroup = inventory.Greeting.NoCgroup, nil
+	}
 	for _, n := range f.cluster.Agents[p.number-1].Nodes {
 		f.pool.nodes[n].down, f.pool.nodes[n].stray = false, false
 		f.pool.update(int32(n))

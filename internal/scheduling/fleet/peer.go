@@ -33,6 +33,7 @@ type peer struct {
 	renewed, renewDue core.Time
 	// misplaced says that its site file gives it other nodes than this one does.
 	misplaced   bool
+	noCgroup    bool
 	incarnation uint64
 	machine     uint64
 	place       uint64

@@ -102,6 +102,9 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
 	status.Detail, status.CostsTry, status.Basis = cause.Detail, cause.CostsTry, r.basis(cause)
 	status.ExitedWithZero = jobspec.Lost(cause.Outcome) && row.Scripted && row.Own.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
+	if row.OutOfMemory != "" && status.Detail == "" {
+		status.Detail = "out of memory: the kernel killed a process on " + row.OutOfMemory
+	}
 	if !row.Scripted {
 		status.ExitCode = row.Own.GetExitCode()
 	}

@@ -43,6 +43,20 @@ func (f *Fleet) Warnings() []string {
 	return f.warnings
 }
 
+// NoCgroup names the nodes whose agents have said that scripts get no control group there.
+func (f *Fleet) NoCgroup() string {
+	if f.noCgroup == nil {
+		var nodes []int32
+		for i, n := range f.cluster.Nodes {
+			if !n.Removed && f.agents[n.Agent-1].noCgroup {
+				nodes = append(nodes, int32(i))
+			}
+		}
+		f.noCgroup = new(f.shortList(nodes))
+	}
+	return *f.noCgroup
+}
+
 func (f *Fleet) warn(nodes []int32, why string) {
 	if len(nodes) > 0 {
 		f.warnings = append(f.warnings, f.shortList(nodes)+": "+why)

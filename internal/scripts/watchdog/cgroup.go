@@ -1,10 +1,11 @@
 package watchdog
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -71,24 +72,16 @@ func (c cgroup) file(name string) string {
 // child names a group below this one.
 func (c cgroup) child(name string) cgroup { return cgroup(c.file(name)) }
 
-// start makes the group, and starts a command in it.
-func (c cgroup) start(cmd *exec.Cmd) error {
+// join makes the group, and moves this process into it. To start a process
+// there would need clone3, which containers and service managers may forbid.
+func (c cgroup) join() error {
 	if c == "" {
-		return cmd.Start()
+		return nil
 	}
-	if err := os.Mkdir(string(c), 0o755); err != nil {
-		return err
+	if err := cmp.Or(os.Mkdir(string(c), 0o755), os.WriteFile(c.file("cgroup.procs"), []byte("0"), 0)); err != nil {
+		return fmt.Errorf("%w: %w", errNoGroup, rootCause(err))
 	}
-	dir, err := os.Open(string(c))
-	if err == nil {
-		defer dir.Close()
-		cmd.SysProcAttr.UseCgroupFD, cmd.SysProcAttr.CgroupFD = true, int(dir.Fd())
-		err = cmd.Start()
-	}
-	if err != nil {
-		c.remove()
-	}
-	return err
+	return nil
 }
 
 // has reports whether a process is in the group or below it. The group's name must be unique.

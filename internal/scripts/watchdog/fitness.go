@@ -2,7 +2,6 @@ package watchdog
 
 import (
 	"cmp"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -17,7 +16,7 @@ import (
 )
 
 const (
-	// checkWord makes the watchdog verb exit at once, to show that it can be started.
+	// checkWord makes the watchdog verb join a control group and exit, to show that it can.
 	checkWord = "check"
 	// checkPatience is how long a sound machine, however busy, may take over a check.
 	checkPatience = 20 * time.Second
@@ -94,15 +93,11 @@ func checkShared(tmp string) error {
 }
 
 func (s *Scripts) checkStart() error {
-	cmd, group := step.Self("watchdog", checkWord), s.cgroup.child("tutti-check-"+rand.Text())
-	cmd.SysProcAttr = &syscall.SysProcAttr{}
-	err := group.start(cmd)
-	if err == nil {
-		err = cmd.Wait()
-		group.remove()
-	}
-	if err != nil {
-		return fmt.Errorf("cannot start a process: %w", rootCause(err))
+	group := s.cgroup.child(s.brood().groupName())
+	defer group.remove()
+	if said, err := step.Self("watchdog", checkWord, string(group)).CombinedOutput(); err != nil {
+		first, _, _ := strings.Cut(string(said), "\n")
+		return fmt.Errorf("cannot start a process: %s", cmp.Or(first, rootCause(err).Error()))
 	}
 	return nil
 }

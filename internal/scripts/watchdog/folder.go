@@ -37,7 +37,7 @@ const (
 	// report has changed, and the end of the file that the watchdog is gone.
 	bellPipe = "bell"
 
-	formatVersion = 1
+	formatVersion = 2
 )
 
 var errDamaged = errors.New("damaged")

@@ -23,6 +23,7 @@ import (
 var (
 	errTooLate = errors.New(agent.TooLate)
 	errUnsaved = errors.New("cannot save the script")
+	errNoGroup = errors.New("cannot make a control group")
 )
 
 // launch turns this process into the script, or into what stands by for it. It
@@ -36,14 +37,17 @@ func launch(spec *rows.WatchdogSpec) error {
 		become = standBy
 	}
 	launcher.watch(spec.Order.Window)
-	err := become(spec)
+	err := cgroup(spec.Cgroup).join()
+	if err == nil {
+		err = become(spec)
+	}
 	launcher.finish()
 	if _, late := errors.AsType[startedError](err); late || err == nil {
 		return err
 	}
 	word := failure(err.Error())
 	switch {
-	case errors.Is(err, errUnsaved):
+	case errors.Is(err, errUnsaved), errors.Is(err, errNoGroup):
 		word = setback(err.Error())
 	case errors.Is(err, errTooLate):
 		// An error would be printed in the job's output, which may by now be a later attempt's.
@@ -64,6 +68,7 @@ func tell(word *wire.ShareState) error {
 }
 
 func becomeScript(spec *rows.WatchdogSpec) error {
+	score := openOOMScore()
 	owner, err := becomeOwner(spec.Order.Task)
 	if err != nil {
 		return err
@@ -80,6 +85,7 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	if err != nil {
 		return err
 	}
+	score.set(killFirst)
 	launcher.enter("setting up its environment")
 	return execScript(spec, owner, dir, program, file)
 }

@@ -22,8 +22,8 @@ func Main(args []string) error {
 	if len(args) == 0 {
 		return errors.New("only an agent starts a watchdog")
 	}
-	if args[0] == checkWord {
-		return nil
+	if len(args) == 2 && args[0] == checkWord {
+		return cgroup(args[1]).join()
 	}
 	if len(args) == 2 && args[0] == stopWord {
 		return StopAll(args[1])

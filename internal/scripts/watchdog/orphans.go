@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/fnv"
 	"slices"
@@ -19,7 +20,7 @@ import (
 func tag(spec *rows.WatchdogSpec) uint64 {
 	digest := fnv.New64a()
 	digest.Write([]byte(spec.Scratch))
-	return digest.Sum64()>>2 | 1<<62
+	return cmp.Or(spec.Tag, digest.Sum64()>>2|tagged)
 }
 
 // takeTag tags this process, and all that it makes.

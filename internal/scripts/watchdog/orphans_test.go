@@ -15,11 +15,12 @@ import (
 const shedAll = "--locks=100 --rttime=100"
 
 // startDaemon starts a script that makes a daemon, with these options of prlimit, once it is told to.
-func startDaemon(t *testing.T, limits string) *rig {
+func startDaemon(t *testing.T, limits string, above cgroup) *rig {
 	if _, err := exec.LookPath("prlimit"); err != nil {
 		t.Skip(err)
 	}
 	r := newRig(t, awaitsEnd+"; prlimit "+limits+" setsid env -i sh -c 'echo $$ >pids; until [ -e fork ]; do sleep 0.01; done; sleep 600 & echo $! >>pids; wait' & wait")
+	r.scripts.takeCgroup(above)
 	r.scripts.Start(r.order)
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
 	return r
@@ -51,13 +52,13 @@ func (r *rig) outlivesWatchdog() (left bool) {
 }
 
 func TestADaemonThatSetsItsLimitOnLocksDoesNotOutliveItsWatchdog(t *testing.T) {
-	if startDaemon(t, "--locks=100").outlivesWatchdog() {
+	if startDaemon(t, "--locks=100", "").outlivesWatchdog() {
 		t.Error("it is still there")
 	}
 }
 
 func TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) {
-	r := startDaemon(t, shedAll)
+	r := startDaemon(t, shedAll, "")
 	r.write("end", "")
 	daemon, err := statOf(r.pids(1)[0])
 	if err != nil {
@@ -71,27 +72,52 @@ func TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) {
 
 func TestADaemonThatHasJustShedEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) {
 	var wrong error
-	if startDaemon(t, shedAll).outlivesWatchdog() {
+	if startDaemon(t, shedAll, "").outlivesWatchdog() {
 		wrong = errors.New("it is still there")
 	}
 	knownbug.Expect(t, "a process that sheds every mark outlives a killed watchdog", wrong)
 }
 
-func TestKnownAScriptOutlivesTheLossOfBothItsRecordAndItsWatchdog(t *testing.T) {
-	r := newRig(t, "sleep 600 & echo $! >pids; wait")
-	r.scripts.Start(r.order)
-	r.await(func(s *wire.ShareState) bool { return s.Ran })
-	child, watchdog := r.pids(1)[0], r.watchdogPid()
-	r.scripts.Close()
-	r.send(syscall.SIGKILL, watchdog)
-	r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
-	if err := os.RemoveAll(r.dir); err != nil {
-		t.Fatal(err)
+func TestNoDaemonOutlivesItsWatchdogInAControlGroup(t *testing.T) {
+	if startDaemon(t, shedAll, ownCgroup(t)).outlivesWatchdog() {
+		t.Error("it is still there")
 	}
-	var wrong error
-	if r.open(); alive(child) && len(r.scripts.News()) == 0 {
-		wrong = errors.New("a new agent knows of no script, and its child is still there")
-		r.send(syscall.SIGKILL, child)
+}
+
+func TestNothingOutlivesTheLossOfBothItsRecordAndItsWatchdog(t *testing.T) {
+	for by, shed := range map[string]string{"tag": "", "cgroup": "prlimit " + shedAll} {
+		t.Run(by, func(t *testing.T) {
+			r := newRig(t, shed+" sh -c 'echo $$ >>pids; exec sleep 600' & wait")
+			var above cgroup
+			if by == "cgroup" {
+				above = ownCgroup(t)
+			}
+			// Another agent on the machine shares the group, and is down meanwhile.
+			neighbour := &rig{T: t, dir: t.TempDir(), work: r.work, order: r.order}
+			neighbour.open()
+			defer func() {
+				if err := StopAll(neighbour.dir); err != nil {
+					t.Error(err)
+				}
+			}()
+			for i, agent := range []*rig{r, neighbour} {
+				agent.scripts.takeCgroup(above)
+				agent.scripts.Start(r.order)
+				agent.await(func(s *wire.ShareState) bool { return s.Ran })
+				r.pids(i + 1)
+				agent.scripts.Close()
+			}
+			children, watchdog := r.pids(2), r.watchdogPid()
+			r.send(syscall.SIGKILL, watchdog)
+			r.eventually("the watchdog is dead", func() bool { return !alive(watchdog) })
+			if err := os.RemoveAll(r.dir); err != nil {
+				t.Fatal(err)
+			}
+			r.open()
+			r.scripts.takeCgroup(above)
+			if r.wantGone(children[:1]); !alive(children[1]) {
+				t.Error("another agent's script was killed")
+			}
+		})
 	}
-	knownbug.Expect(t, "a script whose record is lost", wrong)
 }

@@ -99,6 +99,9 @@ func openReadable(dir string, background func(work, done func())) (*Scripts, err
 	if err := s.adoptAll(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
+	if s.damage == nil {
+		s.killUnrecorded()
+	}
 	s.awaitDead()
 	return s, nil
 }
@@ -164,7 +167,7 @@ func (s *Scripts) adopt(f folder) error {
 // UseCgroups gives each later script a control group below this process's own, if that has
 // been delegated to it. It returns the folder of that group, or nothing.
 func (s *Scripts) UseCgroups() string {
-	s.cgroup = delegatedCgroup()
+	s.takeCgroup(delegatedCgroup())
 	return string(s.cgroup)
 }
 
@@ -191,8 +194,8 @@ func (s *Scripts) Start(order *wire.StartShare) {
 func (s *Scripts) newSpec(order *wire.StartShare) *rows.WatchdogSpec {
 	name := "tutti-script-" + rand.Text()
 	return &rows.WatchdogSpec{
-		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links,
-		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(step.PublicName(name))),
+		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links, Tag: s.brood().tag(),
+		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(s.brood().groupName())),
 	}
 }
 

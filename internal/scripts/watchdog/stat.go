@@ -79,9 +79,12 @@ func pidLimit() int {
 }
 
 // forkCount returns how many processes and threads the machine has made, or zero.
-func forkCount() (count int) {
-	text, _ := os.ReadFile("/proc/stat") // Without it, a sweep goes by the ids.
-	_, rest, _ := bytes.Cut(text, []byte("\nprocesses "))
+func forkCount() int { return counter("/proc/stat", "processes") }
+
+// counter returns one of the counts in a file of the kernel's, or zero.
+func counter(file, name string) (count int) {
+	text, _ := os.ReadFile(file) // Its readers can do without it.
+	_, rest, _ := bytes.Cut(text, []byte("\n"+name+" "))
 	_, _ = fmt.Sscan(string(rest), &count) // The same.
 	return count
 }

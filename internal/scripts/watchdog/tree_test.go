@@ -27,9 +27,12 @@ const treeWord = "tree"
 const stray = "stray"
 
 func keepTree(group cgroup, args []string) error {
+	if group != "" {
+		args = append([]string{"sh", "-c", `mkdir "$0" && echo 0 >"$0/cgroup.procs" && exec "$@"`, string(group)}, args...)
+	}
 	cmd := exec.Command(args[0], args[1:]...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := errors.Join(becomeSubreaper(), group.start(cmd)); err != nil {
+	if err := errors.Join(becomeSubreaper(), cmd.Start()); err != nil {
 		return err
 	}
 	exits := make(chan exit, 1<<20)

@@ -61,6 +61,8 @@ type watchdog struct {
 	emptied core.Time
 	// alive is when the script was last seen not to have exited.
 	alive core.Time
+	// oomKills is the machine's count as the launch began.
+	oomKills int
 }
 
 func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
@@ -238,6 +240,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		w.state.Outcome, w.state.Stopped = verdict, int64(Now())
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		w.witness.refuse()
+		w.state.OutOfMemory = w.state.Ran && oomKills() > w.oomKills
 		w.state.HadTasks = verdict == wire.Outcome_OUTCOME_TIMEOUT && standsBy(w.order) && len(glimpse()) > 1
 		if Now() >= w.fence.At {
 			return
@@ -276,13 +279,14 @@ func (w *watchdog) finish() {
 func (w *watchdog) spawn() {
 	defer w.endpoint.Close()
 	defer w.witness.file.Close()
+	w.oomKills = oomKills()
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	said, say, err := os.Pipe()
 	if err == nil {
 		defer say.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
 		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint, w.witness.file}, &syscall.SysProcAttr{Setpgid: true}
-		err = w.tree.cgroup.start(cmd)
+		err = cmd.Start()
 	}
 	if err != nil {
 		w.launched(setback("the watchdog could not start the script: " + err.Error()))

@@ -17,14 +17,15 @@ import (
 func (d *daemon) runAgent(ctx context.Context) error {
 	w := d.newWorld()
 	if d.guest {
-		return d.driveAgent(ctx, w, nil)
+		return d.driveAgent(ctx, w, nil, false)
 	}
 	scripts, err := watchdog.Open(d.home.Data(), w.Background)
 	if err != nil {
 		return err
 	}
 	defer scripts.Close()
-	if above := scripts.UseCgroups(); above != "" {
+	above := scripts.UseCgroups()
+	if above != "" {
 		d.log.Info("scripts get control groups", "below", above)
 	}
 	if err := jobenv.LinkCommands(d.Folder.Links(), d.SlurmCommands); err != nil {
@@ -32,10 +33,10 @@ func (d *daemon) runAgent(ctx context.Context) error {
 	} else {
 		scripts.Links = d.Folder.Links()
 	}
-	return d.driveAgent(ctx, w, scripts)
+	return d.driveAgent(ctx, w, scripts, above == "")
 }
 
-func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts) error {
+func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts, noCgroup bool) error {
 	place, err := d.place()
 	if err != nil {
 		return err
@@ -45,6 +46,7 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
 		stateMachine.SetMachine(d.credential.Generation)
 		stateMachine.SetPlace(place)
+		stateMachine.SetNoCgroup(noCgroup)
 		return stateMachine
 	})
 	w.mayOversleep = stateMachine.Empty
