@@ -133,7 +133,11 @@ func (t *exploreTally) add(result explore.Result) {
 	t.kept += result.Audit.Appointments.Kept
 	t.broken += result.Audit.Appointments.Broken
 	for _, fault := range result.Record.Faults {
-		t.faults[cmp.Or(fault.Fault, "node_down")]++
+		kind := cmp.Or(fault.Fault, "node_down")
+		if fault.NodeSick != "" {
+			kind = "node_sick"
+		}
+		t.faults[kind]++
 	}
 }
 

@@ -103,7 +103,7 @@ func (f *finisher) addWitnesses(r *Record) {
 	r.Promises, r.Passes, r.Halts = f.promises(seen), f.passes(seen), f.halts(seen)
 	shares := f.shares(seen)
 	r.Holds = f.holds(seen, shares)
-	r.Runs = f.runs(shares, r.Holds)
+	r.Runs, r.Misfires = f.runs(shares, r.Holds), f.misfires(seen)
 	traceToPromises(r)
 
 	r.Faults = nil
@@ -116,7 +116,7 @@ func (f *finisher) addWitnesses(r *Record) {
 		r.Faults = append(r.Faults, Fault{
 			At: f.seconds(done.from), For: done.until.Sub(done.from).Seconds(),
 			Fault: l.Fault, Target: l.Target, Who: l.Who, By: l.By,
-			NodeDown: l.NodeDown, How: l.How, Forever: l.Forever, Nodes: f.nodesOf(done.struck),
+			NodeDown: l.NodeDown, NodeSick: l.NodeSick, How: l.How, Forever: l.Forever, Nodes: f.nodesOf(done.struck),
 		})
 	}
 }
@@ -177,6 +177,16 @@ func (f *finisher) promises(seen []*wire.Witness) (lines []Promise) {
 			ID: f.id(w.Job), Attempt: w.Attempt, At: f.seconds(core.Time(w.At)),
 			Start: f.seconds(core.Time(w.Start)), Revision: w.Revision, Rounds: w.Rounds, Where: w.Where,
 		})
+	}
+	return lines
+}
+
+func (f *finisher) misfires(seen []*wire.Witness) (lines []Run) {
+	for _, w := range seen {
+		if w.Kind == wire.Witness_KIND_LAUNCH_FAILED {
+			at := f.seconds(core.Time(w.At))
+			lines = append(lines, Run{ID: f.id(w.Job), Attempt: w.Attempt, Cluster: f.cluster(w.Group), Nodes: w.Nodes, Start: at, End: &at, Outcome: NotLaunched})
+		}
 	}
 	return lines
 }

@@ -26,6 +26,7 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "promise", r.Promises),
 		writeLines(out, "hold", r.Holds),
 		writeLines(out, "run", r.Runs),
+		writeLines(out, "run", r.Misfires),
 		writeLines(out, "halt", r.Halts),
 		writeLines(out, "pass", r.Passes),
 		writeLines(out, "fault", r.Faults),
@@ -91,7 +92,7 @@ func (r *Record) decoder(kind string) decoder {
 	case "hold":
 		return appendTo(&r.Holds)
 	case "run":
-		return appendTo(&r.Runs)
+		return into(r.addRun)
 	case "halt":
 		return appendTo(&r.Halts)
 	case "pass":
@@ -106,6 +107,14 @@ func (r *Record) decoder(kind string) decoder {
 		return func([]byte) (func(), error) { return nil, errors.New(`the line has no "type"`) }
 	}
 	return into(func(struct{}) {})
+}
+
+func (r *Record) addRun(line Run) {
+	if line.Outcome == NotLaunched {
+		r.Misfires = append(r.Misfires, line)
+	} else {
+		r.Runs = append(r.Runs, line)
+	}
 }
 
 func appendTo[T any](lines *[]T) decoder {

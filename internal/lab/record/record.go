@@ -35,6 +35,7 @@ const (
 	Missing     = "missing"
 	NodeFailure = "node_failure"
 	KilledAlone = "killed_alone"
+	NotLaunched = "not_launched"
 )
 
 // A Record is a whole file, by type of line.
@@ -48,6 +49,8 @@ type Record struct {
 	Promises []Promise
 	Holds    []Hold
 	Runs     []Run
+	// Misfires are the run lines whose outcome is NotLaunched. Nothing ran in them.
+	Misfires []Run
 	Halts    []Halt
 	Passes   []Pass
 	Faults   []Fault
@@ -262,6 +265,7 @@ type Fault struct {
 	Target   string  `json:"target,omitempty"`
 	Who      string  `json:"who,omitempty"`
 	NodeDown string  `json:"node_down,omitempty"`
+	NodeSick string  `json:"node_sick,omitempty"`
 	// For reaches to the end of the record if the nodes never return.
 	For float64 `json:"for"`
 	By  float64 `json:"by,omitempty"`

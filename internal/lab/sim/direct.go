@@ -92,9 +92,9 @@ func (d *direct) call(group int, user string, request proto.Message, done func(p
 	h.wake()
 }
 
-func (d *direct) setDown(peer core.Peer, nodes []string, down bool) {
+func (d *direct) onAgent(peer core.Peer, change func(*agent.Agent)) {
 	h := d.hosts[peer.Group][peer.Agent]
-	h.stateMachine.(*agent.Agent).SetDown(nodes, down)
+	change(h.stateMachine.(*agent.Agent))
 	h.wake()
 }
 

@@ -49,10 +49,12 @@ func (s *Sim) Inject(line *trace.Line) {
 	switch {
 	case line.Kind() == trace.KindFault:
 		s.Strike(line, s.Pick(line.Group(s.site), line.Who)...)
+	case line.Kind() == trace.KindNodeSick:
+		s.begin(line, func() func() { return s.failNodes(&s.sicknesses, line.NodeSick) })
 	case line.How != "":
 		s.Strike(line, line.Agents(s.site)...)
 	default:
-		s.begin(line, func() func() { return s.failNodes(line.NodeDown) })
+		s.begin(line, func() func() { return s.failNodes(&s.outages, line.NodeDown) })
 	}
 }
 
@@ -222,7 +224,7 @@ func (s *Sim) begin(line *trace.Line, apply func() (undo func()), struck ...core
 func (s *Sim) end(f *fault) {
 	if undo := f.undo; undo != nil {
 		f.undo = nil
-		s.logf("HEAL %s%s %s %s", f.line.Fault, f.line.NodeDown, f.line.Target, f.line.Who)
+		s.logf("HEAL %s%s %s %s", f.line.Fault, f.line.NodeDown+f.line.NodeSick, f.line.Target, f.line.Who)
 		undo()
 		s.builder.Fault(f.line, f.from, s.now, f.struck...)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/agent"
 )
 
 // warmUpLimit bounds the time that a new site takes to serve.
@@ -101,9 +102,9 @@ func (f *full) leader(group int) *process {
 	return leader
 }
 
-func (f *full) setDown(peer core.Peer, nodes []string, down bool) {
+func (f *full) onAgent(peer core.Peer, change func(*agent.Agent)) {
 	if l := f.process(core.Addr{Peer: peer}).life; l != nil {
-		l.post(func() { l.agent.SetDown(nodes, down) })
+		l.post(func() { change(l.agent) })
 	}
 }
 

@@ -68,7 +68,7 @@ func (s *Sim) Send(line *trace.Line) {
 			booked, _ := r.(*tuttiv1.MaintainResponse)
 			s.builder.KeptUp(line, e, booked.GetOverlapping())
 		})
-	case trace.KindNodeDown, trace.KindFault:
+	case trace.KindNodeDown, trace.KindNodeSick, trace.KindFault:
 		s.Inject(line)
 	}
 }

@@ -79,8 +79,10 @@ func (p *process) start() {
 	p.life = l
 	if p.addr.Agent != 0 {
 		l.Process = session.NewAgentHost(l, p.sim.site, p.addr.Group, p.addr.Agent, l.newAgent)
-		if down := p.sim.outages.on(p.sim.site.Group(p.addr.Group), p.addr.Agent); len(down) > 0 {
-			l.agent.SetDown(down, true)
+		for _, o := range []*outages{&p.sim.outages, &p.sim.sicknesses} {
+			if failed := o.on(p.sim.site.Group(p.addr.Group), p.addr.Agent); len(failed) > 0 {
+				o.set(l.agent, failed, true)
+			}
 		}
 	} else {
 		config := p.config()

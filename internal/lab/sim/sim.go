@@ -22,6 +22,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/parent"
@@ -56,8 +57,8 @@ type Options struct {
 type backend interface {
 	// call puts a request to a group, as an admin, and calls done once.
 	call(group int, user string, request proto.Message, done func(proto.Message, error))
-	// setDown fails or restores some of an agent's nodes.
-	setDown(agent core.Peer, nodes []string, down bool)
+	// onAgent makes a change to an agent, if it is up.
+	onAgent(peer core.Peer, change func(*agent.Agent))
 }
 
 // A Sim is one simulated site. It belongs to one goroutine. Its exported methods
@@ -83,9 +84,9 @@ type Sim struct {
 	unanswered map[string][]*trace.Line
 	faults     []*fault
 	// stopped is set once the trace has ended, after which no fault begins.
-	stopped  bool
-	outages  outages
-	watchers []func(Sighting) bool
+	stopped             bool
+	outages, sicknesses outages
+	watchers            []func(Sighting) bool
 	// logged holds the witnesses that the log has shown. Each replica repeats them.
 	logged map[string]bool
 }
@@ -109,7 +110,9 @@ func Play(s *site.Site, t *trace.Trace, options Options) (*record.Record, error)
 // New switches a site on, and runs it until just before the trace's zero.
 func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 	sim := &Sim{
-		site: s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		outages:    outages{verb: "goes down", set: (*agent.Agent).SetDown},
+		sicknesses: outages{verb: "falls sick", set: (*agent.Agent).SetSick},
+		site:       s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
 	}
 	sim.now, sim.zero = epoch, epoch.Add(time.Second)

@@ -36,7 +36,7 @@ func newChecker(s *site.Site) *checker {
 func (c *checker) line(l *Line) error {
 	kind, count := l.kinds()
 	if count != 1 {
-		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, node_down, fault and stop")
+		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, node_down, node_sick, fault and stop")
 	}
 	if math.IsNaN(l.At) {
 		return errors.New(`the line has no "at"`)
@@ -55,10 +55,10 @@ func (c *checker) line(l *Line) error {
 		return errors.New(`a failure, fault or stop needs an "at" of 0 or more`)
 	case kind == KindFault && (l.How != "" || l.Forever):
 		return errors.New(`only a node failure takes "how" and "forever"`)
-	case (kind == KindNodeDown || kind == KindFault) && l.For <= 0 && !l.Forever:
+	case kind >= KindNodeDown && kind != KindStop && l.For <= 0 && !l.Forever:
 		return errors.New(`a failure or fault needs a "for" above 0`)
-	case kind == KindNodeDown:
-		return c.nodeDown(l)
+	case kind == KindNodeDown, kind == KindNodeSick:
+		return c.nodeFailure(l)
 	case kind == KindFault:
 		return c.fault(l)
 	}

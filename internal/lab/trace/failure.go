@@ -15,11 +15,14 @@ import (
 // end with it, and it boots when it returns.
 const Die = "die"
 
+// Launch is the sickness of a node that answers, and on which every launch fails.
+const Launch = "launch"
+
 // Silences lists the ways in which a node's machine can fail without a word.
 var Silences = []string{Die, Isolate, Pause}
 
 // StrikesProcesses reports whether the line is a process fault or a silent node failure.
-func (l *Line) StrikesProcesses() bool { return l.Fault != "" || l.How != "" }
+func (l *Line) StrikesProcesses() bool { return l.Fault != "" || l.NodeDown != "" && l.How != "" }
 
 // Agents returns those that stand for the failed nodes, in order. The line must have
 // been checked against the site.
@@ -40,8 +43,8 @@ func (l *Line) Agents(s *site.Site) (agents []core.Addr) {
 	return agents
 }
 
-func (c *checker) nodeDown(l *Line) error {
-	names, err := hostlist.Expand(l.NodeDown)
+func (c *checker) nodeFailure(l *Line) error {
+	names, err := hostlist.Expand(l.NodeDown + l.NodeSick)
 	for _, name := range names {
 		if !c.nodes[name] {
 			return fmt.Errorf("the site has no node %q", name)
@@ -50,6 +53,10 @@ func (c *checker) nodeDown(l *Line) error {
 	switch {
 	case err != nil:
 		return err
+	case l.NodeSick != "" && l.Forever:
+		return errors.New(`a sick node needs a "for"`)
+	case l.NodeSick != "":
+		return oneOf("how", l.How, []string{Launch})
 	case l.Forever && (l.How == Isolate || l.How == Pause):
 		return fmt.Errorf(`a machine that is silent for ever is one that died: write "how":%q`, Die)
 	case l.Forever && l.For != 0:

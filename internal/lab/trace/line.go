@@ -27,6 +27,7 @@ const (
 	KindUpdate
 	KindUpkeep
 	KindNodeDown
+	KindNodeSick
 	KindFault
 	KindStop
 )
@@ -94,8 +95,9 @@ type Line struct {
 	Upkeep
 
 	NodeDown string `json:"node_down,omitempty"`
-	// How is one of Silences, and strikes the nodes' agents with all their nodes. Without
-	// it, the agents live and report the failure at once.
+	NodeSick string `json:"node_sick,omitempty"`
+	// How is Launch for sick nodes. For failed ones it is one of Silences, and strikes their agents
+	// with all their nodes. Without it, the agents live and report the failure at once.
 	How string `json:"how,omitempty"`
 	// Forever takes the place of a node failure's For.
 	Forever bool `json:"forever,omitempty"`
@@ -177,7 +179,8 @@ func (l *Line) Kind() Kind {
 func (l *Line) kinds() (kind Kind, count int) {
 	for k, has := range [...]bool{
 		KindJob: l.Pieces != nil, KindCancel: l.Cancel != "", KindStatus: l.Status != "", KindQueue: l.Queue != "",
-		KindUpdate: l.Update != "", KindUpkeep: l.Hosts() != "", KindNodeDown: l.NodeDown != "", KindFault: l.Fault != "", KindStop: l.Stop,
+		KindUpdate: l.Update != "", KindUpkeep: l.Hosts() != "", KindNodeDown: l.NodeDown != "", KindNodeSick: l.NodeSick != "",
+		KindFault: l.Fault != "", KindStop: l.Stop,
 	} {
 		if has {
 			kind, count = Kind(k), count+1
