@@ -48,10 +48,13 @@ var sameHarm = map[string]string{"power_cut": trace.Kill, "shut_down": trace.Kil
 
 func (h *history) findOutages() (all faults) {
 	for i, f := range h.Faults {
-		if f.NodeDown == "" {
-			all = append(all, processOutages(h.Faults, i)...)
-		} else {
+		switch {
+		case f.NodeSick != "":
+			all = append(all, h.misfireOutages(f)...)
+		case f.NodeDown != "":
 			all = append(all, h.nodeOutages(f)...)
+		default:
+			all = append(all, processOutages(h.Faults, i)...)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b outage) int { return cmp.Compare(a.from, b.from) })
@@ -79,6 +82,27 @@ func (h *history) nodeOutages(f record.Fault) (all faults) {
 		} else {
 			all = append(all, o.ofAgents(f.How)...)
 		}
+	}
+	return all
+}
+
+// misfireOutages has a sickness excuse nothing until a launch fails for it. That is a node
+// failure, which strikes the launch's attempt. The nodes are back at their next check.
+func (h *history) misfireOutages(f record.Fault) (all faults) {
+	const checkEvery = 60
+	sick := expand(f.NodeSick)
+	for _, m := range h.Misfires {
+		nodes := expand(m.Nodes)
+		if m.Start < f.At || m.Start > f.At+f.For+lag || !slices.ContainsFunc(nodes, func(node string) bool { return slices.Contains(sick, node) }) {
+			continue
+		}
+		for _, run := range h.Runs {
+			if run.ID == m.ID && run.Attempt == m.Attempt && run.Cluster == m.Cluster {
+				nodes = append(nodes, expand(run.Nodes)...)
+			}
+		}
+		slices.Sort(nodes)
+		all = append(all, outage{from: m.Start, back: f.At + f.For + checkEvery, group: m.Cluster, nodes: nodes}.loss())
 	}
 	return all
 }
@@ -139,7 +163,7 @@ func processOutages(all []record.Fault, i int) faults {
 func alone(all []record.Fault, i int) bool {
 	f := all[i]
 	for k, other := range all {
-		if k != i && other.NodeDown == "" && cmp.Or(sameHarm[other.Fault], other.Fault) != trace.Skew && other.Who != trace.OneAgent &&
+		if k != i && other.NodeDown+other.NodeSick == "" && cmp.Or(sameHarm[other.Fault], other.Fault) != trace.Skew && other.Who != trace.OneAgent &&
 			(other.Target == f.Target || other.Target == "") &&
 			other.At <= f.At+f.For+cleanUp && f.At <= other.At+other.For+cleanUp {
 			return false
