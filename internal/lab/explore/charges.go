@@ -137,7 +137,7 @@ var (
 func troubles(faults []record.Fault, cluster string) (all []*trouble) {
 	for _, f := range faults {
 		elsewhere := f.Target != cluster && f.Target != "" || f.NodeDown != "" && !strings.HasPrefix(f.NodeDown, cluster)
-		if elsewhere || f.NodeDown != "" && f.How == "" || slices.Contains(harmless, f.Fault) {
+		if elsewhere || f.NodeSick != "" || f.NodeDown != "" && f.How == "" || slices.Contains(harmless, f.Fault) {
 			continue
 		}
 		if len(all) == 0 || all[len(all)-1].until < f.At {

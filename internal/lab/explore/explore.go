@@ -147,6 +147,9 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		if breaksMoves(seed) && r.roughness >= oneLoss {
 			r.planBrokenMove(dice{rand.New(rand.NewPCG(seed, 11))})
 		}
+		if seed&sickSeeds != 0 && r.roughness >= oneLoss {
+			r.planSickness(dice{rand.New(rand.NewPCG(seed, 26))})
+		}
 		if spoilsLaunches(seed) && r.roughness >= oneLoss {
 			r.planSpoiledLaunches(dice{rand.New(rand.NewPCG(seed, 6))})
 		}
@@ -183,7 +186,7 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	if err := r.checkEnds(played); err != nil {
 		return played, err
 	}
-	return played, errors.Join(checkLeases(played), checkRestarts(played), charges.check(played))
+	return played, errors.Join(checkLeases(played), checkRestarts(played), checkMisfires(played), charges.check(played))
 }
 
 // Many plays count seeds from first, on several goroutines, until ctx ends. It

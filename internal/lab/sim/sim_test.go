@@ -170,6 +170,18 @@ func TestOverlappingNodeFailuresLastUntilTheLatestEnds(t *testing.T) {
 	}
 }
 
+func TestASickNodeFailsOneLaunchAndReturnsWhenItHasMended(t *testing.T) {
+	const lines = `{"at":0,"node_sick":"a[1,3]","how":"launch","for":100}
+{"at":1,"id":"narrow","user":"u","limit":20,"runtime":10,"no_requeue":true,"pieces":[{"cluster":"a","nodes":1}]}
+{"at":20,"id":"wide","user":"u","limit":20,"runtime":10,"pieces":[{"cluster":"a","nodes":4}]}`
+	for _, full := range []bool{false, true} {
+		r := play(t, lines, 200, sim.Options{Full: full})
+		if finals(r) != "narrow completed, wide completed" || runsOf(r, "narrow")[0].Start > 5 || len(r.Misfires) == 0 || len(r.Misfires) > 2 || r.Misfires[0].ID != "narrow" {
+			t.Errorf("full mode %v: got %s, with %+v and %+v", full, finals(r), r.Runs, r.Misfires)
+		}
+	}
+}
+
 func TestMachinesFailWithoutAWord(t *testing.T) {
 	const job = `{"at":-1,"id":"wide","user":"u","limit":20,"runtime":10,"pieces":[{"cluster":"a","nodes":4}]}` + "\n"
 	for failure, want := range map[string]string{
