@@ -4,19 +4,28 @@
  *
  * Time passes in ticks, and may do so between any two steps, so every message
  * and every process can be late by any amount. Each BUG_ switch takes one
- * safeguard out of the design.
+ * safeguard out of the design. With PARTNER, the second cluster belongs to
+ * another site, which partner.pml describes.
  */
 
 #define ARM_AHEAD 1
 #define DEADLINE 1  /* how long after T an agent may start a piece */
 #define LEASE    2  /* the first lease, and the step by which leases grow */
+#ifndef LIMIT
 #define LIMIT    5  /* a piece completes this long after T */
-#define LAST     9  /* the last tick */
+#endif
+#define LAST     (LIMIT + 4)  /* the last tick */
 
 /* Revision 2 is a move, unless revision 1 was aborted. */
 #define T(revision) ((revision) == 1 -> 3 : 1)
 #define BOTH(test)   (test(0) && test(1))
 #define EITHER(test) (test(0) || test(1))
+
+#ifdef PARTNER
+#define HOPS 3
+#else
+#define HOPS 2
+#endif
 
 byte now;
 
@@ -35,8 +44,8 @@ typedef Report { byte phase, revision, tentative, lease; bit lasting, started, c
  * A link is an ordered session, which may end at any moment. Reports need no
  * channel: each is a copy of the child's state, which the parent may act on late.
  */
-mtype = { hold, commit, abort, go, extend, release };
-chan down[2] = [6] of { mtype, byte };
+mtype = { hold, commit, abort, go, extend, release, doubt };
+chan down[HOPS] = [8] of { mtype, byte };
 
 /* What the parent has saved. */
 #define OPEN     0
@@ -54,13 +63,58 @@ byte round, sent_lease[2];
 bit unsaved;  /* the children have been told of a decision that is not saved yet */
 bit open[2], sent_go[2], sent_release[2];
 
-Report child[2];
+Report child[HOPS];
 bit killing[2];
 byte granted[2];
 
 /* What really happens on the nodes. Leases count from T. */
 bit running[2], expired[2];
 byte lease[2];
+
+inline copy(to, from) {
+	to.phase = from.phase; to.revision = from.revision; to.tentative = from.tentative; to.lasting = from.lasting;
+	to.lease = from.lease; to.started = from.started; to.completed = from.completed
+}
+
+inline clear(report) {
+	report.phase = 0; report.revision = 0; report.tentative = 0; report.lasting = 0;
+	report.lease = 0; report.started = 0; report.completed = 0
+}
+
+#define differ(a, b) (a.phase != b.phase || a.revision != b.revision || a.tentative != b.tentative || \
+	a.lasting != b.lasting || a.lease != b.lease || a.started != b.started)
+
+inline lose(messages) {
+	do
+	:: nempty(messages) -> messages?_, _
+	:: empty(messages) -> break
+	od
+}
+
+#define me child[i]
+#define is_free(i) (child[i].tentative == 0 && (child[i].phase == UNHELD || child[i].phase == ENDED))
+
+inline drop_tentative(i) { me.tentative = 0; me.lasting = 0 }
+
+inline give_up(i) { me.phase = ENDED; drop_tentative(i) }
+
+/* All that depends on whether a cluster is the site's own. */
+#ifdef PARTNER
+#include "partner.pml"
+#else
+#define orders(i)    down[i]        /* where the child's orders come from */
+#define reported(i)  child[i]       /* what the parent can hear of it */
+#define reachable(i) true           /* whether a session can open */
+#define believed(i)  true           /* whether its reports are of this attempt */
+#define in_step(i)   true           /* whether the parent knows that its T is the parent's */
+#define error(i)     0              /* how much later its T really comes */
+#define may_tick     true
+#define on_tick      skip
+#define on_offer     skip
+#define on_go(i)     skip
+#endif
+
+#define begins(i) (T(child[i].revision) + error(i))
 
 inline send(i, kind, value) {
 	if
@@ -80,11 +134,7 @@ inline end_round() {
 
 inline forget_sent(i) { sent_go[i] = 0; sent_release[i] = 0; sent_lease[i] = 0 }
 
-inline forget(i) {
-	forget_sent(i);
-	heard[i].phase = 0; heard[i].revision = 0; heard[i].tentative = 0; heard[i].lasting = 0;
-	heard[i].lease = 0; heard[i].started = 0; heard[i].completed = 0
-}
+inline forget(i) { forget_sent(i); clear(heard[i]) }
 
 inline leave() {
 	end_round(); send_both(release, 0);
@@ -105,7 +155,7 @@ inline leave() {
 #ifdef BUG_READY_AT_ANY_REVISION
 #define ready(i) (open[i] && heard[i].phase == READY)
 #else
-#define ready(i) (open[i] && heard[i].phase == READY && committed(i))
+#define ready(i) (open[i] && heard[i].phase == READY && committed(i) && in_step(i))
 #endif
 
 #ifdef BUG_ONE_CONFIRMATION
@@ -157,7 +207,7 @@ active proctype Parent() {
 end:
 	do
 	:: d_step { may_offer && !round && offered < 2 && BOTH(is_open) ->
-		offered++; round = offered; send_both(hold, round) }
+		offered++; round = offered; on_offer; send_both(hold, round) }
 	:: d_step { round && may_offer && BOTH(holds) ->
 		unsaved = told_early; stage = DECIDED; decided = round; round = 0; send_both(commit, decided) }
 	:: d_step { unsaved -> unsaved = 0 }
@@ -194,23 +244,21 @@ inline reconcile(i) {
 #define release_unknown(i) send(i, release, 0)
 #endif
 
-#define me child[i]
-
-#define outdated(i) (heard[i].phase != me.phase || heard[i].revision != me.revision || \
-	heard[i].tentative != me.tentative || heard[i].lasting != me.lasting || \
-	 heard[i].lease != me.lease || heard[i].started != me.started)
+#define outdated(i) (believed(i) && differ(heard[i], reported(i)))
 
 inline hear(i) {
-	heard[i].phase = me.phase; heard[i].revision = me.revision; heard[i].tentative = me.tentative; heard[i].lasting = me.lasting;
-	heard[i].lease = me.lease; heard[i].started = me.started; heard[i].completed = me.completed
+	if
+	:: believed(i) -> copy(heard[i], reported(i))
+	:: else
+	fi
 }
 
 /* The parent's side of one link. A session opens with the child's inventory. */
 proctype Link(bit i) {
 end:
 	do
-	:: d_step { !open[i] && stage != LEFT -> open[i] = 1; hear(i); reconcile(i) }
-	:: d_step { !open[i] && stage == LEFT -> open[i] = 1; release_unknown(i) }
+	:: d_step { !open[i] && reachable(i) && stage != LEFT -> open[i] = 1; hear(i); reconcile(i) }
+	:: d_step { !open[i] && reachable(i) && stage == LEFT -> open[i] = 1; release_unknown(i) }
 	:: d_step { open[i] && stage != LEFT && outdated(i) -> hear(i) }
 	:: d_step { stage == GO && ready(i) && !sent_go[i] -> sent_go[i] = 1; send(i, go, decided) }
 	:: d_step { stage == STARTED && open[i] && !EITHER(lost) && known(i) < grant && sent_lease[i] < grant ->
@@ -219,16 +267,12 @@ end:
 	od
 }
 
-inline drop_tentative(i) { me.tentative = 0; me.lasting = 0 }
-
-inline give_up(i) { me.phase = ENDED; drop_tentative(i) }
-
 inline obey(i, kind, value) {
 	if
 	:: kind == hold && me.phase <= COMMITTED -> me.tentative = value; me.lasting = 0
 	:: kind == commit && me.tentative == value -> me.phase = COMMITTED; me.revision = value; drop_tentative(i)
 	:: kind == abort && me.tentative == value -> drop_tentative(i)
-	:: kind == go && me.phase == READY -> me.phase = GOING
+	:: kind == go && me.phase == READY -> me.phase = GOING; on_go(i)
 	:: kind == extend && value > granted[i] ->
 		granted[i] = value
 #ifdef BUG_CHILD_ACKS_FOR_AGENT
@@ -236,6 +280,9 @@ inline obey(i, kind, value) {
 #endif
 	:: kind == release && me.phase == GOING -> killing[i] = 1
 	:: kind == release && me.phase != GOING -> give_up(i)
+#ifdef PARTNER
+	:: kind == doubt -> begin_count(value)
+#endif
 	:: else
 	fi
 }
@@ -245,8 +292,8 @@ proctype Child(bit i) {
 	byte value;
 end:
 	do
-	:: d_step { nempty(down[i]) -> down[i]?kind, value; obey(i, kind, value); kind = 0; value = 0 }
-	:: d_step { me.phase == COMMITTED && now >= T(me.revision) - ARM_AHEAD ->
+	:: d_step { nempty(orders(i)) -> orders(i)?kind, value; obey(i, kind, value); kind = 0; value = 0 }
+	:: d_step { me.phase == COMMITTED && now >= begins(i) - ARM_AHEAD ->
 		me.phase = READY; drop_tentative(i) }
 	:: d_step { me.tentative && !me.lasting -> me.lasting = 1 }
 	/* A hold is lost before it is saved, or yields to priority, to lost nodes or to a long outage. */
@@ -258,14 +305,14 @@ end:
 #ifdef BUG_GO_WITHOUT_DEADLINE
 #define in_time(i) true
 #else
-#define in_time(i) (now <= T(me.revision) + DEADLINE)
+#define in_time(i) (now <= begins(i) + DEADLINE)
 #endif
 
 /* The agent hears from its child as late as it pleases. */
 proctype Agent(bit i) {
 end:
 	do
-	:: d_step { me.phase == GOING && !me.started && now >= T(me.revision) && in_time(i) ->
+	:: d_step { me.phase == GOING && !me.started && now >= begins(i) && in_time(i) ->
 		running[i] = 1; lease[i] = LEASE; me.started = 1;
 		assert(T(decided) <= now && now <= T(decided) + DEADLINE);
 		assert(!must_not_run) }
@@ -277,7 +324,7 @@ end:
 /* The watchdog is the one thing that is never late. */
 inline watch(i) {
 	if
-	:: running[i] && now >= T(me.revision) + lease[i] ->
+	:: running[i] && now >= begins(i) + lease[i] ->
 		running[i] = 0; me.completed = (lease[i] >= LIMIT); expired[i] = !me.completed; give_up(i)
 	:: else
 	fi
@@ -291,17 +338,11 @@ inline watch(i) {
 active proctype Clock() {
 end:
 	do
-	:: d_step { now < LAST -> now++; watch(0); watch(1); assert(!EITHER(abandoned)) }
+	:: d_step { now < LAST && may_tick -> now++; watch(0); watch(1); on_tick; assert(!EITHER(abandoned)) }
 	od
 }
 
-inline cut(i) {
-	open[i] = 0; forget_sent(i);
-	do
-	:: nempty(down[i]) -> down[i]?_, _
-	:: empty(down[i]) -> break
-	od
-}
+inline cut(i) { open[i] = 0; forget_sent(i); lose(down[i]) }
 
 inline fail_over() {
 	cut(0); cut(1); forget(0); forget(1); round = 0;
@@ -316,8 +357,11 @@ inline fail_over() {
 #endif
 }
 
+#ifdef PARTNER
+#include "host.pml"
+#endif
+
 #define is_running(i) running[i]
-#define is_free(i)    (child[i].tentative == 0 && (child[i].phase == UNHELD || child[i].phase == ENDED))
 
 active proctype World() {
 	atomic { run Link(0); run Link(1); run Child(0); run Child(1); run Agent(0); run Agent(1) }
