@@ -1,40 +1,85 @@
 package scenarios
 
 import (
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
+	"tutti/api/tuttiv1"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
-// Every process sees just what it would if the power had been off for 10 s longer.
-func TestASiteThatBootsWithEveryWallClockWrongKeepsTheTrueT(t *testing.T) {
-	s := replicated(t)
-	for _, group := range groups {
-		skew := fault(trace.Skew, group, trace.WholeCluster, hour)
-		if group == parent {
-			skew.Who = trace.AllReplicas
-		}
-		skew.By = 10
-		s.send(5, fault(sim.PowerCut, group, skew.Who, 5))
+// blackout cuts a group's power from 5 s on. Its wall clocks are ahead from then until they are mended.
+func (s *stage) blackout(group string, outage, ahead, mended float64) {
+	skew := fault(trace.Skew, group, trace.WholeCluster, mended-6)
+	if group == parent {
+		skew.Who = trace.AllReplicas
+	}
+	s.send(5, fault(sim.PowerCut, group, skew.Who, outage))
+	if skew.By = ahead; ahead != 0 {
 		s.send(6, skew)
 	}
-	s.RunUntil(20)
-	s.book(50, 5, 8)
-	s.RunUntil(minute)
+}
+
+func (s *stage) wantTrueStart(start float64) {
+	s.t.Helper()
+	s.book(start, 5, 8)
+	s.RunUntil(start + 10)
 	record, err := s.Finish()
-	if err != nil || len(record.Runs) == 0 {
-		t.Fatalf("nothing ran: %v", err)
+	if err != nil || len(record.Runs) == 0 || math.Abs(record.Runs[0].Start-start) > 1 {
+		s.t.Errorf("it was to start at %v, and its runs are %v: %v", start, record.Runs, err)
 	}
-	var wrong error
-	if start := record.Runs[0].Start; math.Abs(start-50) > 5 {
-		wrong = fmt.Errorf("it was to start at 50, and started at %.1f", start)
+}
+
+var unattended = sim.Options{Full: true, Unattended: true}
+
+func TestASiteThatBootsWithEveryWallClockWrongWaitsForThemAndKeepsTheTrueT(t *testing.T) {
+	s := newStage(t, 8, unattended)
+	for _, group := range groups {
+		s.blackout(group, 5, 10, 20)
 	}
-	knownbug.Expect(t, "wrong wall clocks after a power cut", wrong)
+	s.RunUntil(25)
+	s.wantTrueStart(50)
+}
+
+func TestOneGroupWithSynchronisedClocksGivesTheTimeToAllTheOthers(t *testing.T) {
+	for _, sound := range groups {
+		t.Run(sound, func(t *testing.T) {
+			s := newStage(t, 8, unattended)
+			for _, group := range groups {
+				s.blackout(group, 5, map[bool]float64{false: day}[group == sound], hour)
+			}
+			s.RunUntil(25)
+			s.wantTrueStart(50)
+		})
+	}
+}
+
+func TestASchedulerThatBootsWithFastClocksRecordsNoWrongTime(t *testing.T) {
+	s := newStage(t, 8, unattended)
+	s.blackout(parent, 5, day, hour)
+	s.blackout("a", 5, day, hour)
+	s.blackout("b", 30, 0, 0)
+	s.send(20, job("job", "ann", 1, on("a", 8)))
+	s.RunUntil(minute)
+	if got := s.get("job").Summary; got.Ended == 0 || got.Ended-s.Zero().Seconds() > minute || got.Submitted > got.Start {
+		t.Errorf("its record is %v", got)
+	}
+}
+
+func TestSynchronisedClocksLetNodesWithADistantWindowWorkWithoutTheParent(t *testing.T) {
+	s := newStage(t, 8, unattended)
+	s.RunUntil(1)
+	zero := s.Zero().Seconds()
+	ask[*tuttiv1.MaintainResponse](s, "a", &tuttiv1.MaintainRequest{Window: &tuttiv1.Window{Name: "m", From: zero + day, Until: zero + 2*day}})
+	s.blackout(parent, hour, 0, 0)
+	s.blackout("a", 5, 0, 0)
+	s.send(20, job("job", "ann", hour, on("a", 8)))
+	s.RunUntil(minute)
+	if got := s.get("job").Summary; got.State != running {
+		t.Errorf("it is %v", got)
+	}
 }
 
 // The parent is back first, with clocks that are a day fast, and the clusters then put it right.
@@ -94,8 +139,4 @@ func TestAWorkflowKeepsItsPlaceAmongJobsWhenFastClocksArePutRight(t *testing.T) 
 	if !fastPair(t, 4) {
 		t.Error("they are out of order")
 	}
-}
-
-func TestKnownAWorkflowAndAJobThatCameTogetherUnderFastClocksSwap(t *testing.T) {
-	knownbug.Expect(t, "a scheduler that boots with fast clocks", errorIf(!fastPair(t, 0.1), "they are out of order"))
 }

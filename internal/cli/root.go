@@ -52,6 +52,7 @@ var verbs = []verb{
 	{"revoke", newRevokeCommand},
 	{"backup", newBackupCommand},
 	{"restore", newRestoreCommand},
+	{"confirm-clock", newConfirmClockCommand},
 	{"slurm-links", newSlurmLinksCommand},
 	{"drain", newDrainCommand},
 	{"dead", newDeadCommand},

@@ -14,6 +14,7 @@ var errDamagedRoster = errors.New("the roster has been edited or damaged")
 // Follow renumbers a freshly parsed site so that all that is in the roster keeps
 // its number, and what is new comes after. Nodes may be added, removed or given other attributes.
 func (s *Site) Follow(r Roster) error {
+	s.FirstHalfLife = r.FirstHalfLife
 	if len(s.Clusters) < len(r.Clusters) {
 		return fmt.Errorf("it had %d clusters and now has %d", len(r.Clusters), len(s.Clusters))
 	}

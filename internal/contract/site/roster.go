@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"tutti/internal/text/hostlist"
 )
@@ -12,7 +13,9 @@ import (
 // agents. Stored rows and running agents refer to them by number, so a number is
 // given for good, however the site file is rearranged later.
 type Roster struct {
-	Clusters []ClusterRoster `toml:"cluster"`
+	// FirstHalfLife is the site's.
+	FirstHalfLife time.Duration   `toml:"first_half_life,omitempty"`
+	Clusters      []ClusterRoster `toml:"cluster"`
 }
 
 // A ClusterRoster lists each kind of thing in the order of its numbers.
@@ -39,7 +42,7 @@ type ClassRoster struct {
 
 // Roster returns the site's numbers as they stand.
 func (s *Site) Roster() Roster {
-	var r Roster
+	r := Roster{FirstHalfLife: s.FirstHalfLife}
 	for _, c := range s.Clusters {
 		entry := ClusterRoster{Name: c.Name, Layouts: c.Layouts, NodesPerAgent: c.division.size}
 		if entry.Layouts == nil {
@@ -118,4 +121,11 @@ func (s *Site) Covers(layouts []string, edits []uint32) bool {
 // alone would not do, since an edit that is undone brings back an earlier one.
 func (c *Cluster) Had(layout string, edits uint32) bool {
 	return int(edits) < len(c.Layouts) && slices.Contains(c.Layouts[edits:], layout)
+}
+
+// Succeed notes what a numbered site must remember of the file under which its rows were saved.
+func (s *Site) Succeed(was *Site) {
+	if s.FirstHalfLife == 0 && was.Policy.HalfLife != s.Policy.HalfLife {
+		s.FirstHalfLife = was.Policy.HalfLife
+	}
 }

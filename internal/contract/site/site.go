@@ -14,6 +14,9 @@ const ParentName = "parent"
 // A Site is a checked site file with its defaults filled in. It never changes once
 // it is in use.
 type Site struct {
+	// FirstHalfLife is what the half-life was before its first edit, or 0. Usage of formats 1 to 4 does not name its own.
+	FirstHalfLife time.Duration
+
 	Name     string
 	Policy   Policy
 	Accounts []Account

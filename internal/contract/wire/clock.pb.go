@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Warrant is what vouches for a wall clock after a boot.
+type Warrant int32
+
+const (
+	Warrant_WARRANT_UNSPECIFIED Warrant = 0
+	// An admin does, or the machine has not booted since it last had site time.
+	Warrant_WARRANT_CONFIRMED Warrant = 1
+	// The kernel says that it follows a time server.
+	Warrant_WARRANT_SYNCHRONISED Warrant = 2
+)
+
+// Enum value maps for Warrant.
+var (
+	Warrant_name = map[int32]string{
+		0: "WARRANT_UNSPECIFIED",
+		1: "WARRANT_CONFIRMED",
+		2: "WARRANT_SYNCHRONISED",
+	}
+	Warrant_value = map[string]int32{
+		"WARRANT_UNSPECIFIED":  0,
+		"WARRANT_CONFIRMED":    1,
+		"WARRANT_SYNCHRONISED": 2,
+	}
+)
+
+func (x Warrant) Enum() *Warrant {
+	p := new(Warrant)
+	*p = x
+	return p
+}
+
+func (x Warrant) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Warrant) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_clock_proto_enumTypes[0].Descriptor()
+}
+
+func (Warrant) Type() protoreflect.EnumType {
+	return &file_tutti_wire_clock_proto_enumTypes[0]
+}
+
+func (x Warrant) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Warrant.Descriptor instead.
+func (Warrant) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_clock_proto_rawDescGZIP(), []int{0}
+}
+
 type Origin_Trust int32
 
 const (
@@ -57,11 +109,11 @@ func (x Origin_Trust) String() string {
 }
 
 func (Origin_Trust) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_wire_clock_proto_enumTypes[0].Descriptor()
+	return file_tutti_wire_clock_proto_enumTypes[1].Descriptor()
 }
 
 func (Origin_Trust) Type() protoreflect.EnumType {
-	return &file_tutti_wire_clock_proto_enumTypes[0]
+	return &file_tutti_wire_clock_proto_enumTypes[1]
 }
 
 func (x Origin_Trust) Number() protoreflect.EnumNumber {
@@ -110,11 +162,11 @@ func (x Reference_Basis) String() string {
 }
 
 func (Reference_Basis) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_wire_clock_proto_enumTypes[1].Descriptor()
+	return file_tutti_wire_clock_proto_enumTypes[2].Descriptor()
 }
 
 func (Reference_Basis) Type() protoreflect.EnumType {
-	return &file_tutti_wire_clock_proto_enumTypes[1]
+	return &file_tutti_wire_clock_proto_enumTypes[2]
 }
 
 func (x Reference_Basis) Number() protoreflect.EnumNumber {
@@ -143,7 +195,9 @@ type Stamp struct {
 	// Reference is set in an answer from the parent's leader, if it has found one.
 	Reference *Reference `protobuf:"bytes,9,opt,name=reference,proto3" json:"reference,omitempty"`
 	// GroupWall is the wall time that most of a leader's group agree on.
-	GroupWall     *int64 `protobuf:"varint,10,opt,name=group_wall,json=groupWall,proto3,oneof" json:"group_wall,omitempty"`
+	GroupWall *int64 `protobuf:"varint,10,opt,name=group_wall,json=groupWall,proto3,oneof" json:"group_wall,omitempty"`
+	// Warrant is that of the sender's own guess, while it is still asking others.
+	Warrant       Warrant `protobuf:"varint,11,opt,name=warrant,proto3,enum=tutti.wire.Warrant" json:"warrant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,6 +302,13 @@ func (x *Stamp) GetGroupWall() int64 {
 	return 0
 }
 
+func (x *Stamp) GetWarrant() Warrant {
+	if x != nil {
+		return x.Warrant
+	}
+	return Warrant_WARRANT_UNSPECIFIED
+}
+
 // Origin says where a site time came from. Within a group, higher trust wins,
 // and then more steps.
 type Origin struct {
@@ -261,7 +322,9 @@ type Origin struct {
 	// clock said something earlier and so is surely wrong.
 	Floored bool `protobuf:"varint,4,opt,name=floored,proto3" json:"floored,omitempty"`
 	// Since is the site time at the latest boot or step, after which it has only run on.
-	Since         int64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	Since int64 `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	// Synchronised marks a guess that the kernels of most of the group vouched for, until it steps.
+	Synchronised  bool `protobuf:"varint,6,opt,name=synchronised,proto3" json:"synchronised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +392,13 @@ func (x *Origin) GetSince() int64 {
 		return x.Since
 	}
 	return 0
+}
+
+func (x *Origin) GetSynchronised() bool {
+	if x != nil {
+		return x.Synchronised
+	}
+	return false
 }
 
 // Moment is a time on one machine's monotonic clock.
@@ -522,7 +592,7 @@ var File_tutti_wire_clock_proto protoreflect.FileDescriptor
 const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/clock.proto\x12\n" +
-	"tutti.wire\"\xdd\x02\n" +
+	"tutti.wire\"\x8c\x03\n" +
 	"\x05Stamp\x12\x12\n" +
 	"\x04wall\x18\x01 \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\x03R\x04site\x12*\n" +
@@ -535,14 +605,16 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\treference\x18\t \x01(\v2\x15.tutti.wire.ReferenceR\treference\x12\"\n" +
 	"\n" +
 	"group_wall\x18\n" +
-	" \x01(\x03H\x00R\tgroupWall\x88\x01\x01B\r\n" +
-	"\v_group_wall\"\xd9\x01\n" +
+	" \x01(\x03H\x00R\tgroupWall\x88\x01\x01\x12-\n" +
+	"\awarrant\x18\v \x01(\x0e2\x13.tutti.wire.WarrantR\awarrantB\r\n" +
+	"\v_group_wall\"\xfd\x01\n" +
 	"\x06Origin\x12.\n" +
 	"\x05trust\x18\x01 \x01(\x0e2\x18.tutti.wire.Origin.TrustR\x05trust\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
 	"\x05moved\x18\x03 \x01(\x03R\x05moved\x12\x18\n" +
 	"\afloored\x18\x04 \x01(\bR\afloored\x12\x14\n" +
-	"\x05since\x18\x05 \x01(\x03R\x05since\"C\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\x12\"\n" +
+	"\fsynchronised\x18\x06 \x01(\bR\fsynchronised\"C\n" +
 	"\x05Trust\x12\x15\n" +
 	"\x11TRUST_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rTRUST_GUESSED\x10\x01\x12\x10\n" +
@@ -564,7 +636,11 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\x04mono\x18\x02 \x01(\x03R\x04mono\x12\x12\n" +
 	"\x04wall\x18\x03 \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\x03R\x04site\x12*\n" +
-	"\x06origin\x18\x05 \x01(\v2\x12.tutti.wire.OriginR\x06originB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x06origin\x18\x05 \x01(\v2\x12.tutti.wire.OriginR\x06origin*S\n" +
+	"\aWarrant\x12\x17\n" +
+	"\x13WARRANT_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11WARRANT_CONFIRMED\x10\x01\x12\x18\n" +
+	"\x14WARRANT_SYNCHRONISED\x10\x02B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_clock_proto_rawDescOnce sync.Once
@@ -578,30 +654,32 @@ func file_tutti_wire_clock_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_clock_proto_rawDescData
 }
 
-var file_tutti_wire_clock_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tutti_wire_clock_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tutti_wire_clock_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_clock_proto_goTypes = []any{
-	(Origin_Trust)(0),    // 0: tutti.wire.Origin.Trust
-	(Reference_Basis)(0), // 1: tutti.wire.Reference.Basis
-	(*Stamp)(nil),        // 2: tutti.wire.Stamp
-	(*Origin)(nil),       // 3: tutti.wire.Origin
-	(*Moment)(nil),       // 4: tutti.wire.Moment
-	(*Reference)(nil),    // 5: tutti.wire.Reference
-	(*SavedClock)(nil),   // 6: tutti.wire.SavedClock
+	(Warrant)(0),         // 0: tutti.wire.Warrant
+	(Origin_Trust)(0),    // 1: tutti.wire.Origin.Trust
+	(Reference_Basis)(0), // 2: tutti.wire.Reference.Basis
+	(*Stamp)(nil),        // 3: tutti.wire.Stamp
+	(*Origin)(nil),       // 4: tutti.wire.Origin
+	(*Moment)(nil),       // 5: tutti.wire.Moment
+	(*Reference)(nil),    // 6: tutti.wire.Reference
+	(*SavedClock)(nil),   // 7: tutti.wire.SavedClock
 }
 var file_tutti_wire_clock_proto_depIdxs = []int32{
-	3, // 0: tutti.wire.Stamp.origin:type_name -> tutti.wire.Origin
-	4, // 1: tutti.wire.Stamp.sent:type_name -> tutti.wire.Moment
-	4, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Moment
-	5, // 3: tutti.wire.Stamp.reference:type_name -> tutti.wire.Reference
-	0, // 4: tutti.wire.Origin.trust:type_name -> tutti.wire.Origin.Trust
-	1, // 5: tutti.wire.Reference.basis:type_name -> tutti.wire.Reference.Basis
-	3, // 6: tutti.wire.SavedClock.origin:type_name -> tutti.wire.Origin
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 0: tutti.wire.Stamp.origin:type_name -> tutti.wire.Origin
+	5, // 1: tutti.wire.Stamp.sent:type_name -> tutti.wire.Moment
+	5, // 2: tutti.wire.Stamp.answers:type_name -> tutti.wire.Moment
+	6, // 3: tutti.wire.Stamp.reference:type_name -> tutti.wire.Reference
+	0, // 4: tutti.wire.Stamp.warrant:type_name -> tutti.wire.Warrant
+	1, // 5: tutti.wire.Origin.trust:type_name -> tutti.wire.Origin.Trust
+	2, // 6: tutti.wire.Reference.basis:type_name -> tutti.wire.Reference.Basis
+	4, // 7: tutti.wire.SavedClock.origin:type_name -> tutti.wire.Origin
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_clock_proto_init() }
@@ -615,7 +693,7 @@ func file_tutti_wire_clock_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_clock_proto_rawDesc), len(file_tutti_wire_clock_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,

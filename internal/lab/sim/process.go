@@ -61,7 +61,17 @@ func (p *process) reboot() {
 }
 
 func (p *process) config() replica.Config {
-	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: "data", LogBytes: p.sim.options.LogBytes}
+	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: "data", LogBytes: p.sim.options.LogBytes, Warrant: p.warrant}
+}
+
+func (p *process) warrant() wire.Warrant {
+	switch {
+	case !p.sim.options.Unattended:
+		return wire.Warrant_WARRANT_CONFIRMED
+	case p.clock.skew == 0:
+		return wire.Warrant_WARRANT_SYNCHRONISED
+	}
+	return wire.Warrant_WARRANT_UNSPECIFIED
 }
 
 // install starts the process for the first time.

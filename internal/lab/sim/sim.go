@@ -43,6 +43,8 @@ type Options struct {
 	CheckEnvelopes bool
 	// LogBytes is replica.Config.LogBytes. A few KiB makes followers fetch snapshots.
 	LogBytes uint64
+	// Unattended has no admin confirm the clocks after a boot. A kernel vouches for a clock while that is right.
+	Unattended bool
 	// Log receives a line for each fault, request, message and witness.
 	Log io.Writer
 	// Slurms has, by group, the Slurm of each cluster that keeps one.

@@ -3,8 +3,8 @@
 // Followers copy their leader. Leaders slew toward a reference, which the
 // parent's leader takes from a majority of groups, and which leans slowly toward
 // the wall clocks of a majority of groups. A wall clock sets site time only when
-// a whole group has lost its monotonic clocks, and then only as a guess, which
-// is dropped if the other groups disagree.
+// a whole group has lost its monotonic clocks, and a kernel or an admin vouches for
+// it. That is only a guess, which is dropped if the other groups disagree.
 package clock
 
 import (
@@ -36,6 +36,8 @@ type Config struct {
 	World core.World
 	// Saved is the latest Checkpoint that reached the disk, or nil.
 	Saved []byte
+	// Warrant returns what vouches for the machine's wall clock. If it is nil, an admin always does.
+	Warrant func() wire.Warrant
 }
 
 // A Clock is one replica's site time. It sends its own envelopes.
@@ -51,6 +53,12 @@ type Clock struct {
 	agreedFloor core.Time
 	stepped     bool
 	leader      int
+
+	// beforeBoot is the checkpoint, if the machine has booted since. Vouched is the warrant of this replica's
+	// guess, and unchecked is set if most of the group's had none.
+	beforeBoot *wire.SavedClock
+	vouched    wire.Warrant
+	unchecked  bool
 
 	// sources holds the other replicas that this one may ask, by group and
 	// then by replica.
@@ -82,8 +90,12 @@ func New(config Config) *Clock {
 				c.origin = saved.Origin
 			}
 		} else {
-			c.guessAfterBoot(saved, now)
+			c.beforeBoot = saved
 		}
+	}
+	c.vouched = c.warrant()
+	if c.beforeBoot != nil {
+		c.guessAfterBoot(now)
 	}
 	c.changed()
 	return c
@@ -91,13 +103,17 @@ func New(config Config) *Clock {
 
 // guessAfterBoot takes the wall clock, less the error that it last had. A time that
 // was never agreed gains nothing by a boot: the group goes back to its own guess,
-// and one that was known to be wrong still is.
-func (c *Clock) guessAfterBoot(saved *wire.SavedClock, now core.Time) {
+// and one that was known to be wrong still is. A clock that its kernel vouches for is taken as it is.
+func (c *Clock) guessAfterBoot(now core.Time) {
+	saved := c.beforeBoot
 	guess, floored := c.World.Wall()+core.Time(saved.Site-saved.Wall), false
 	if saved.Origin.GetTrust() == agreed {
 		c.agreedFloor = c.floor
 	} else {
 		guess, floored = guess-core.Time(saved.Origin.GetMoved()), saved.Origin.GetFloored()
+	}
+	if c.vouched == wire.Warrant_WARRANT_SYNCHRONISED {
+		guess, floored = c.World.Wall(), false
 	}
 	c.offset.set(max(guess, c.floor).Sub(now))
 	c.origin = &wire.Origin{Floored: floored || guess < c.floor}
@@ -149,6 +165,9 @@ func (c *Clock) Ready() bool { return c.origin.GetTrust() != asking }
 
 // Guessing reports whether site time has yet to be agreed with the other groups.
 func (c *Clock) Guessing() bool { return c.origin.GetTrust() != agreed }
+
+// Unsure reports whether site time is a guess that no time server is behind.
+func (c *Clock) Unsure() bool { return c.Guessing() && !c.origin.GetSynchronised() }
 
 // SteadySince returns the site time from which it has not jumped, nor been lost in a boot.
 func (c *Clock) SteadySince() core.Time { return core.Time(c.origin.GetSince()) }

@@ -15,8 +15,6 @@ const (
 	far = 50 * time.Millisecond
 	// lost is the distance from a firm reference at which even an agreed clock steps.
 	lost = 5 * time.Second
-	// bootWait is how long a clock waits for more answers before it guesses.
-	bootWait = 300 * time.Millisecond
 )
 
 // A reference is a time to keep, as an offset from the monotonic clock.
@@ -108,41 +106,6 @@ func (c *Clock) adopt(to time.Duration, origin *wire.Origin, now core.Time) {
 	}
 }
 
-// guess finds a time for a group in which no one remembers it.
-func (c *Clock) guess(now core.Time) {
-	var mates guesses
-	var others []time.Duration
-	silent := 0
-	for group, sources := range c.sources {
-		for _, s := range sources {
-			switch r := s.fresh(now); {
-			case s.addr == c.Addr:
-				mates.add(c.offset.at(now), c.origin)
-			case r == nil:
-				silent++
-			case group == c.Addr.Group:
-				mates.add(r.site, r.stamp.Origin)
-			case r.trust() == agreed:
-				others = append(others, r.site)
-			}
-		}
-	}
-	if to, ok := majority(others, max(len(others), 2)); ok {
-		c.adopt(to, &wire.Origin{Trust: agreed, Since: int64(now.Add(to))}, now)
-		return
-	}
-	size := len(c.sources[c.Addr.Group])
-	if 2*mates.count() <= size {
-		return
-	}
-	if waited := c.startedAt.Add(bootWait); silent > 0 && now < waited {
-		c.askAt = min(c.askAt, waited)
-		return
-	}
-	to := max(median(mates.best()), c.floor.Sub(now))
-	c.adopt(to, &wire.Origin{Trust: guessed, Floored: len(mates.sound) == 0, Since: int64(now.Add(to))}, now)
-}
-
 // reference returns the time that this leader should keep.
 func (c *Clock) reference(now core.Time) (reference, bool) {
 	if c.Addr.Group == core.ParentGroup {
@@ -166,6 +129,7 @@ func (c *Clock) follow(ref reference, now core.Time) {
 		}
 		if ahead.Abs() > agreement {
 			next.Steps++
+			next.Synchronised = false
 			next.Moved += int64(ahead)
 			next.Since = int64(now.Add(ref.offset))
 		}

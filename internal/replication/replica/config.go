@@ -32,6 +32,8 @@ type Config struct {
 	// left it, so that it need not wait to hear from replicas that are down. It
 	// is for one start only: with an old disk, it can lose acknowledged jobs.
 	TrustDisk bool
+	// Warrant is clock.Config's.
+	Warrant func() wire.Warrant
 	// LogBytes is how much log is kept for followers that fall behind. Zero means
 	// 64 MiB. A simulation sets a few KiB to exercise snapshots.
 	LogBytes uint64

@@ -181,7 +181,7 @@ func (h *host) Random() uint64 { return h.replica.config.World.Random() }
 func (h *host) InStep(group int) bool { return h.replica.clock.InStep(group) }
 
 // Guessing implements core.SchedulerEnv.
-func (h *host) Guessing() bool { return h.replica.clock.Guessing() }
+func (h *host) Guessing() bool { return h.replica.clock.Unsure() }
 
 // SteadySince implements core.SchedulerEnv.
 func (h *host) SteadySince() core.Time { return h.replica.clock.SteadySince() }

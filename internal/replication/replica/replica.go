@@ -38,6 +38,8 @@ type Replica struct {
 	closed  bool
 	// outdated is set for good once the rows are known to be from a larger site.
 	outdated bool
+	// clockLogged is set once the log says that nothing vouches for the clocks.
+	clockLogged bool
 }
 
 // Open starts a replica. If its folder is empty or missing, it waits for the
@@ -66,7 +68,7 @@ func Open(config Config) (*Replica, error) {
 		config: config,
 		router: router,
 		store:  data,
-		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: router, Saved: data.Clock()}),
+		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: router, Saved: data.Clock(), Warrant: config.Warrant}),
 		node: consensus.New(consensus.Config{
 			Addr: config.Addr, Replicas: int(identity.Replicas), World: config.World, Store: data,
 			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),
@@ -167,6 +169,8 @@ func (r *Replica) Advance() (core.Time, error) {
 		due = min(due, r.host.advance())
 	} else if !r.node.Leads() {
 		r.dismiss(r.node.Leader())
+	} else if r.clock.Unchecked() {
+		r.refuseForClock()
 	}
 	if h := cmp.Or(r.host, r.standby); h != nil && h.lags() {
 		due = r.config.World.Mono()
@@ -192,6 +196,18 @@ func (r *Replica) standBy() {
 		r.host.term = term
 		r.node.SaveRows()
 	}
+}
+
+// refuseForClock tells the callers of a leader why its scheduler has not started, and the log once.
+func (r *Replica) refuseForClock() {
+	if !r.clockLogged {
+		r.clockLogged = true
+		r.config.Log.Error("this scheduler has not started", "error", clock.ErrUnchecked)
+	}
+	for _, call := range r.waiting {
+		call.Done(nil, connect.Errorf(connect.CodeUnavailable, "the scheduler of %s has not started: %v", r.config.Site.GroupName(r.config.Addr.Group), clock.ErrUnchecked))
+	}
+	r.waiting = nil
 }
 
 // dismiss discards the scheduler, if there is one, and turns away every call.

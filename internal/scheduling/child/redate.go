@@ -64,19 +64,20 @@ func (c *Child) redateHistory(j *job, setback core.Setback) {
 func (c *Child) restoreUsage(row *rows.ChildUsage, now core.Time) {
 	tree, at := c.planner.Tree, core.Time(row.At)
 	member := tree.Member(row.Account, row.User)
-	halfLife := cmp.Or(time.Duration(row.HalfLife), tree.HalfLife())
+	halfLife := cmp.Or(time.Duration(row.HalfLife), c.site.FirstHalfLife, tree.HalfLife())
 	if c.env.Guessing() {
 		c.occupancy.sure[member] = cmp.Or(row.Sure, row)
 	}
 	if at <= now.Add(core.LeastJump) {
 		tree.Restore(member, row.NodeSeconds, min(now, at), halfLife)
-		if row.HalfLife != int64(tree.HalfLife()) && !c.env.Guessing() {
+		if row.HalfLife != int64(tree.HalfLife()) {
 			c.occupancy.saveUsage(member)
 		}
 		return
 	}
 	sure, sureAt := row.Sure.GetNodeSeconds(), core.Time(row.Sure.GetAt())
-	tree.Restore(member, sure, min(now, sureAt), cmp.Or(time.Duration(row.Sure.GetHalfLife()), halfLife))
+	halfLife = cmp.Or(time.Duration(row.Sure.GetHalfLife()), c.site.FirstHalfLife, halfLife)
+	tree.Restore(member, sure, min(now, sureAt), halfLife)
 	tree.Restore(member, max(0, row.NodeSeconds-sure*fairshare.Left(at.Sub(sureAt), halfLife)), now, halfLife)
 	c.occupancy.saveUsage(member)
 }

@@ -8,8 +8,8 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
 )
 
 const yearFast = 365 * 24 * time.Hour
@@ -88,16 +88,6 @@ func TestARunFromAFastClockIsFencedByTheTrueOne(t *testing.T) {
 	}
 }
 
-func TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes(t *testing.T) {
-	var id uint64
-	r := withFastClock(t, func(r *rig) { id = r.submit(spec("ann", 16, 1, 1)) })
-	var wrong error
-	if ahead := core.TimeOf(call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary.Ended).Sub(r.host.Time); ahead > 0 {
-		wrong = fmt.Errorf("its end is %v from now", ahead)
-	}
-	knownbug.Expect(t, "a scheduler that boots with fast clocks", wrong)
-}
-
 func TestAJobThatEndsUnderAFastClockLeavesItsOwnersEarlierUsage(t *testing.T) {
 	r := newRig(t)
 	r.submit(spec("ann", 16, 100, 100))
@@ -162,6 +152,21 @@ func TestAJobThatIsLostUnderAFastClockIsFencedAndRecordedByTheTrueOne(t *testing
 }
 
 func TestAnEditOfTheHalfLifeCountsFromThenOn(t *testing.T) {
+	t.Run("plainly", func(t *testing.T) { editHalfLife(t, func(*rig, *site.Site) {}) })
+	t.Run("under a guessed clock", func(t *testing.T) { editHalfLife(t, func(r *rig, _ *site.Site) { r.host.Guessed = true }) })
+	t.Run("in an upgrade", func(t *testing.T) {
+		editHalfLife(t, func(r *rig, edited *site.Site) {
+			edited.FirstHalfLife = r.site.Policy.HalfLife
+			for _, row := range r.host.Rows {
+				if usage, ok := row.(*rows.ChildUsage); ok {
+					usage.HalfLife = 0
+				}
+			}
+		})
+	})
+}
+
+func editHalfLife(t *testing.T, prepare func(r *rig, edited *site.Site)) {
 	for _, c := range []struct{ was, is time.Duration }{{100 * time.Second, 1000 * time.Second}, {1000 * time.Second, 100 * time.Second}} {
 		r := rigOf(t, fmt.Sprintf("%s[policy]\nhalf_life = '%gs'\n", rigSite, c.was.Seconds()))
 		r.submit(spec("ann", 16, 10, 10))
@@ -179,31 +184,11 @@ func TestAnEditOfTheHalfLifeCountsFromThenOn(t *testing.T) {
 		}
 		edited := *r.site
 		edited.Policy.HalfLife = c.is
+		prepare(r, &edited)
 		r.lead(&edited)
 		want("at the edit", 40)
 		r.until(10 + 2*c.was.Seconds() + c.is.Seconds())
 		r.lead(&edited)
 		want("under the next leader", 20)
 	}
-}
-
-func TestKnownAnEditOfTheHalfLifeInAnUpgradeCountsBackwards(t *testing.T) {
-	r := rigOf(t, rigSite+"[policy]\nhalf_life = '100s'\n")
-	r.submit(spec("ann", 16, 10, 10))
-	r.until(210)
-	for _, row := range r.host.Rows {
-		if usage, ok := row.(*rows.ChildUsage); ok {
-			usage.HalfLife = 0 // The last release saved none.
-		}
-	}
-	edited := *r.site
-	edited.Policy.HalfLife = 1000 * time.Second
-	r.lead(&edited)
-	var wrong error
-	for _, s := range call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "ann"}).Standings {
-		if s.User == "ann" && s.Usage > 42 {
-			wrong = fmt.Errorf("her 40 node-seconds have become %g", s.Usage)
-		}
-	}
-	knownbug.Expect(t, "an edit of half_life", wrong)
 }

@@ -57,7 +57,7 @@ func TestAHoldMakesWayForOneThatHasNoOtherNodes(t *testing.T) {
 	r.wantNodes("a[01-02] busy", "a[03-04]", "a[05-06] busy")
 }
 
-func TestKnownNodesWithADistantWindowIdleAfterABootWithoutTheParent(t *testing.T) {
+func TestNodesWithAWindowTakeNoJobWhileNothingBoundsAGuessedTime(t *testing.T) {
 	r := newRig(t)
 	r.maintain("rack", "", 1e6, 2e6)
 	r.host.Guessed, r.host.OutOfStep = true, map[int]bool{core.ParentGroup: true}
@@ -65,11 +65,9 @@ func TestKnownNodesWithADistantWindowIdleAfterABootWithoutTheParent(t *testing.T
 	r.lead(r.site)
 	id := r.submit(spec("u", 1, 60, 60))
 	r.until(30)
-	var wrong error
-	if r.jobs.get(id).queued() {
-		wrong = errors.New("a job of a minute waits for a window that is days away")
+	if !r.jobs.get(id).queued() {
+		t.Error("it has started, though the window may have begun")
 	}
-	knownbug.Expect(t, "windows after a boot", wrong)
 }
 
 // The second agent's nodes are healthy, and the job's limit has passed by the hold's start.

@@ -5,12 +5,12 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"os"
 	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/upkeep/folder"
 )
 
 // A world is the real core.World, for one life of a core.Process.
@@ -31,8 +31,8 @@ func (d *daemon) newWorld() *world {
 }
 
 func bootID() (uint64, error) {
-	id, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	sum := sha256.Sum256(id)
+	id, err := folder.Boot()
+	sum := sha256.Sum256([]byte(id))
 	return binary.BigEndian.Uint64(sum[:]), err
 }
 
@@ -47,6 +47,14 @@ func (w *world) Mono() core.Time {
 func (w *world) Boot() uint64 { return w.boot + w.hooks.faults().Boots }
 
 func (w *world) Wall() core.Time { return wallNow().Add(w.hooks.faults().Skew) }
+
+// warrant returns what vouches for Wall. The kernel knows nothing of a test's skew.
+func (w *world) warrant() wire.Warrant {
+	if w.hooks.faults().Skew != 0 {
+		return w.Folder.AdminsWarrant()
+	}
+	return w.Folder.ClockWarrant()
+}
 
 func (w *world) Truth() core.Time { return w.bootTime + w.Mono() }
 

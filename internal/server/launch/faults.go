@@ -94,6 +94,11 @@ func (s *Site) Die(agents ...core.Addr) (Undo, error) {
 	})
 }
 
+// Reboot is Kill, but the replicas return as after a boot, with no memory of the time.
+func (s *Site) Reboot(addrs ...core.Addr) (Undo, error) {
+	return s.killAnd(addrs, func(p *process) error { return p.hook(&daemon.Faults{Boots: 1}, true) })
+}
+
 // Wipe is Kill, but the processes return with empty disks.
 func (s *Site) Wipe(addrs ...core.Addr) (Undo, error) { return s.killAnd(addrs, (*process).wipe) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -148,5 +149,34 @@ func TestCrashIsReported(t *testing.T) {
 	check(t, must(os.FindProcess(r.Usage()[slices.Index(r.Addrs(), core.Addr{Replica: 1})].PID)).Kill())
 	if err := r.AwaitReady(r.ctx); err == nil || !strings.Contains(err.Error(), "parent-replica-1 ended (signal: killed)") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestASiteThatBootsWithUncheckedClocksTakesNoJobUntilAnAdminConfirmsThem(t *testing.T) {
+	r := testSite(t)
+	first := r.submit(job("a", 1))
+	replicas := slices.DeleteFunc(r.Addrs(), func(a core.Addr) bool { return a.Replica == 0 })
+	boot := must(r.Reboot(replicas...))
+	check(t, os.Remove(filepath.Join(string(r.Folder), "clock-confirmed")))
+	// No kernel vouches for a skewed clock.
+	must(r.Skew(time.Nanosecond, replicas...))
+	mend := must(r.Skew(24*time.Hour, replicas...))
+	check(t, boot())
+	r.eventually("a submission is refused for the clocks", func() bool {
+		brief, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+		defer cancel()
+		taken, err := r.api.Submit(brief, job("a", 1))
+		if err == nil {
+			t.Fatalf("it took %v", taken)
+		}
+		return strings.Contains(err.Error(), "tutti confirm-clock")
+	})
+	check(t, mend())
+	if code, said := tutti("confirm-clock", "--dir", string(r.Folder)); code != 0 {
+		t.Fatal(said)
+	}
+	got := must(r.api.Get(r.ctx, r.submit(job("a", 1)))).Summary
+	if got.Id != first+core.MaxGroups || got.Submitted > float64(time.Now().Unix()+60) {
+		t.Errorf("the next job is %v", got)
 	}
 }

@@ -21,10 +21,9 @@ func (s *Site) checkRollable(ctx context.Context, caller admin.Caller, before si
 	if len(running) == 0 {
 		return fmt.Errorf("no replica is running in %s: `tutti up` starts a site on one machine, and on separate ones each replica is restarted where it runs", s.Folder)
 	}
-	// A replica that cannot talk to this version does not know the probe either.
 	if err := cmp.Or(caller.Probe(ctx, running)...); err != nil {
 		return fmt.Errorf("nothing was restarted, because of %w\n"+
-			"A new address, or an upgrade from format 1, needs `tutti down` and `tutti up`", err)
+			"A new address, or an upgrade, needs `tutti down` and `tutti up`", err)
 	}
 	return s.checkMoves(ctx, caller, before)
 }

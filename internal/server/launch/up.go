@@ -124,6 +124,9 @@ func (s *Site) prepare(ctx context.Context) error {
 	} else {
 		err = s.create(text)
 	}
+	if err == nil {
+		err = s.Folder.ConfirmClock()
+	}
 	if err != nil {
 		return err
 	}

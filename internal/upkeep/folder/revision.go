@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -44,6 +45,12 @@ func (f Folder) Revise(s *site.Site, text []byte) (*Revision, error) {
 	}
 	if err := s.Follow(roster); err != nil {
 		return nil, mismatch("%v", err)
+	}
+	// A file that has been edited in place, or is gone, says nothing of what it was.
+	if saved, err := os.ReadFile(f.SiteFile()); err == nil && !bytes.Equal(saved, text) {
+		if was, err := site.Parse(f.SiteFile(), saved); err == nil {
+			s.Succeed(was)
+		}
 	}
 	r := &Revision{folder: f, site: s, text: text, Before: roster, Edited: len(s.Clusters) > len(roster.Clusters)}
 	for i, was := range roster.Clusters {

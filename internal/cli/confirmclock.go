@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func newConfirmClockCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "confirm-clock",
+		Short: "Say that this machine's clock is right",
+		Long: `After a boot, a site starts no job until something vouches for its clocks. A time
+server does, through the kernel, and so does "tutti up". Without either, check "date"
+and run this on most of one scheduler's machines. It counts until the next boot.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addDirFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		dir, err := flags.folder()
+		if err == nil {
+			err = dir.ConfirmClock()
+		}
+		if err == nil {
+			fmt.Fprintf(cmd.OutOrStdout(), "Confirmed that it is %s.\n", time.Now().Format(time.RFC3339))
+		}
+		return err
+	}
+	return cmd
+}
