@@ -34,6 +34,9 @@ import (
 // were in the site's folder.
 const recordFile = "record.json"
 
+// backupFile is the name of a backup that was taken with the record. The oldest fixtures have none.
+const backupFile = "backup.zip"
+
 // A record is what the API said of a site.
 type record struct {
 	Written time.Time
@@ -86,12 +89,14 @@ func main() {
 	s.client = must(client.Open(credential))
 
 	s.play()
-	said := s.record()
+	said, gathered := s.record(), filepath.Join(temp, "fixture")
+	check(os.Mkdir(gathered, 0o700))
+	s.run("backup", filepath.Join(gathered, backupFile))
 	// Every process stops before any dies, so that none saves the loss of another.
 	s.signal(syscall.SIGSTOP, func(folder.Process) bool { return true })
 	s.signal(syscall.SIGKILL, func(folder.Process) bool { return true })
 	s.run("down")
-	s.pack(said, filepath.Join(temp, "fixture"), os.Args[2])
+	s.pack(said, gathered, os.Args[2])
 }
 
 func (s *stage) run(args ...string) {
