@@ -165,11 +165,12 @@ func (r *Replica) Advance() (core.Time, error) {
 	} else if r.host == nil && !r.node.Superseded() {
 		r.standBy()
 	}
-	if r.host != nil {
+	switch {
+	case r.host != nil:
 		due = min(due, r.host.advance())
-	} else if !r.node.Leads() {
+	case !r.node.Leads():
 		r.dismiss(r.node.Leader())
-	} else if r.clock.Unchecked() {
+	case r.clock.Unchecked():
 		r.refuseForClock()
 	}
 	if h := cmp.Or(r.host, r.standby); h != nil && h.lags() {
