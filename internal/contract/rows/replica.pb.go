@@ -142,7 +142,9 @@ type ReplicaState struct {
 	// for being no better than another's, and then lets the empty replica vote.
 	Inherited bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
 	// WentBack is set from when the data is found to lack writes that were synced, until its group has a leader.
-	WentBack      bool `protobuf:"varint,12,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	WentBack bool `protobuf:"varint,12,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// Uncompared is set from when data of format 1 is opened until another replica's rows have agreed with it.
+	Uncompared    bool `protobuf:"varint,13,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *ReplicaState) GetInherited() bool {
 func (x *ReplicaState) GetWentBack() bool {
 	if x != nil {
 		return x.WentBack
+	}
+	return false
+}
+
+func (x *ReplicaState) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
 	}
 	return false
 }
@@ -401,7 +410,7 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\areplica\x18\x04 \x01(\x05R\areplica\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x05R\breplicas\x12\x1a\n" +
 	"\bclusters\x18\x06 \x03(\tR\bclusters\x12\x1c\n" +
-	"\tauthority\x18\a \x01(\tR\tauthority\"\x92\x03\n" +
+	"\tauthority\x18\a \x01(\tR\tauthority\"\xb2\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x121\n" +
@@ -416,7 +425,10 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\arestore\x18\n" +
 	" \x01(\x04R\arestore\x12\x1c\n" +
 	"\tinherited\x18\v \x01(\bR\tinherited\x12\x1b\n" +
-	"\twent_back\x18\f \x01(\bR\bwentBack\"r\n" +
+	"\twent_back\x18\f \x01(\bR\bwentBack\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\r \x01(\bR\n" +
+	"uncompared\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"n\n" +

@@ -369,12 +369,15 @@ func (x *RecoveryProbe) GetNonce() uint64 {
 
 // RecoveryReport answers a probe.
 type RecoveryReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Last          *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
-	Leading       bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
-	Descent       *Descent               `protobuf:"bytes,5,opt,name=descent,proto3" json:"descent,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Nonce   uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Last    *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Leading bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
+	Descent *Descent               `protobuf:"bytes,5,opt,name=descent,proto3" json:"descent,omitempty"`
+	// Digests sum up rows of format 1, at each entry from the last applied. Uncompared is as in the sender's state.
+	Digests       []uint64 `protobuf:"fixed64,6,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Uncompared    bool     `protobuf:"varint,7,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +445,20 @@ func (x *RecoveryReport) GetDescent() *Descent {
 		return x.Descent
 	}
 	return nil
+}
+
+func (x *RecoveryReport) GetDigests() []uint64 {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetUncompared() bool {
+	if x != nil {
+		return x.Uncompared
+	}
+	return false
 }
 
 // Descent tells a replica's data from that of before a restore, whose log may look better.
@@ -721,13 +738,17 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"%\n" +
 	"\rRecoveryProbe\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xb0\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xea\x01\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
 	"\x04last\x18\x03 \x01(\v2\x17.tutti.wire.LogPositionR\x04last\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12-\n" +
-	"\adescent\x18\x05 \x01(\v2\x13.tutti.wire.DescentR\adescent\"f\n" +
+	"\adescent\x18\x05 \x01(\v2\x13.tutti.wire.DescentR\adescent\x12\x18\n" +
+	"\adigests\x18\x06 \x03(\x06R\adigests\x12\x1e\n" +
+	"\n" +
+	"uncompared\x18\a \x01(\bR\n" +
+	"uncompared\"f\n" +
 	"\aDescent\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x19\n" +

@@ -13,11 +13,11 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
 	"tutti/internal/replication/replica/consensus"
+	"tutti/internal/replication/replica/store"
 )
 
 // restoredAt is where a restore goes on from.
@@ -210,26 +210,37 @@ func TestAFolderOfTheFirstFormatWithAGapIsRefused(t *testing.T) {
 	}
 }
 
-func TestKnownAFolderOfTheFirstFormatLosesARowThatItsLogLacks(t *testing.T) {
-	g := running(t, 1)
-	g.restore(restoredAt, false)
-	m := g.leader()
-	m.crash()
-	m.downgrade(1)
-	m.rewrite(func(db *pebble.DB) {
-		key := []byte("1" + core.NumberKey('j', restoredAt))
-		_, found, err := db.Get(key)
-		g.check(err)
-		g.check(errors.Join(found.Close(), db.Delete(key, pebble.Sync)))
-	})
-	config := m.config()
-	config.World = &process{machine: m}
-	var wrong error
-	if r, err := replica.Open(config); err == nil {
-		g.check(r.Close())
-		wrong = errors.New("it opened")
+func TestARowThatOnlyOneFolderOfTheFirstFormatHasLostIsPutBack(t *testing.T) {
+	key := []byte(core.NumberKey('j', restoredAt))
+	for damaged := range 3 {
+		g := running(t, 3)
+		g.restore(restoredAt, false)
+		g.submit(2)
+		g.run(10 * time.Millisecond)
+		g.powerCut()
+		for _, m := range g.replicas() {
+			m.downgrade(1)
+		}
+		m := g.replicas()[damaged]
+		m.rewrite(func(db *pebble.DB) { g.check(db.Delete(append([]byte("1"), key...), pebble.Sync)) })
+		has := func() bool {
+			data, err := store.Inspect(m.disk, dataDir)
+			g.check(err)
+			defer data.Close()
+			view := data.View()
+			found, _, err := view.ReadRange(key, store.After(key), 1<<10)
+			g.check(err)
+			return len(found) == 1
+		}
+		if has() {
+			t.Fatal("the row was not lost")
+		}
+		g.startAll()
+		g.eachLeads(g.ledger.keys[restoredAt+1])
+		if g.powerCut(); !has() {
+			t.Errorf("replica %d has led without the row", m.number)
+		}
 	}
-	knownbug.Expect(t, "a damaged folder of the first version", wrong)
 }
 
 func TestAnUpgradeWithALaggingFollowerSurvivesALostDisk(t *testing.T) {

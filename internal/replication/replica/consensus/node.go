@@ -54,6 +54,8 @@ type Node struct {
 	raft *raft.RawNode
 	// recovery is nil once this replica's log is as good as the others' were.
 	recovery *recovery
+	// digests are those of the data that it started with, if that was uncompared.
+	digests  []uint64
 	election election
 	// delays has how late a leader's messages of any kind have been.
 	lapses, delays lapses
@@ -96,6 +98,9 @@ func New(config Config) *Node {
 		}
 	}
 	n.disk.checked = longAgo
+	if n.store.Uncompared() {
+		n.digests = digests(n.store)
+	}
 	n.recovery = n.newRecovery()
 	n.weighDescents()
 	return n

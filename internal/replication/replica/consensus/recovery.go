@@ -133,6 +133,9 @@ func (n *Node) recover() core.Time {
 
 // heardEnough reports whether this replica may join Raft.
 func (n *Node) heardEnough() bool {
+	if n.store.Uncompared() && !n.config.TrustDisk {
+		return false
+	}
 	missing := len(n.unreported())
 	return (missing == 0 || n.config.TrustDisk && n.config.Replicas-missing >= n.majority() && !n.awaitsSurvivors()) && !n.recovery.superseded
 }
@@ -216,6 +219,7 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 	term, _ := n.store.Vote()
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Report{Report: &wire.RecoveryReport{
 		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.leadership != nil, Descent: n.descent(),
+		Digests: n.digests, Uncompared: n.store.Uncompared(),
 	}}})
 	justStarted := !n.recovering(p)
 	p.probed = n.now()
@@ -246,6 +250,7 @@ func (n *Node) takeReport(p *peer, report *wire.RecoveryReport) {
 			n.recovery.reportedAt[p.id] = n.now()
 		}
 		n.recovery.reports[p.id] = report
+		n.compare(report)
 		n.weighDescents()
 	}
 }
@@ -261,6 +266,9 @@ func (n *Node) complain() {
 	case n.raft == nil && n.awaitsSurvivors():
 		log.Warn("this replica will soon go on without those that have not answered, and jobs that only they have will be lost",
 			"missing", n.unreported(), "wait", survivorsWait)
+	case n.raft == nil && n.store.Uncompared() && n.unreported() == nil:
+		log.Error("no other replica has had the rows that this one has, so its data or theirs may be damaged. " +
+			"To go on from this one's, empty the others' data folders, start them with --trust-disk, and " + trust)
 	case n.raft == nil:
 		log.Warn("this replica cannot tell whether its disk is old until every other replica answers. "+
 			"Start the missing ones, on an empty disk if need be. If you cannot, and this disk was "+

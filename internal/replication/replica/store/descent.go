@@ -18,9 +18,16 @@ func (s *Store) Inherited() bool { return s.state.Inherited }
 // Vouch says that the data has been found to agree with its group's.
 func (s *Store) Vouch() {
 	if s.state.Inherited {
-		s.state.Inherited, s.urgent = false, true
+		s.state.Inherited = false
+		s.Compared()
 	}
 }
+
+// Uncompared reports whether the data is from format 1, and Compared has not been called.
+func (s *Store) Uncompared() bool { return s.state.Uncompared }
+
+// Compared says that the rows are known to have no gap.
+func (s *Store) Compared() { s.state.Uncompared, s.urgent = false, true }
 
 // KeepCopy makes a folder of what is saved, inside the store's own, and returns its path. A failure sets Err.
 func (s *Store) KeepCopy(name string) string {
@@ -35,5 +42,6 @@ func (s *Store) Forget(inherited bool) {
 	s.Unstage()
 	s.Install(&wire.LogPosition{})
 	s.SetVote(0, 0)
+	s.Compared()
 	s.state.Restore, s.state.Inherited, s.state.WentBack = 0, inherited, false
 }
