@@ -122,6 +122,9 @@ func (c *crowd) noteHello(conn net.Conn) {
 // Admit is a server's GetConfigForClient. It keeps room for users, replicas and relays.
 func (t *Transport) Admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	t.crowd.noteHello(hello.Conn)
+	if err := otherRelease(hello.SupportedProtos); err != nil {
+		return nil, err
+	}
 	if !slices.Contains(hello.SupportedProtos, MemberProtocol) {
 		return nil, nil
 	}

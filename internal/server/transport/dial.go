@@ -9,10 +9,13 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"time"
 
+	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
+	"tutti/internal/replication/replica/store"
 )
 
 const (
@@ -33,7 +36,22 @@ const (
 // not tell a client whether its certificate will do.
 const welcome = 1
 
+// noProtocol is how a release before format 6 refuses a later one.
+const noProtocol = tls.AlertError(120)
+
 var errRejected = errors.New("it did not accept this process")
+
+// otherRelease says what to upgrade, if a process asks for the protocol of another format. The server's log gets that, with its address.
+func otherRelease(protocols []string) error {
+	var format int
+	if len(protocols) != 1 {
+		return nil
+	}
+	if _, err := fmt.Sscanf(protocols[0], endpoint.PeerProtocol+"%d", &format); err == nil && format != store.Format {
+		return fmt.Errorf("the process there has format %d, and this one format %d: upgrade tutti where it is older, and restart that process", format, store.Format)
+	}
+	return nil
+}
 
 func (t *Transport) keepDialling(l *link) {
 	address := t.Credential.Address(l.peer)
@@ -149,7 +167,9 @@ func (t *Transport) handshake(l *link, raw net.Conn, protocol string) (*connecti
 	}
 	c.Conn = tls.Client(raw, config)
 	_, err := io.ReadFull(c, make([]byte, 1))
-	if err != nil {
+	if err != nil && strings.HasSuffix(err.Error(), noProtocol.Error()) {
+		return nil, fmt.Errorf("%w, since it runs an older release: upgrade tutti there, and restart it", errRejected)
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", errRejected, err)
 	}
 	if l.peer.Agent == 0 {
