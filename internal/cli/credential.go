@@ -63,6 +63,11 @@ Run it where the site was created, because it needs that folder's authority.pem.
 		if err := checkNewFile(out); err != nil {
 			return fmt.Errorf("%w; --out names another file", err)
 		}
+		if !flags.process {
+			if err := dir.NoteHolder(args[0]); err != nil {
+				return err
+			}
+		}
 		if err := folder.WritePrivate(out, data); err != nil {
 			return err
 		}

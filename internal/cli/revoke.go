@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/suggest"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
 )
@@ -30,6 +32,7 @@ Run it where the site was created, because it needs that folder's authority.pem.
 	}
 	flags := addDirFlag(cmd)
 	process := cmd.Flags().Bool("process", false, "each NAME must be a replica or an agent")
+	unlisted := cmd.Flags().Bool("unlisted", false, "a NAME may have got its credential from an earlier version, or another copy of the authority")
 	cmd.RunE = func(cmd *cobra.Command, names []string) error {
 		dir, s, err := flags.readNumbered()
 		if err != nil {
@@ -50,9 +53,32 @@ Run it where the site was created, because it needs that folder's authority.pem.
 				return badInput(err)
 			}
 		}
-		return revoke(cmd, dir, s, authority, holders)
+		var strangers error
+		if !*unlisted {
+			strangers = checkIssued(dir, names, holders)
+		}
+		return errors.Join(revoke(cmd, dir, s, authority, holders), strangers)
 	}
 	return cmd
+}
+
+// checkIssued fails for a name to which the folder has no record of issuing a credential, if it has a record of any.
+// Such a name is revoked all the same, since the record may be incomplete.
+func checkIssued(dir folder.Folder, names []string, holders []pki.Identity) error {
+	issued, err := dir.Holders()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if creator, err := pki.Load(dir.Credential()); err == nil {
+		issued = append(issued, creator.User)
+	}
+	for i, name := range names {
+		if holders[i].User == name && !slices.Contains(issued, name) {
+			err = errors.Join(err, fmt.Errorf("this folder has issued no credential to %q%s\nIf that name is right, it is revoked all the same, "+
+				"and --unlisted accepts it", name, suggest.Hint(name, issued)))
+		}
+	}
+	return err
 }
 
 // findHolder never takes a file or a process for a user, which would revoke nothing.

@@ -109,8 +109,9 @@ func (a *Authority) IssueProcess(addr core.Addr) ([]byte, error) {
 // from when this one is first used, so that the old machine cannot pass for the new one.
 func (a *Authority) IssueReplacement(addr core.Addr) ([]byte, error) {
 	issuer, id := *a, Identity{Addr: addr}
-	id.Generation, issuer.Revoked = a.Revoked.generation(id.holder()), newRevocations(a.pair.Leaf)
-	if err := issuer.revoke(id, 1); err != nil {
+	last := a.Revoked.generation(id.holder())
+	issuer.Revoked = newRevocations(a.pair.Leaf)
+	if err := issuer.revoke(id, last>>halfBits<<halfBits+raise(uint32(last))); err != nil {
 		return nil, err
 	}
 	issuer.Replaces = string(issuer.Revoked.Encode())

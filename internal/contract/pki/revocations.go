@@ -140,18 +140,30 @@ func (r *Revocations) MergeEncoded(text []byte) ([]*wire.Revocation, error) {
 	return r.Merge(others.All)
 }
 
-// Revoke ends every credential that has been issued to a user or a process so far.
-// It goes one generation further than a replacement, of which the authority keeps no record.
-func (a *Authority) Revoke(id Identity) error { return a.revoke(id, 2) }
+// A revocation raises the high half of a generation, and a replacement the low half. So a revocation
+// outranks every replacement since the last, whichever copy of the authority issued it, and by whatever clock.
+const halfBits = 32
 
-func (a *Authority) revoke(id Identity, step uint64) (err error) {
+// raise returns what follows half of a generation. The date is only a floor, which lifts it above those that a lost list had.
+func raise(half uint32) uint64 { return max(uint64(half), uint64(max(0, time.Now().Unix()))) + 1 }
+
+// RevokedAt returns about when, in Unix seconds, the holder's earlier credentials were last ended, or 0.
+func (id Identity) RevokedAt() int64 {
+	return int64(max(uint32(id.Generation>>halfBits), uint32(id.Generation)))
+}
+
+// Revoke ends every credential that has been issued to a user or a process so far.
+func (a *Authority) Revoke(id Identity) error {
+	return a.revoke(id, raise(uint32(max(id.Generation, a.Revoked.generation(id.holder()))>>halfBits))<<halfBits)
+}
+
+func (a *Authority) revoke(id Identity, generation uint64) (err error) {
 	if id.holder() == (holder{}) {
 		return errNoIdentity
 	}
 	r := &wire.Revocation{
 		User: id.User, Group: int32(id.Addr.Group), Agent: int32(id.Addr.Agent), Replica: int32(id.Addr.Replica),
-		// The time is only a floor, which lifts it above those that a lost list had.
-		Generation: max(id.Generation, a.Revoked.generation(id.holder()), uint64(max(0, time.Now().Unix()))) + step,
+		Generation: generation,
 	}
 	digest := sha256.Sum256(signed(r))
 	if r.Signature, err = ecdsa.SignASN1(rand.Reader, a.pair.PrivateKey.(*ecdsa.PrivateKey), digest[:]); err == nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 )
 
@@ -61,7 +60,7 @@ func TestARevocationEndsAReplacementOfTheSameSecond(t *testing.T) {
 	}
 }
 
-func TestKnownARevocationByASlowClockMissesAReplacement(t *testing.T) {
+func TestARevocationByASlowClockEndsAReplacement(t *testing.T) {
 	a, addr := must(pki.NewAuthority(directory)), core.Addr{Replica: 1}
 	replacement := must(pki.Parse(must(a.IssueReplacement(addr))))
 	// The clock in there shows the year 2000.
@@ -70,9 +69,7 @@ func TestKnownARevocationByASlowClockMissesAReplacement(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-	var wrong error
 	if a.Revoked.Check(replacement.Identity) == nil {
-		wrong = errors.New("the replacement is still good")
+		t.Error("the replacement is still good")
 	}
-	knownbug.Expect(t, "a revocation by a slow clock", wrong)
 }

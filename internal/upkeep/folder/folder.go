@@ -4,6 +4,7 @@
 //	roster.toml                   the numbers of its nodes, classes and agents
 //	authority.pem                 the key that issues credentials
 //	revoked.json                  the credentials that it has revoked
+//	holders                       the users to whom it has issued some
 //	credential.pem                the creator's credential, an admin's
 //	clock-confirmed               the boot in which an admin vouched for the machine's clock
 //	links/                        Slurm's commands, which agents put on scripts' PATH

@@ -90,7 +90,7 @@ func Counter(s *site.Site, group int) replica.Counter {
 func (f Folder) LeastDescent(s *site.Site, credential *pki.Credential) *wire.Descent {
 	least, group := &wire.Descent{Restore: credential.Restore}, credential.Addr.Group
 	last, err := f.LastRestore()
-	if cluster := s.Group(group); err == nil && int64(credential.Generation) >= last.At.Unix() && (cluster == nil || !cluster.Added) {
+	if cluster := s.Group(group); err == nil && credential.RevokedAt() >= last.At.Unix() && (cluster == nil || !cluster.Added) {
 		least.Committed = last.least()
 	}
 	return least

@@ -1,0 +1,26 @@
+package folder
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+)
+
+func (f Folder) holdersFile() string { return f.join("holders") }
+
+// NoteHolder records that a user is given a credential. It needs no lock.
+func (f Folder) NoteHolder(user string) error {
+	file, err := os.OpenFile(f.holdersFile(), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(file, user)
+	return errors.Join(err, file.Close())
+}
+
+// Holders lists the users that NoteHolder was given. If there were none, the error is fs.ErrNotExist.
+func (f Folder) Holders() ([]string, error) {
+	text, err := os.ReadFile(f.holdersFile())
+	return strings.Split(strings.TrimSpace(string(text)), "\n"), err
+}
