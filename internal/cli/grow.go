@@ -42,7 +42,7 @@ On one machine, "tutti restart --site FILE" does all of this and the steps too.`
 		if err := launch.LearnRestore(cmd.Context(), s, revision); err != nil {
 			return err
 		}
-		drained, err := launch.DrainReturning(cmd.Context(), s, revision)
+		drained, err := launch.DrainMoving(cmd.Context(), s, revision)
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func (s *Site) Follow(r Roster) error {
 		if c.Name != was.Name {
 			return fmt.Errorf("cluster %d was %s and is now %s, but new clusters go last", i+1, was.Name, c.Name)
 		}
-		c.Added = len(was.Addresses) > 0
+		c.Added, c.Drains = len(was.Addresses) > 0, was.Drains
 		if c.Added && len(was.Addresses) != len(c.Replicas) {
 			return fmt.Errorf("%s had %d replicas and now has %d", c.Name, len(was.Addresses), len(c.Replicas))
 		}

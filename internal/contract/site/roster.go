@@ -32,6 +32,14 @@ type ClusterRoster struct {
 	Nodes   string        `toml:"nodes"`
 	Agents  []string      `toml:"agents,multiline"`
 	Classes []ClassRoster `toml:"class"`
+	Drains  []Drain       `toml:"drain,omitempty"`
+}
+
+// A Drain is one that some nodes had when they came to a cluster. The first leader to have so many layouts applies it.
+type Drain struct {
+	Nodes   string `toml:"nodes"`
+	Reason  string `toml:"reason"`
+	Layouts int    `toml:"layouts"`
 }
 
 // A ClassRoster is a host list, and a description of each of its nodes.
@@ -44,7 +52,7 @@ type ClassRoster struct {
 func (s *Site) Roster() Roster {
 	r := Roster{FirstHalfLife: s.FirstHalfLife}
 	for _, c := range s.Clusters {
-		entry := ClusterRoster{Name: c.Name, Layouts: c.Layouts, NodesPerAgent: c.division.size}
+		entry := ClusterRoster{Name: c.Name, Layouts: c.Layouts, NodesPerAgent: c.division.size, Drains: c.Drains}
 		if entry.Layouts == nil {
 			entry.Layouts = []string{c.Layout()}
 		}

@@ -82,6 +82,8 @@ type Cluster struct {
 	// site was created without the cluster. [Site.Follow] sets them.
 	Layouts []string
 	Added   bool
+	// Drains are those that nodes have brought from other clusters. They come from the roster.
+	Drains []Drain
 	// Slurm is set if the cluster keeps its own Slurm. It then has no classes, nodes or agents here.
 	Slurm *Slurm
 

@@ -188,6 +188,7 @@ func (c *Child) restoreHolds(savedLots []*rows.ChildLot) {
 		c.planner.RestoreBooking(part)
 	}
 	if changed {
+		c.drainArrivals()
 		c.state.Layouts = layouts
 		c.saveLots()
 		c.book.rebook(nil, "the nodes that it needed were removed or changed")

@@ -224,3 +224,13 @@ func (c *Child) overlapping(w window) (jobs []uint64) {
 	slices.Sort(jobs)
 	return slices.Compact(jobs)
 }
+
+// drainArrivals applies the drains that nodes have brought from other clusters since the last leader.
+func (c *Child) drainArrivals() {
+	for _, drain := range c.cluster.Drains {
+		if nodes, err := c.fleet.Find(drain.Nodes); err == nil && drain.Layouts > int(c.state.Layouts) {
+			c.fleet.Drain(nodes, drain.Reason)
+			c.countCapacity()
+		}
+	}
+}

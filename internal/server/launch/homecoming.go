@@ -16,10 +16,10 @@ import (
 	"tutti/internal/upkeep/folder"
 )
 
-// DrainReturning gives the nodes that now go back to a cluster the drains that they have in the one that they leave,
-// and returns a line on each. Their agents are running, so that cluster uses them as soon as it has the file. These
+// DrainMoving gives the nodes that now move the drains that they have in the cluster that they leave, and returns
+// a line on each. The agents of those that go back to a cluster are running, so it uses them as soon as it has the file. These
 // take the place of any drains that it has kept, since no command finishes a move that is made by hand.
-func DrainReturning(ctx context.Context, s *site.Site, revision *folder.Revision) (drained []string, _ error) {
+func DrainMoving(ctx context.Context, s *site.Site, revision *folder.Revision) (drained []string, _ error) {
 	caller, err := admin.For(revision.Authority)
 	if err != nil {
 		return nil, err
@@ -27,7 +27,7 @@ func DrainReturning(ctx context.Context, s *site.Site, revision *folder.Revision
 	probes := newProbes(caller.Credential)
 	defer probes.close()
 	for _, c := range s.Clusters[:len(revision.Before.Clusters)] {
-		names := comingBack(c, revision.Before)
+		names := movingInto(c, revision.Before, true)
 		if names == nil {
 			continue
 		}
@@ -41,11 +41,35 @@ func DrainReturning(ctx context.Context, s *site.Site, revision *folder.Revision
 				return nil, fmt.Errorf("%s cannot go back to %s while that does not answer: %w", list, c.Name, err)
 			}
 			if reason != "" {
-				drained = append(drained, fmt.Sprintf("%s is drained in %s until you resume it: %s", list, c.Name, reason))
+				drained = append(drained, drainedLine(c, list, reason))
 			}
 		}
 	}
+	arrived, err := recordDrains(ctx, caller, s, revision.Before)
+	return append(drained, arrived...), err
+}
+
+// recordDrains puts in the roster the drains of nodes that go to a cluster which does not know them yet.
+func recordDrains(ctx context.Context, caller admin.Caller, s *site.Site, before site.Roster) (drained []string, _ error) {
+	for _, c := range s.Clusters {
+		names := movingInto(c, before, false)
+		if names == nil {
+			continue
+		}
+		reasons, err := drainsLeft(ctx, caller, s, before, names)
+		if err != nil {
+			return nil, err
+		}
+		for _, reason := range slices.Sorted(maps.Keys(reasons)) {
+			drain := site.Drain{Nodes: hostlist.Compress(reasons[reason]), Reason: cmp.Or(reason, "it has moved"), Layouts: len(c.Layouts)}
+			c.Drains, drained = append(c.Drains, drain), append(drained, drainedLine(c, drain.Nodes, drain.Reason))
+		}
+	}
 	return drained, nil
+}
+
+func drainedLine(c *site.Cluster, nodes, reason string) string {
+	return fmt.Sprintf("%s is drained in %s until you resume it: %s", nodes, c.Name, reason)
 }
 
 // drainsLeft sorts some nodes by why they are drained in the clusters that they now leave. One that
@@ -75,23 +99,14 @@ func drainsLeft(ctx context.Context, caller admin.Caller, s *site.Site, before s
 	return byReason, nil
 }
 
-// comingBack lists the nodes that a cluster once had, and now takes straight from another.
-func comingBack(c *site.Cluster, before site.Roster) (names []string) {
-	left, inUse := map[string]bool{}, map[string]bool{}
-	addNames(left, before.Clusters[c.Group-1].Removed)
-	if len(left) == 0 {
-		return nil
-	}
-	for _, was := range before.Clusters {
-		had, removed := map[string]bool{}, map[string]bool{}
-		addNames(had, was.Nodes)
-		addNames(removed, was.Removed)
-		for name := range left {
-			inUse[name] = inUse[name] || had[name] && !removed[name]
-		}
+// movingInto lists the nodes that a cluster now takes straight from another: those that it once had, or else the others.
+func movingInto(c *site.Cluster, before site.Roster, back bool) (names []string) {
+	had, homes := map[string]bool{}, namesInUse(before)
+	if c.Group <= len(before.Clusters) {
+		addNames(had, before.Clusters[c.Group-1].Removed)
 	}
 	for _, n := range c.Nodes {
-		if !n.Removed && inUse[n.Name] {
+		if home := homes[n.Name]; !n.Removed && home != 0 && home != c.Group && had[n.Name] == back {
 			names = append(names, n.Name)
 		}
 	}

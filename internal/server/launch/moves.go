@@ -62,17 +62,7 @@ func leavingNow(s *site.Site, old *site.Cluster, before site.Roster) map[string]
 	if len(moved) == 0 {
 		return nil
 	}
-	homes := map[string]int{}
-	for i, was := range before.Clusters {
-		had, removed := map[string]bool{}, map[string]bool{}
-		addNames(had, was.Nodes)
-		addNames(removed, was.Removed)
-		for name := range had {
-			if !removed[name] {
-				homes[name] = i + 1
-			}
-		}
-	}
+	homes := namesInUse(before)
 	maps.DeleteFunc(moved, func(name string, agent core.Addr) bool { return homes[name] == agent.Group })
 	return moved
 }
@@ -112,6 +102,9 @@ func CheckMoves(ctx context.Context, s *site.Site, revision *folder.Revision) er
 		if err := checkLeaving(ctx, caller, old, leavingNow(s, old, revision.Before), mayGetBusy); err != nil {
 			return err
 		}
+		if err := checkRenames(ctx, caller, old, renamedNow(s, old, revision.Before), mayGetBusy); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -127,6 +120,9 @@ func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.
 			if err := checkLeaving(ctx, caller, old, leavingNow(s.Config, old, before), isBusy); err != nil {
 				return err
 			}
+			if err := checkRenames(ctx, caller, old, renamedNow(s.Config, old, before), isBusy); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -139,19 +135,26 @@ func (s *Site) returning(old *site.Cluster, before site.Roster) map[string]core.
 	return leaving
 }
 
-// checkScripts refuses to move a node while a script of its old cluster runs there, which only the
+// checkScripts refuses to move or rename a node while a script of its old cluster runs there, which only the
 // folder can tell if that cluster is stopped. Every other job is found to be gone when its agent returns.
 func (s *Site) checkScripts(before site.Roster) error {
 	for _, old := range s.Config.Clusters {
-		leaving := leavingNow(s.Config, old, before)
-		leaves := func(node int) bool { return node < len(old.Nodes) && leaving[old.Nodes[node].Name] != core.Addr{} }
+		leaving := map[string]string{}
+		for name := range leavingNow(s.Config, old, before) {
+			leaving[name] = "move to another cluster"
+		}
+		for _, name := range renamedNow(s.Config, old, before) {
+			leaving[name] = "give way to a new name"
+		}
+		leaves := func(node int) bool { return node < len(old.Nodes) && leaving[old.Nodes[node].Name] != "" }
 		for _, agent := range folder.Agents(s.Config, old.Group) {
 			if !slices.ContainsFunc(old.Agents[agent.Agent-1].Nodes, leaves) {
 				continue
 			}
 			nodes := s.scripted(agent)
 			if i := slices.IndexFunc(nodes, leaves); i >= 0 {
-				return fmt.Errorf("%s cannot move to another cluster while a script of %s runs there: let it end, or end it with `tutti down`", old.Nodes[nodes[i]].Name, old.Name)
+				name := old.Nodes[nodes[i]].Name
+				return fmt.Errorf("%s cannot %s while a script of %s runs there: let it end, or end it with `tutti down`", name, leaving[name], old.Name)
 			}
 		}
 	}
