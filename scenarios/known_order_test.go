@@ -111,19 +111,3 @@ func TestKnownANewLeaderForgetsAWorkflowThatHadJustCome(t *testing.T) {
 	}
 	knownbug.Expect(t, "parts that are not saved", errorIf(s.get("low").Summary.State == running, "a lower job has the workflow's nodes"))
 }
-
-func TestKnownAHoldDoesNotCountAgainstJobsThatRankBeforeIt(t *testing.T) {
-	for rival, priority := range map[string]int32{"cy": 0, "ann": -1} {
-		t.Run(rival, func(t *testing.T) {
-			s := physicsStage(t)
-			s.send(0, job("used-ann", "ann", 1, on("a", 1)))
-			s.send(0, job("used-bob", "bob", 3, on("a", 1)))
-			s.send(15, ranked(priority, from(200, job("w", "ann", 10*hour, on("a", 1), on("b", 1)))))
-			s.send(16, job("blocker", "zed", 10, on("a", 2)))
-			s.send(17, job("bob", "bob", 20, on("a", 2)))
-			s.send(18, job("rival", rival, 20, on("a", 2)))
-			s.RunUntil(30)
-			knownbug.Expect(t, "a hold counts late", errorIf(s.get("rival").Summary.State == running, "it went first, with ten node-hours on hold"))
-		})
-	}
-}

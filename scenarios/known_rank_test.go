@@ -19,31 +19,6 @@ func TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow(t *testing
 	knownbug.Expect(t, "a start that slips", errorIf(s.get("next").Summary.State == pending, "it waits ten hours for a later workflow"))
 }
 
-// Physics has used less than Bob on a, and one of its users has a workflow for which too few nodes are left on b.
-func TestKnownAWorkflowWhoseNodesAreGoneElsewhereCountsAgainstItsAccount(t *testing.T) {
-	s := physicsStage(t)
-	for i, user := range []string{"ann", "dee", "bob"} {
-		s.send(float64(2*i), job("used-"+user, user, float64(1+i*i), on("a", 1)))
-	}
-	s.send(12, draining("b2"))
-	s.send(15, job("wide", "ann", 10*hour, on("a", 1), on("b", 2)))
-	s.send(hour, job("blocker", "zed", 10, on("a", 2)))
-	s.send(hour+1, job("dee", "dee", 20, on("a", 2)))
-	s.send(hour+2, job("bob", "bob", 20, on("a", 2)))
-	s.RunUntil(hour + 15)
-	knownbug.Expect(t, "a job that cannot start", errorIf(s.get("bob").Summary.State == running, "the later job of the account that has used more went first"))
-}
-
-func TestKnownAFarBeginTimeBreaksATieBetweenAccounts(t *testing.T) {
-	s := physicsStage(t)
-	s.send(0, job("blocker", "zed", 10, on("a", 2)))
-	s.send(1, from(30*day, job("far", "ann", hour, on("a", 1))))
-	s.send(2, job("dee", "dee", 20, on("a", 2)))
-	s.send(3, job("bob", "bob", 20, on("a", 2)))
-	s.RunUntil(15)
-	knownbug.Expect(t, "a job that cannot start", errorIf(s.get("bob").Summary.State == running, "neither account has used anything, and the later job went first"))
-}
-
 // The workflow's two pieces on a end one after the other.
 func TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds(t *testing.T) {
 	s := machines(t)
@@ -53,15 +28,6 @@ func TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds(t *testing.T) {
 	s.send(20, &trace.Line{Cancel: "first"})
 	s.RunUntil(40)
 	knownbug.Expect(t, "pieces that end one after another", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
-}
-
-// The workflow does not fit before the job's begin time, and is first promised a start behind it.
-func TestKnownAPromisedWorkflowMovesAheadOfItsOwnersEarlierJob(t *testing.T) {
-	s := machines(t)
-	s.send(0, from(2000, job("earlier", "ann", 600, on("a", 4))))
-	s.send(2, job("w", "ann", 2*hour, on("a", 4), on("b", 4)))
-	s.RunUntil(10)
-	knownbug.Expect(t, "a promised workflow passes its owner's earlier jobs", errorIf(s.get("w").Summary.State == running, "the job begins 90 minutes late"))
 }
 
 // passesOneThatIsPutOff submits two workflows at once. The first one's turn has not come on b, so its joint start is known only

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan/reference"
 )
 
 // A branch is an account or user in the tree of owners.
@@ -16,9 +17,12 @@ type branch struct {
 // it, and in its owner's own queue. An entry's standing counts all entries before
 // it, so only such neighbours compare fairly: nothing between them has been
 // charged to the branches on which they part.
-func inRankOrder(entries []*wire.Pass_Entry) error {
+func inRankOrder(pass *wire.Pass) error {
 	root := &branch{}
-	for _, e := range entries {
+	for _, e := range pass.Entries {
+		if e.Spared && !e.Part && e.NotBefore <= pass.Now && reference.Spare(needsOf(e), pass.Capacity) >= 0 {
+			return fmt.Errorf("job %d is not counted against its owner, though it only waits for its turn", e.Job)
+		}
 		at := root
 		for level := 0; ; level++ {
 			if at.last != nil {
@@ -50,11 +54,11 @@ func misranked(a, b *wire.Pass_Entry, level int) string {
 	case a.Priority < b.Priority:
 		return "which has a higher priority"
 	case level >= len(a.Owner) || level >= len(b.Owner):
-		if len(a.Owner) == len(b.Owner) && a.Priority == b.Priority && a.Submitted > b.Submitted && !a.Part {
+		if len(a.Owner) == len(b.Owner) && a.Priority == b.Priority && a.Submitted > b.Submitted {
 			return earlier
 		}
 	case a.Owner[level] == b.Owner[level]:
-		if a.Standing[level] >= b.Standing[level] {
+		if a.Standing[level] > b.Standing[level] || a.Standing[level] == b.Standing[level] && !a.Spared {
 			return "but is not counted against their owner"
 		}
 	case a.Priority > b.Priority:

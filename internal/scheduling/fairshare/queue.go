@@ -20,8 +20,7 @@ type Item[T any] struct {
 	Length   int64
 	Kind     int32
 	Priority int64
-	// Held puts the item before its owner's others of the same priority, so that they all count its cost.
-	// Deferred says that it will not start for a long time.
+	// Held says that it has its nodes, which does not change its rank. Deferred says that it will not start for a long time.
 	Held, Deferred bool
 	Owner          *Node[T]
 	Value          T
@@ -32,10 +31,6 @@ func compareOwn[T any](a, b *Item[T]) int {
 	switch {
 	case a.Priority != b.Priority:
 		return cmp.Compare(b.Priority, a.Priority)
-	case a.Held && !b.Held:
-		return -1
-	case b.Held && !a.Held:
-		return 1
 	case a.Submitted != b.Submitted:
 		return cmp.Compare(a.Submitted, b.Submitted)
 	}
@@ -73,9 +68,7 @@ func (item *Item[T]) queuedCopy() *Item[T] {
 func (item *Item[T]) Enqueue() {
 	member := item.Owner
 	member.addQueued(item.charge())
-	if member.queue.insert(item, member.tree.era) {
-		member.rerank()
-	}
+	member.follow(item, 1, member.queue.insert(item, member.tree.era))
 	item.count(item.Cost)
 	member.tree.priorities[item.Priority]++
 }
@@ -84,13 +77,24 @@ func (item *Item[T]) Enqueue() {
 func (item *Item[T]) Dequeue() {
 	member, priorities := item.Owner, item.Owner.tree.priorities
 	member.addQueued(charge{}.minus(item.charge()))
-	if member.queue.remove(item, member.tree.era) {
-		member.rerank()
-	}
+	member.follow(item, -1, member.queue.remove(item, member.tree.era))
 	item.count(-item.Cost)
 	priorities[item.Priority]--
 	if priorities[item.Priority] == 0 {
 		delete(priorities, item.Priority)
+	}
+}
+
+// follow brings a member up to date with an item that has come, if more is 1, or gone, if it is -1.
+func (n *Node[T]) follow(item *Item[T], more int32, first bool) {
+	if !item.Held {
+		n.waiting += more
+	}
+	if item.Deferred {
+		n.waived = n.queue.firstSpared()
+	}
+	if first || item.Spared() {
+		n.rerank()
 	}
 }
 

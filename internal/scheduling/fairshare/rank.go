@@ -12,10 +12,11 @@ type rank struct {
 	submitted core.Time
 	id        uint64
 	priority  int64
+	spared    bool
 }
 
 func (item *Item[T]) rankAt(standing float64) rank {
-	return rank{standing, item.Submitted, item.ID, item.Priority}
+	return rank{standing, item.Submitted, item.ID, item.Priority, item.Spared()}
 }
 
 func (a *rank) before(b *rank) bool {

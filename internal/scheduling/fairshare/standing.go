@@ -17,18 +17,17 @@ func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 		levels []float64
 	}
 	members := t.claimants()
-	held, weightBelow := map[*Node[T]]float64{}, map[*Node[T]]float64{}
+	counted, weightBelow := map[*Node[T]]bool{}, map[*Node[T]]float64{}
 	rows := make([]row, len(members))
 	for i, member := range members {
-		cost, waiting := member.queue.sumUp()
 		rows[i].Standing = &tuttiv1.Standing{
-			Account: member.Account, User: member.User, Share: 1, Usage: member.usage() + cost, Queued: waiting,
+			Account: member.Account, User: member.User, Share: 1, Usage: member.usage(), Queued: member.waiting,
 		}
 		for n := member; n.parent != nil; n = n.parent {
-			if _, counted := held[n]; !counted {
+			if !counted[n] {
 				weightBelow[n.parent] += n.weight
 			}
-			held[n] += cost
+			counted[n] = true
 		}
 	}
 	for i, member := range members {
@@ -36,7 +35,7 @@ func (t *Tree[T]) Standings() []*tuttiv1.Standing {
 		for n := member; n.parent != nil; n = n.parent {
 			r.Share *= n.weight / weightBelow[n.parent]
 			// Without trailing zeros, members at different depths can be level.
-			if level := (n.usage() + held[n]) / n.weight; level > 0 {
+			if level := n.usage() / n.weight; level > 0 {
 				r.levels = append(r.levels, level)
 			}
 		}
@@ -71,23 +70,4 @@ func (t *Tree[T]) claimants() (members []*Node[T]) {
 		}
 	}
 	return members
-}
-
-// sumUp returns the cost of the held items, and how many others there are.
-func (q *queue[T]) sumUp() (held float64, waiting int32) {
-	for _, k := range q.blocks {
-		// Held items come first among those of their priority.
-		if first := &k.items[0]; !first.Held && first.Priority == k.items[len(k.items)-1].Priority {
-			waiting += int32(len(k.items))
-			continue
-		}
-		for i := range k.items {
-			if k.items[i].Held {
-				held += float64(k.items[i].Cost)
-			} else {
-				waiting++
-			}
-		}
-	}
-	return held, waiting
 }

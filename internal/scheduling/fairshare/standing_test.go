@@ -32,8 +32,10 @@ func TestStandings(t *testing.T) {
 	(&item{ID: 1, Cost: 10, Owner: tree.Member("", "zed")}).Enqueue()
 	want("1 zed 0.250", "1 cy 0.250", "1 dee 0.125", "1 ann 0.375")
 
-	// A hold counts against every account above its owner.
+	// A hold has used nothing yet. A running job counts against every account above its owner.
 	tree.Member("", "zed").Spend(10)
 	(&item{ID: 2, Cost: 60, Held: true, Owner: tree.Member("lattice", "cy")}).Enqueue()
+	want("1 cy 0.250", "1 dee 0.125", "1 ann 0.375", "4 zed 0.250")
+	tree.Member("lattice", "cy").AddRunning(60)
 	want("1 zed 0.250", "2 ann 0.375", "3 dee 0.125", "4 cy 0.250")
 }

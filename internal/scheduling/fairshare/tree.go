@@ -39,6 +39,8 @@ type Node[T any] struct {
 	past    float64
 	running int64
 	queued  charge
+	// waived is the cost of a member's first deferred item.
+	waived int64
 
 	// A member has items, in its own order. An account has the nodes below it
 	// that have any. slot is the node's index among its parent's.
@@ -52,8 +54,9 @@ type Node[T any] struct {
 	Account string
 	// User is empty for an account.
 	User string
-	// byLength divides what a member has queued.
+	// byLength divides what a member has queued, and waiting counts those items that are not held.
 	byLength byLength
+	waiting  int32
 }
 
 // NewTree returns an empty tree.

@@ -8,15 +8,16 @@ import (
 	"tutti/internal/scheduling/plan"
 )
 
-// An entry that will not start for a long time is deferred, which spares its owner's accounts its cost. That is
-// one whose begin time is beyond the horizon for those, or that needs nodes which are gone.
+// An entry that will not start for a long time is deferred, so that it does not count in the rank of those that can. That is
+// one whose begin time is beyond the horizon for those, that needs nodes which are gone, or whose workflow has no joint start.
 
 // weighDeferral takes a queued entry, and does so again when its begin time is no longer far.
 func (q *Queue) weighDeferral(e *Entry) {
 	p := q.planner
 	near := core.Time(e.NotBefore).Add(-p.beginHorizon())
 	far := q.started && near > p.env.Now()
-	e.SetDeferred(far || !enough(e.Needs, q.expected))
+	stranded := e.From == plan.Never || !enough(e.Needs, q.expected)
+	e.SetDeferred(far || stranded && !e.Held)
 	switch {
 	case !q.started && near > 0:
 		near = 0
@@ -32,6 +33,12 @@ func (q *Queue) weighDeferral(e *Entry) {
 			p.ReplanSoon()
 		}
 	})
+}
+
+// reserveFrom sets the time from which a part is reserved, or plan.Never. It must not be called during a pass.
+func (q *Queue) reserveFrom(pt *part, from int64) {
+	pt.SetFrom(from)
+	q.weighDeferral(&pt.Entry)
 }
 
 func (q *Queue) stopNearing(e *Entry) {

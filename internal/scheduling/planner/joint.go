@@ -22,7 +22,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 	}
 	pt.aimed = from != plan.Never
 	p.unsettle(pt)
-	pt.SetFrom(from)
+	p.reserveFrom(pt, from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)
 	p.refile(pt)

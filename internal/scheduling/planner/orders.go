@@ -25,7 +25,7 @@ func (p *Planner) Requeue(h *Hold) {
 		pt.presumed = true
 	}
 	if pt.hold == nil && h.Row.Committed != nil && !pt.spec.AtOnce {
-		pt.SetFrom(pt.spanFrom(h.Committed()))
+		p.reserveFrom(pt, pt.spanFrom(h.Committed()))
 		p.refile(pt)
 	}
 	p.Replan()

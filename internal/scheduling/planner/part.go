@@ -72,7 +72,7 @@ type parts struct {
 }
 
 // A part is a workflow's place in this cluster's queue. It keeps that place with
-// its hold, at the head of its owner's jobs, until the hold is armed.
+// its hold, until the hold is armed.
 type part struct {
 	Entry
 	spec  *wire.Part
@@ -235,13 +235,14 @@ func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {
 	})
 }
 
-// setHold attaches a hold to a part, or detaches it, which changes its rank.
+// setHold attaches a hold to a part, or detaches it.
 func (p *Planner) setHold(pt *part, h *Hold) {
 	p.unsavePart(pt)
 	pt.Dequeue()
 	pt.hold, pt.Held = h, h != nil
 	pt.Enqueue()
 	p.setTier(pt, pt.tier)
+	p.weighDeferral(&pt.Entry)
 	p.become(pt, offered)
 }
 

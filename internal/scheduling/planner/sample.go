@@ -82,7 +82,7 @@ func describe(walk *fairshare.Walk[*Entry], trail []visit, lots plan.Lots, now i
 		}
 		out := &wire.Pass_Entry{
 			Job: item.ID, Priority: item.Priority, Submitted: int64(item.Submitted), NotBefore: max(e.NotBefore, v.from), Length: item.Length,
-			Start: v.at, Started: v.at == now && e.part == nil, Part: e.part != nil,
+			Start: v.at, Started: v.at == now && e.part == nil, Part: e.part != nil, Spared: item.Spared(),
 		}
 		out.Owner, out.Standing = walk.Standings()
 		for _, need := range lots.Needs(e.Needs) {

@@ -88,7 +88,7 @@ func (p *Planner) RestoreParts(saved []*rows.ChildPart, unsavedFrom int64) {
 	for _, row := range saved {
 		pt := p.partFor(row.Part)
 		pt.saved, pt.slipsUntil = true, row.SlipsUntil
-		pt.SetFrom(row.From)
+		p.reserveFrom(pt, row.From)
 		p.refile(pt)
 	}
 }
