@@ -49,6 +49,29 @@ func TestThePlanOfAWorkflowBehindOneJobHasABound(t *testing.T) {
 	}
 }
 
+func TestAnArrayThatIsCutShortDoesNotShortenOthersForecasts(t *testing.T) {
+	for name, exit := range map[string]int32{"cancelled": 0, "failed": 1} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 64, sim.Options{})
+			array := job("array", "ann", hour, on("a", 1))
+			array.Tasks, array.Exit = 200, exit
+			if exit == 0 {
+				s.send(3, &trace.Line{Cancel: "array"})
+			} else {
+				array.Runtime = new(1.0)
+			}
+			s.send(0, array)
+			for i := range 4 {
+				s.send(float64(20+i), job(fmt.Sprint("j", i), "bob", hour, on("a", 64)))
+			}
+			s.send(25, job("w", "bob", hour, on("a", 64), on("b", 8)))
+			if f := s.wantAt(26, "w", waiting).Forecast; f.GetLikely()-s.Zero().Seconds() < hour || f.Latest-s.Zero().Seconds() < 4*hour {
+				t.Errorf("behind four hours of work it is likely in %.0f s, at the latest %.0f s", f.GetLikely()-s.Zero().Seconds(), f.GetLatest()-s.Zero().Seconds())
+			}
+		})
+	}
+}
+
 // With so many runs there is no rehearsal, and a job's limit weighs heavily.
 func TestAPlanOnALargeClusterAgreesWithTheSubmission(t *testing.T) {
 	var backlog []*trace.Line

@@ -8,6 +8,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/forecast"
 	"tutti/internal/scheduling/jobspec"
@@ -70,10 +71,13 @@ func (o *occupant) shape(lasted float64) forecast.Run {
 	return forecast.Run{Nodes: float32(o.nodes), Limit: float32(o.cost) / float32(o.nodes), Lasted: float32(lasted)}
 }
 
+// ownEnds are the outcomes of a run that lasted as long as it would. Any other was cut short, and tells nothing of that.
+var ownEnds = []wire.Outcome{wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOME_FAILED, wire.Outcome_OUTCOME_TIMEOUT}
+
 // ended learns from a run, which leaves so many others. Habits serve only rehearsals.
 func (f *forecaster) ended(o *occupant, others int) {
 	run := o.shape(jobspec.Used(o.nodes, o.run.Status) / float64(o.nodes))
-	if run.Lasted <= 0 || run.Limit <= 0 {
+	if run.Lasted <= 0 || run.Limit <= 0 || !slices.Contains(ownEnds, o.run.Status.GetOutcome()) {
 		return
 	}
 	f.Ran(run)

@@ -81,8 +81,11 @@ func (l *Learner) Use() float64 { return l.use }
 // Usual returns the cluster's last runs.
 func (l *Learner) Usual() Habits { return l.usual }
 
-// Ran notes a run's end.
+// Ran notes a run's end. Runs of one shape that end at once, one after another, are one mistake, and count once.
 func (l *Learner) Ran(run Run) {
+	if len(l.usual) > 0 && run.repeatsMistake(l.usual[0]) {
+		return
+	}
 	l.usual = l.usual.With(run)
 	l.use += useRate * (math.Min(1, float64(run.Lasted/run.Limit)) - l.use)
 }

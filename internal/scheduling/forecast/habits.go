@@ -68,6 +68,13 @@ func (h Habits) runtime(job Run, usual Habits) float32 {
 	return votes[0].seconds
 }
 
+// wasBrief reports whether the run ended at once, for its limit.
+func (r Run) wasBrief() bool { return r.Lasted < min(120, r.Limit/20) }
+
+func (r Run) repeatsMistake(last Run) bool {
+	return r.wasBrief() && last.wasBrief() && r.Nodes == last.Nodes && r.Limit == last.Limit
+}
+
 // weightFor says how much a run, which has had so many after it, tells of another job of its owner.
 func (r Run) weightFor(job Run, age int) float32 {
 	limits, nodes := min(r.Limit/job.Limit, job.Limit/r.Limit), min(r.Nodes/job.Nodes, job.Nodes/r.Nodes)
@@ -76,7 +83,7 @@ func (r Run) weightFor(job Run, age int) float32 {
 		weight *= otherShape
 	}
 	switch {
-	case r.Lasted < min(120, r.Limit/20):
+	case r.wasBrief():
 		return weight * endedAtOnce
 	case r.Lasted >= 0.99*r.Limit:
 		return weight * timedOut
