@@ -166,20 +166,26 @@ func (f *finisher) addClients(r *Record) {
 	slices.SortStableFunc(f.changes, byDue)
 	slices.SortStableFunc(f.queries, byDue)
 
-	// An uncoupled workflow shows its first piece's answers, and the state of
-	// the piece that has got least far.
+	// An uncoupled workflow shows its first piece's answers, unless another piece's submission
+	// had none, and the state of the piece that has got least far.
 	progress := []string{Missing, Pending, Promised, Unknown, Running, Cancelled, Failed, Timeout, Completed}
-	states := map[string]int{}
+	states, failed := map[string]int{}, map[string]error{}
 	for _, j := range f.submitted {
 		id, state := whole(j.line).ID, slices.Index(progress, cmp.Or(j.final, Missing))
-		if other, ok := states[id]; !ok || state < other {
+		// A piece that was never acknowledged may rightly be missing.
+		if other, ok := states[id]; (!ok || state < other) && (j.Err == nil || j.final != "") {
 			states[id] = state
+		}
+		if !IsRefusal(j.Err) {
+			failed[id] = cmp.Or(failed[id], j.Err)
 		}
 	}
 	r.Submits = slices.Grow(r.Submits, len(states))
 	for _, j := range f.submitted {
 		if id := whole(j.line).ID; j.line.Part == 0 {
-			r.Submits = append(r.Submits, f.submit(j))
+			shown := *j
+			shown.Err = cmp.Or(failed[id], j.Err)
+			r.Submits = append(r.Submits, f.submit(&shown))
 			r.Finals = append(r.Finals, Final{ID: id, State: progress[states[id]]})
 		}
 	}

@@ -254,3 +254,15 @@ func TestScriptAimsAFaultAtAStep(t *testing.T) {
 		t.Errorf("no piece started alone: %+v", runsOf(r, "both"))
 	}
 }
+
+func TestAnUncoupledWorkflowIsNotAcknowledgedIfOneOfItsPiecesIsNot(t *testing.T) {
+	s, played := load(t, `{"at":0,"fault":"isolate","target":"b","who":"all","for":60}
+{"at":5,"id":"both","user":"v","limit":60,"runtime":8,"pieces":[{"cluster":"a","nodes":3},{"cluster":"b","nodes":2}]}`, 70)
+	rec, err := sim.Play(s, played.Uncoupled(), sim.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := audit.Check(rec); !report.OK() || rec.Submits[0].Answer != record.Unknown {
+		t.Errorf("it was answered %q, and the audit says:\n%v", rec.Submits[0].Answer, report)
+	}
+}
