@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -19,7 +20,14 @@ func (r *run) playOutcome(seed uint64, log io.Writer) (*record.Record, error) {
 	if err := r.prepare(r.drawPair(1, 3), r.drawWholeJob, log); err != nil {
 		return nil, err
 	}
-	played, err := r.play(sim.Options{Seed: seed, Full: true, Log: log}, func() {
+	// killed has when each attempt first had a share killed. A record merges ends that are under a second apart.
+	killed := map[uint32]float64{}
+	witness := func(w *wire.Witness) {
+		if _, known := killed[w.Attempt]; !known && w.Kind == wire.Witness_KIND_RUN_ENDED && w.Outcome == wire.Outcome_OUTCOME_KILLED_ALONE {
+			killed[w.Attempt] = core.Time(w.At).Sub(r.sim.Zero()).Seconds()
+		}
+	}
+	played, err := r.play(sim.Options{Seed: seed, Full: true, Log: log, Witness: witness}, func() {
 		for range r.between(1, 3) {
 			step, lag := pick(r.dice, sim.Go, sim.AgentGo, sim.AgentGo, sim.Started), pick(r.dice, 0, r.scale(0.001, 3), r.seconds(0, 20))
 			r.sim.On(step, func(seen sim.Sighting) {
@@ -31,7 +39,7 @@ func (r *run) playOutcome(seed uint64, log io.Writer) (*record.Record, error) {
 	if played == nil {
 		return nil, err
 	}
-	return played, errors.Join(err, checkOutcomes(played, r.trace.Lines[0]))
+	return played, errors.Join(err, checkOutcomes(played, r.trace.Lines[0], killed))
 }
 
 func (r *run) drawWholeJob() *trace.Trace {
@@ -63,17 +71,18 @@ func (r *run) silenceSome(seen sim.Sighting) {
 }
 
 // checkOutcomes refuses any attempt after one that had all its nodes and came to its own end.
-func checkOutcomes(played *record.Record, job *trace.Line) error {
+func checkOutcomes(played *record.Record, job *trace.Line, killed map[uint32]float64) error {
 	wanted, own := 0, ownEnd(job)
 	for _, piece := range job.Pieces {
 		wanted += int(piece.Nodes)
 	}
 	for _, some := range played.Runs {
-		nodes, ownAt, otherAt := 0, math.Inf(1), math.Inf(1)
+		nodes, began, ownAt, otherAt := 0, math.Inf(1), math.Inf(1), math.Inf(1)
 		for _, run := range played.Runs {
 			if run.Attempt != some.Attempt || run.End == nil {
 				continue
 			}
+			began = min(began, run.Start)
 			if nodes += len(expand(run.Nodes)); run.Outcome == own {
 				ownAt = min(ownAt, *run.End)
 			} else {
@@ -82,6 +91,10 @@ func checkOutcomes(played *record.Record, job *trace.Line) error {
 		}
 		// A failure or a timeout needs only to come first.
 		if nodes < wanted || ownAt+1 > otherAt || own == record.Completed && !math.IsInf(otherAt, 1) {
+			continue
+		}
+		// By the job's own length, no script can have ended yet. So this kill was no answer to one that had, however slow to clear.
+		if at, ok := killed[some.Attempt]; ok && at < began+min(*job.Runtime, job.Limit) {
 			continue
 		}
 		if slices.ContainsFunc(played.Runs, func(run record.Run) bool { return run.Attempt > some.Attempt }) {
