@@ -131,6 +131,34 @@ func TestAPromiseSaysWhatSetsItsStart(t *testing.T) {
 	}
 }
 
+// The start gains too little to move when b comes free.
+func TestAPromiseDoesNotBlameAClusterThatHasBecomeIdle(t *testing.T) {
+	for want, fixed := range map[string]bool{"a sets T: ": false, "b set T, which is fixed": true} {
+		t.Run(want, func(t *testing.T) {
+			s := newStage(t, 8, sim.Options{})
+			s.send(0, job("x", "xi", 980, on("a", 8)))
+			s.send(0, job("y", "yi", 1000, on("b", 8)))
+			w := job("w", "wendy", hour, on("a", 8), on("b", 8))
+			w.FixedStart = fixed
+			s.send(1, w)
+			s.send(5, &trace.Line{Cancel: "y"})
+			if reason := s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED).Reason; !strings.HasPrefix(reason, want) {
+				t.Errorf("the reason is %q", reason)
+			}
+		})
+	}
+}
+
+func TestAFarBeginTimeIsPutDownToNoCluster(t *testing.T) {
+	s := newStage(t, 8, sim.Options{})
+	s.send(0, from(day, job("w", "wendy", hour, on("a", 8), on("b", 8))))
+	for _, at := range []float64{0.01, minute} {
+		if reason := s.wantAt(at, "w", waiting).Reason; reason != "its begin time has not come" {
+			t.Errorf("at %v the reason is %q", at, reason)
+		}
+	}
+}
+
 func TestAPartialListingKeepsTheWorkflowsOfHealthyClusters(t *testing.T) {
 	s := replicated(t)
 	s.send(0, job("healthy", "hal", hour, on("a", 1), on("c", 1)))

@@ -146,9 +146,12 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		p.aimByQuotes(w, r.bids)
 	}
 	if o.firm && (!w.decided() || worthMoving(now, w.start(), o.start)) {
-		r.why = o.reason
+		r.why = w.asPromised(o.reason)
 		p.sendHolds(w, r, o.start)
 		return
+	}
+	if o.firm && !w.swaps(r) {
+		p.restate(w, o.reason)
 	}
 	p.endRound(w, apart)
 	w.rounds = 0

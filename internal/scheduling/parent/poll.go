@@ -149,10 +149,7 @@ func (pl *poll) outlook(now core.Time) outlook {
 		}
 		return cmp.Compare(a.heldBackUntil(), b.heldBackUntil())
 	})
-	o := outlook{turn: binding.quote.Turn}
-	if binding.quote.Reason != "" {
-		o.reason = binding.part.name() + ": " + binding.quote.Reason
-	}
+	o := outlook{turn: binding.quote.Turn, reason: binding.whyItWaits()}
 	if o.turn {
 		if o.start, o.firm = pl.bookedStart(now); !o.firm {
 			o.start, o.firm = firstCommonStart(pl.bids, now)

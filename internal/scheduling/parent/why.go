@@ -3,9 +3,13 @@ package parent
 import (
 	"cmp"
 	"slices"
+	"strings"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 )
+
+const setsT = " sets T: "
 
 // whatSets says which cluster keeps the first common start from being sooner, and why. That is
 // the one whose room opens last. It is empty if the start is now.
@@ -14,7 +18,7 @@ func (pl *poll) whatSets(start, now core.Time) string {
 		return ""
 	}
 	b := slices.MaxFunc(pl.bids, func(a, b bid) int { return cmp.Compare(a.opens(start), b.opens(start)) })
-	sets := b.part.name() + " sets T: "
+	sets := b.part.name() + setsT
 	switch {
 	case int64(start) <= b.part.wire.Begin:
 		return "its begin time sets T"
@@ -24,6 +28,30 @@ func (pl *poll) whatSets(start, now core.Time) string {
 		return sets + "its earlier gaps do not suit the other clusters"
 	}
 	return sets + cmp.Or(b.quote.Reason, "it has no room sooner")
+}
+
+// whyItWaits names the cluster of the binding bid, unless nothing but the begin time holds the workflow back.
+func (b bid) whyItWaits() string {
+	if b.quote.Reason == "" || int64(b.estimate()) <= b.part.wire.Begin {
+		return b.quote.Reason
+	}
+	return b.part.name() + ": " + b.quote.Reason
+}
+
+// asPromised returns the reason to keep with a promise. No round follows for a fixed start, so its reason must stay true whatever comes free.
+func (w *workflow) asPromised(why string) string {
+	if cluster, _, named := strings.Cut(why, setsT); named && w.asked.FixedStart {
+		return cluster + " set T, which is fixed: it had no earlier room that suited when T was agreed"
+	}
+	return why
+}
+
+// restate follows a round that could not move w's promised start, and has found what now keeps it from being sooner.
+func (p *Parent) restate(w *workflow, why string) {
+	if why != "" && why != w.row.Why && w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Reason == w.row.Why {
+		w.row.Why = why
+		p.announce(w, w.row.State, core.Time(w.row.ShownStart), why)
+	}
 }
 
 // heldBackUntil returns until when a part's own cluster keeps it waiting. Its estimate does not say: that
