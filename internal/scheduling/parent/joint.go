@@ -128,7 +128,7 @@ func (p *Parent) firstInAll(parts []*part, of func(*part) *openings) (start core
 	for _, pt := range parts {
 		l := pt.link
 		switch {
-		case !l.open && now >= l.closedAt.Add(core.LinkLease):
+		case !l.open && now >= pt.givenUpAt():
 			return core.Never, true
 		case of(pt).expires == 0:
 			known = false
@@ -146,6 +146,25 @@ func (p *Parent) firstInAll(parts []*part, of func(*part) *openings) (start core
 		agreed++
 	}
 	return start, known
+}
+
+// givenUpAt returns until when the partners of a part whose link is closed keep room for it. One that was
+// submitted as the link went, and has had no answer, is waited for only as long as a change of leader takes.
+func (pt *part) givenUpAt() core.Time {
+	closedAt := pt.link.closedAt
+	if pt.openings.expires == 0 && core.Time(pt.wire.Submitted).Add(core.StartWindow) > closedAt {
+		return closedAt.Add(core.AimPatience)
+	}
+	return closedAt.Add(core.LinkLease)
+}
+
+// aimIfGivenUp follows a step in which no round could begin.
+func (p *Parent) aimIfGivenUp(w *workflow) {
+	for _, pt := range w.parts {
+		if !pt.link.open && pt.openings.expires == 0 && w.menu == nil && !w.decided() && p.reached(w, pt.givenUpAt()) {
+			p.aim(w)
+		}
+	}
 }
 
 // longOutOfStep reports whether an open link's clock has been out of step for as long as a closed link keeps

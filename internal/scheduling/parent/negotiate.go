@@ -52,9 +52,12 @@ func (p *Parent) negotiate(w *workflow) {
 	}
 	if parts := p.partsToAsk(w); parts != nil && p.reached(w, w.pausedUntil) && p.reachable(w, parts) && !p.awaitsApplicant(w) && p.mayAsk(w) {
 		p.beginRound(w, parts)
-	} else if w.phase == fresh {
+		return
+	}
+	if w.phase == fresh {
 		w.phase = due
 	}
+	p.aimIfGivenUp(w)
 }
 
 func (p *Parent) beginRound(w *workflow, parts []*part) {
