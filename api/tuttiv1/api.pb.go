@@ -4363,7 +4363,7 @@ type Standing struct {
 	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// Share is the fraction of the cluster that the user is entitled to.
 	Share float64 `protobuf:"fixed64,3,opt,name=share,proto3" json:"share,omitempty"`
-	// Usage is decayed node-seconds, with running jobs and holds in full.
+	// Usage is decayed node-seconds, with running jobs in full.
 	Usage         float64 `protobuf:"fixed64,4,opt,name=usage,proto3" json:"usage,omitempty"`
 	Queued        int32   `protobuf:"varint,5,opt,name=queued,proto3" json:"queued,omitempty"`
 	Rank          int32   `protobuf:"varint,6,opt,name=rank,proto3" json:"rank,omitempty"`

@@ -531,7 +531,9 @@ type Pass_Entry struct {
 	// Started is set if the pass started the job.
 	Started bool `protobuf:"varint,10,opt,name=started,proto3" json:"started,omitempty"`
 	// Part marks a workflow's part, which a pass never starts.
-	Part          bool `protobuf:"varint,11,opt,name=part,proto3" json:"part,omitempty"`
+	Part bool `protobuf:"varint,11,opt,name=part,proto3" json:"part,omitempty"`
+	// Spared marks an entry that cannot start soon, and so need not count against those after it.
+	Spared        bool `protobuf:"varint,12,opt,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,6 +645,13 @@ func (x *Pass_Entry) GetPart() bool {
 	return false
 }
 
+func (x *Pass_Entry) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
+}
+
 var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_witness_proto_rawDesc = "" +
@@ -684,7 +693,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x0fKIND_RUN_THAWED\x10\x15\x12\x16\n" +
 	"\x12KIND_LAUNCH_FAILED\x10\x16\x12\x11\n" +
 	"\rKIND_JOB_HELD\x10F\x12\x15\n" +
-	"\x11KIND_JOB_RELEASED\x10G\"\xed\x04\n" +
+	"\x11KIND_JOB_RELEASED\x10G\"\x85\x05\n" +
 	"\x04Pass\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x03(\x05R\bcapacity\x12+\n" +
@@ -698,7 +707,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x04take\x18\x04 \x03(\x05R\x04take\x1a6\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\x05R\x05nodes\x12\x18\n" +
-	"\aclasses\x18\x02 \x03(\x05R\aclasses\x1a\xad\x02\n" +
+	"\aclasses\x18\x02 \x03(\x05R\aclasses\x1a\xc5\x02\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1a\n" +
@@ -712,7 +721,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x05start\x18\t \x01(\x03R\x05start\x12\x18\n" +
 	"\astarted\x18\n" +
 	" \x01(\bR\astarted\x12\x12\n" +
-	"\x04part\x18\v \x01(\bR\x04partB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x04part\x18\v \x01(\bR\x04part\x12\x16\n" +
+	"\x06spared\x18\f \x01(\bR\x06sparedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_witness_proto_rawDescOnce sync.Once

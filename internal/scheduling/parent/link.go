@@ -109,6 +109,7 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 			p.endHope(w)
 		} else if w != nil && (body.Nudge.Revision == w.row.Revision || body.Nudge.Job != w.id) {
 			w.noteNudge(pt)
+			p.excuse(w, pt)
 			p.noteTurn(w, pt)
 			p.wake(w)
 		}

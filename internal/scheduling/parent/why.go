@@ -46,7 +46,15 @@ func (w *workflow) asPromised(why string) string {
 	return why
 }
 
-// restate follows a round that could not move w's promised start, and has found what now keeps it from being sooner.
+// excuse follows a nudge. A cluster that set T now has room, and no round will say what sets T until the others have too.
+func (p *Parent) excuse(w *workflow, pt *part) {
+	i := slices.IndexFunc(w.parts, func(other *part) bool { return !other.nudged })
+	if i >= 0 && slices.Contains(w.parts, pt) && strings.HasPrefix(w.row.Why, pt.name()+setsT) {
+		p.restate(w, w.parts[i].name()+setsT+"it has no room much sooner")
+	}
+}
+
+// restate says what now keeps a promised start from being sooner.
 func (p *Parent) restate(w *workflow, why string) {
 	if why != "" && why != w.row.Why && w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Reason == w.row.Why {
 		w.row.Why = why
