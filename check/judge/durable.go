@@ -47,9 +47,13 @@ func (t *trial) judgeSubmission(o *order) {
 }
 
 // madeDespite reports whether a job can have come from another try than one that changed nothing.
-// A refusal also says that there was no job yet. A try that had no answer may still arrive after it.
+// A refusal also says that there was no job yet. A try that had no answer may still arrive after it, unless it was for a limit.
 func (o *order) madeDespite(try *record.Call) bool {
 	made := o.jobs[0].end.Submitted
+	later := func(other *record.Call) bool { return other != try && other.Back > try.Sent }
+	if try.Code == "failed_precondition" && !slices.ContainsFunc(o.calls[record.Submit], later) {
+		return false
+	}
 	return o.firstSent(record.Submit) <= made+slack && (try.Outcome == record.Unavailable || made >= try.Sent-slack)
 }
 

@@ -52,6 +52,7 @@ var forgeries = []struct {
 	{oneByKey, func(f *forge) { f.finish("plain", 9001, 130, "a01") }},
 	{oneByID, func(f *forge) { f.see(101, plain, record.Running).Name = "next" }},
 	{noClash, func(f *forge) { f.call(record.Clash, 90, "plain") }},
+	{unchanged, func(f *forge) { f.try("plain").Outcome, f.try("plain").Code = record.Refused, "failed_precondition" }},
 	{unchanged, func(f *forge) { f.try("plain").Outcome = record.Unavailable }},
 	{unchanged, func(f *forge) { f.call(record.Submit, 90, "plain").Outcome = record.Refused }},
 	{sticks, func(f *forge) { f.call(record.Cancel, 95, "plain"); f.see(96, plain, record.Pending) }},

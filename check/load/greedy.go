@@ -1,7 +1,6 @@
 package load
 
 import (
-	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -22,19 +21,8 @@ func (p *player) hoard(dice *rand.Rand) {
 		if id := p.submit(p.quota, pick(dice, record.Go, record.HTTPS), ask); id != 0 {
 			record.Sleep(p.playing, between(dice, 1, 6))
 			p.insist(p.quota, about(record.Cancel, record.Go, accepted{ask, id}))
-		} else {
-			p.turnedAway.Store(ask.Name, ask)
 		}
 	})
-}
-
-// cancelStrays cancels the hoarder's jobs that a late try made after its repeat was refused. They are held, and would never end.
-func (p *player) cancelStrays(queue []record.Seen) {
-	for _, seen := range queue {
-		if ask, ok := p.turnedAway.LoadAndDelete(seen.Name); ok {
-			p.insist(p.quota, about(record.Cancel, record.Go, accepted{ask.(*record.Ask), cmp.Or(seen.Array, seen.ID)}))
-		}
-	}
 }
 
 // bursts sends many times a user's rate at once.

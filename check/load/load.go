@@ -47,8 +47,6 @@ type player struct {
 	// queued is the length of the last whole listing, and unanswered counts the crowd's submissions that are under way.
 	queued, unanswered atomic.Int64
 	announced          sync.Map
-	// turnedAway holds the hoarder's refused submissions, by name. An earlier try may yet make their jobs.
-	turnedAway sync.Map
 
 	mu     sync.Mutex
 	recent []accepted

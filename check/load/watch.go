@@ -88,7 +88,6 @@ func (p *player) settle() {
 		if answer.Outcome == record.OK && len(answer.Jobs) == 0 {
 			break
 		}
-		p.cancelStrays(answer.Jobs)
 		if record.Now() > heard {
 			p.releaseInDoubt(answer.Jobs)
 		}
