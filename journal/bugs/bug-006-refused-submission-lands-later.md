@@ -24,3 +24,5 @@ A repeat from another home folder has no note. But a key that a command drew for
 and it is sent again. The scheduler gets the same bytes at the same times in both, and the manual promises the job in the second. So it makes the job in the first, or programs that follow the manual break.
 The refusal was true when it was given, and there is never a second job. The manual tells such a caller to keep the key.
 `TestATryThatArrivesAfterItsRepeatWasRefusedMakesNoJob` shows that, and is expected to fail.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

@@ -16,3 +16,5 @@ still has, and compares folder, files, account and environment. Those of Slurm's
 
 **What is left.** A job with a choice keeps only the scripts that were chosen, so its key of format 4 is judged by its digests alone. A key of formats 1 to 3 ignores the
 begin time, and the priority and hold, which may have been changed since. `TestKnownAKeyOfFormat3IgnoresTheBeginTime` is expected to fail. The case of a choice has no such test.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

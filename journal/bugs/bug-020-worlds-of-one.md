@@ -18,3 +18,5 @@ as does a program whose wrapper drops those variables so that it runs alone. Bot
 **Tests.** `TestRealMPIProgramIsNotRunBehindAnEmptiedEnvironment`. `TestRealMPIWrapperThatEmptiesTheEnvironmentMakesNoWorldsOfOne` is expected to fail.
 
 **Cost.** None.
+
+**Settled** in [the front ends](../front-ends-that-lose-nothing.md).

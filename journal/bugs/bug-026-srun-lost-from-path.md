@@ -17,3 +17,5 @@ takes Tutti's job id for its own. An alias or a function would serve one shell, 
 `TestOnlyAScriptThatItsShellReadsIsGivenAFirstLine`. `TestAScriptThatSetsItsPathKeepsSlurmsCommands` is expected to fail.
 
 **Cost.** Such a script runs `/bin/mv` first. With `-v` its shell prints that line, and with `-x` a part of it.
+
+**Settled:** [ids that no real Slurm has](../ids-apart-from-slurm.md) remove the harm.

@@ -15,3 +15,5 @@ Telling processes apart needs a network namespace, which partners could not reac
 **Tests.** `TestTwoScriptsOnAMachineAreNeverToldOnePort`. `TestNoOtherProgramCanTakeAScriptsPort` is expected to fail.
 
 **Cost.** One descriptor for each script.
+
+**Settled** in [the front ends](../front-ends-that-lose-nothing.md).

@@ -13,3 +13,5 @@ depend. Ranks that finalize 0.1 s apart did not hang in 16 steps, but only the p
 No setting that we tried helps enough to be a default. Of 5 steps of 8 ranks, 3 hung with `UCX_TCP_PUT_ENABLE=n`, and all with `UCX_TCP_CONN_NB=y`.
 
 **Test.** `TestRealMPIRanksOfMPICH4FinalizeOverTCP` is expected to fail.
+
+**Settled** in [the front ends](../front-ends-that-lose-nothing.md).

@@ -27,3 +27,5 @@ which one points. A key that a command drew for itself has no signposts, but is 
 
 **What is left.** The last release's client leaves no signposts, and a scheduler with a full disk keeps none. Closing that would refuse every keyed list while one of its clusters is away.
 `TestAKeyOfTheLastReleasesClientIsFoundOnASilentCluster` is expected to fail.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

@@ -17,3 +17,5 @@
 when the job was requeued, which after an outage is later than its processes did. A history keeps only its latest events. A workflow that is on basalt and on corvid still fails
 basalt's listing, since its state is not known.
 The guessed count and the missing runs are a known issue, which `TestKnownTheCPUsOfAnOldJobAreCountedOnTodaysNodes` shows for the count. The failed listing is a refusal, and so a right answer.
+
+**Settled** in [the front ends](../front-ends-that-lose-nothing.md).

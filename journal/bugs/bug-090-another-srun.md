@@ -25,3 +25,5 @@ Slurm 22.05 replaces the variable in a job that it is handed. By its changelog, 
 **Tests.** `TestSlurmsCommandsComeFirstAfterAnyLoginShellsProfile`, `TestABridgedMachinesOwnSrunTakesNoJobOfTuttisForSlurms`. `TestRealMPILauncherByItsFullPathCallsTuttisSrun` is expected to fail.
 
 **Cost.** A Slurm script that means to use a real Slurm must unset that variable.
+
+**Settled:** [ids that no real Slurm has](../ids-apart-from-slurm.md) remove the harm.

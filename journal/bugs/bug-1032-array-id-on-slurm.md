@@ -8,3 +8,5 @@
 Both fail silently in scripts that work today, while this needs a Slurm job of the same owner and number. Neither was built.
 
 **Test.** `TestKnownARealSlurmIsNotGivenTuttisIdOfAnEnsemble`, which is expected to fail.
+
+**Settled:** [ids that no real Slurm has](../ids-apart-from-slurm.md) remove the harm.

@@ -16,3 +16,5 @@
 **Test.** `TestAStepDoesNotEmptyTheFileOfAnotherPiecesStepOfItsNumber`.
 
 **Cost.** After a restart, such a file also has the earlier run's output.
+
+**Settled** in [the front ends](../front-ends-that-lose-nothing.md).

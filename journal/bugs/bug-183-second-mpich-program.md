@@ -14,3 +14,5 @@
 | `PMI_PORT`, where each program connects afresh | MPICH takes it only without `PMI_FD`, which other libraries need. Any account could connect, and its only secret is one number. |
 
 **Test.** `TestRealMPITaskCanRunTwoMPICHPrograms` is expected to fail.
+
+**Settled** in [the front ends](../front-ends-that-lose-nothing.md).

@@ -9,3 +9,5 @@
 **Fix.** While all of a list answer, the job goes where it always did. The price is a rarer case, which that page describes.
 
 **Test.** `TestAListThatComesToOneClusterIsTheParentsOnlyIfAnotherIsSilent`.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

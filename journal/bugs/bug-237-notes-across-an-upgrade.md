@@ -9,3 +9,5 @@
 **Fix.** A note of the last release that is under an hour old is filed anew. It is found by a digest of the spec, so not if the two releases read the command differently, as with a user's own `SLURM_*` variable.
 
 **Test.** `TestSbatchTakesTheLastReleasesNoteAndIsNotSwallowedByAnOldOne`.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

@@ -10,3 +10,5 @@
 That is what the manual promises of an equal command after a lost answer, so it is not a known issue.
 
 **Test.** `TestAJobDoesNotTakeTheNoteOfTheJobThatSubmittedIt`.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

@@ -12,3 +12,5 @@
 **Test.** `TestAKeyedListOfPartitionsMakesOneJobAcrossTheReleases`.
 
 **Cost.** One more round trip for such a list. The old client waits out its timeout, also if the new one's try was refused.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

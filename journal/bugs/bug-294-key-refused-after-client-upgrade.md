@@ -8,3 +8,5 @@ I first read the allowance, and thought that the find was already fixed.
 **Fix.** If only one of two tries has an origin, a `SLURM_` variable that only one of them has does not count.
 
 **Test.** `TestAKeyOutlastsAnUpgradeOfItsClient`.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

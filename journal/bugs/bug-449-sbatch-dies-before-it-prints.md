@@ -9,3 +9,5 @@
 **Test.** `TestAnSbatchThatCannotPrintItsIDIsFoundByItsRepeat`.
 
 **Cost.** After a kill between the write and the drop, the next equal command gives the first job's id, with a warning. The two cannot be one step.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

@@ -7,3 +7,5 @@
 **Why it stays.** That is what a caller does who gave up and tries again, and `sbatch` sees the same in both cases: no reader, a failure, and the same command. One of the two must lose. Each of these commands
 reports failure, whereas the second job of the other case comes in silence. The changelog says what to do. `TestAnSbatchThatCannotPrintItsIDIsFoundByItsRepeat` pins the choice.
 It breaks no promise, since no command that lacks a job of its own has reported success.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

@@ -8,3 +8,5 @@
 to the silent cluster, which must not. The client and the schedulers that answer see the same in both cases. A prefix on new keys would only choose the second job. That is worse than an answer of unknown, which a repeat settles, so the fix that caused this stays.
 
 **Test.** `TestAUsersKeyInBase32IsNotTakenForADrawnOne`, which is expected to fail.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

@@ -18,3 +18,5 @@
 **Cost.** A field in rows, summaries and the request. After an outage, a period can have a job whose end lies before it. The last release's clients are answered as they were, and so keep the gap for ordinary jobs
 (`TestAClientThatGoesByEndsHasALateJobInOneOfTwoAdjoiningHistories` is expected to fail).
 A later correction of a charge [had the same fault](bug-1051-correction-in-no-bill.md).
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).

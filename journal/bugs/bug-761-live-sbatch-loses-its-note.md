@@ -9,3 +9,5 @@
 **Test.** `TestANoteThatAnotherHostTookForLeftGoesWithItsAnswer`.
 
 **What is left.** Where locks do not reach between hosts, the second command takes the note itself, and warns that it is a repeat. To it, a command that has been stuck for 10 s looks like a dead one. `TestKnownACommandThatIsStuckOnAnotherHostSharesItsKey` is expected to fail.
+
+**Settled** by [giving no success to a key in doubt](../keys-in-doubt.md).
