@@ -117,9 +117,7 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 			open = append(open, entry{spec: later, result: e.result})
 			continue
 		}
-		code := connect.CodeUnknown
-		_ = code.UnmarshalText([]byte(result.Code)) // a code from the future stays unknown
-		err := connect.NewError(code, result.Error)
+		err := connect.NewError(codeNamed(result.Code), result.Error)
 		v := judge(stated{err}, &connect.CallInfo{})
 		if v.answered {
 			e.result.Err = withKey(s.lastWord(err, e.doubtful), e.spec.Key)

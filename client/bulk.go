@@ -90,39 +90,47 @@ func (l *line) run(places []int, errs []error, try func(place int) error) {
 	_ = calls.Wait() // errs has the failures
 }
 
-// account joins the errors of ChangeAll. The jobs that one scheduler left alone share a line.
+// account joins the errors of many jobs. Those of one call that had no answer share a line, and so do those that one scheduler left alone.
 func account(ids []uint64, errs []error) error {
 	var unknown, left, refused []error
-	byGroup := map[int]*leftAlone{}
+	lines := map[any]*unanswered{}
+	list := func(errs *[]error, key any, id uint64, err error) {
+		if lines[key] == nil {
+			lines[key] = &unanswered{first: err}
+			*errs = append(*errs, lines[key])
+		}
+		lines[key].ids = append(lines[key].ids, id)
+	}
 	for i, err := range errs {
-		switch group := core.GroupOf(ids[i]); {
+		switch failure, _ := errors.AsType[*Error](err); {
 		case errors.Is(err, ErrUnknown):
-			unknown = append(unknown, err)
-		case !errors.Is(err, ErrUnavailable):
-			refused = append(refused, err)
-		case byGroup[group] == nil:
-			byGroup[group] = &leftAlone{first: err, ids: []uint64{ids[i]}}
-			left = append(left, byGroup[group])
+			list(&unknown, failure, ids[i], err)
+		case errors.Is(err, ErrUnavailable):
+			list(&left, core.GroupOf(ids[i]), ids[i], err)
 		default:
-			byGroup[group].ids = append(byGroup[group].ids, ids[i])
+			refused = append(refused, err)
 		}
 	}
 	return errors.Join(slices.Concat(unknown, left, refused)...)
 }
 
-// leftAlone is the error for jobs whose scheduler was unavailable.
-type leftAlone struct {
+// unanswered is the error for jobs whose scheduler did not answer.
+type unanswered struct {
 	first error
 	ids   []uint64
 }
 
-func (e *leftAlone) Unwrap() error { return e.first }
+func (e *unanswered) Unwrap() error { return e.first }
 
-func (e *leftAlone) Error() string {
+func (e *unanswered) Error() string {
 	if len(e.ids) == 1 {
 		return e.first.Error()
 	}
-	text := fmt.Appendf(nil, "%v\nthese %d jobs were not changed:", e.first, len(e.ids))
+	fate := "were not changed"
+	if errors.Is(e.first, ErrUnknown) {
+		fate = "may have been changed"
+	}
+	text := fmt.Appendf(nil, "%v\nthese %d jobs %s:", e.first, len(e.ids), fate)
 	for _, id := range e.ids {
 		text = strconv.AppendUint(append(text, ' '), id, 10)
 	}

@@ -287,6 +287,60 @@ func (Signal_Target) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5, 0}
 }
 
+// A change to the jobs of several schedulers takes two rounds. Each scheduler gets its own ids
+// with STEP_PREPARE. Once all have answered, each gets the same request with no step.
+type ChangeRequest_Step int32
+
+const (
+	ChangeRequest_STEP_UNSPECIFIED ChangeRequest_Step = 0
+	// The jobs keep their places and promises, and get no new start until the second round or for 15 s.
+	// A cancel or a hold waits for that round. Any other change is made now.
+	ChangeRequest_STEP_PREPARE ChangeRequest_Step = 1
+	// There will be no second round.
+	ChangeRequest_STEP_ABANDON ChangeRequest_Step = 2
+)
+
+// Enum value maps for ChangeRequest_Step.
+var (
+	ChangeRequest_Step_name = map[int32]string{
+		0: "STEP_UNSPECIFIED",
+		1: "STEP_PREPARE",
+		2: "STEP_ABANDON",
+	}
+	ChangeRequest_Step_value = map[string]int32{
+		"STEP_UNSPECIFIED": 0,
+		"STEP_PREPARE":     1,
+		"STEP_ABANDON":     2,
+	}
+)
+
+func (x ChangeRequest_Step) Enum() *ChangeRequest_Step {
+	p := new(ChangeRequest_Step)
+	*p = x
+	return p
+}
+
+func (x ChangeRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChangeRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[4].Descriptor()
+}
+
+func (ChangeRequest_Step) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[4]
+}
+
+func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChangeRequest_Step.Descriptor instead.
+func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35, 0}
+}
+
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
 // it is a coupled workflow. An ordinary job whose piece has `or` or max_nodes goes to the parent.
 type JobSpec struct {
@@ -3152,6 +3206,188 @@ func (x *UpdateResponse) GetJob() *Summary {
 	return nil
 }
 
+// ChangeRequest does to each of some jobs and arrays what a CancelRequest or an UpdateRequest would.
+type ChangeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Ids has at most 1,000,000, in any order.
+	Ids []uint64 `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	// Key is like that of an UpdateRequest. A step needs one.
+	Key  string             `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Step ChangeRequest_Step `protobuf:"varint,3,opt,name=step,proto3,enum=tutti.v1.ChangeRequest_Step" json:"step,omitempty"`
+	// Describe asks for the summaries of the jobs that are not refused.
+	Describe bool `protobuf:"varint,4,opt,name=describe,proto3" json:"describe,omitempty"`
+	// Cancel excludes held, priority and limit.
+	Cancel        bool     `protobuf:"varint,5,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	OnlyQueued    bool     `protobuf:"varint,6,opt,name=only_queued,json=onlyQueued,proto3" json:"only_queued,omitempty"`
+	Held          *bool    `protobuf:"varint,7,opt,name=held,proto3,oneof" json:"held,omitempty"`
+	AsOwner       bool     `protobuf:"varint,8,opt,name=as_owner,json=asOwner,proto3" json:"as_owner,omitempty"`
+	Priority      *int32   `protobuf:"varint,9,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Limit         *float64 `protobuf:"fixed64,10,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	FreeTurn      bool     `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeRequest) Reset() {
+	*x = ChangeRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRequest) ProtoMessage() {}
+
+func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
+func (*ChangeRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ChangeRequest) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ChangeRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ChangeRequest) GetStep() ChangeRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return ChangeRequest_STEP_UNSPECIFIED
+}
+
+func (x *ChangeRequest) GetDescribe() bool {
+	if x != nil {
+		return x.Describe
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetOnlyQueued() bool {
+	if x != nil {
+		return x.OnlyQueued
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetHeld() bool {
+	if x != nil && x.Held != nil {
+		return *x.Held
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetAsOwner() bool {
+	if x != nil {
+		return x.AsOwner
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetLimit() float64 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetFreeTurn() bool {
+	if x != nil {
+		return x.FreeTurn
+	}
+	return false
+}
+
+// ChangeResponse has its lists in order of id. A job that is refused keeps no other from changing.
+type ChangeResponse struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Jobs          []*Summary                `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Refusals      []*ChangeResponse_Refusal `protobuf:"bytes,2,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeResponse) Reset() {
+	*x = ChangeResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeResponse) ProtoMessage() {}
+
+func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
+func (*ChangeResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ChangeResponse) GetJobs() []*Summary {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ChangeResponse) GetRefusals() []*ChangeResponse_Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
 // SignalRequest is for a job, or for every running task of an array. It is refused if
 // none has started, and changes nothing once all have finished.
 type SignalRequest struct {
@@ -3166,7 +3402,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3414,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3427,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -3224,7 +3460,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3472,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3485,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -3280,7 +3516,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3292,7 +3528,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3305,7 +3541,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -3368,7 +3604,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3616,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3629,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -3418,7 +3654,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3666,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3679,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 type NodesResponse struct {
@@ -3471,7 +3707,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3719,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3732,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -3578,7 +3814,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3590,7 +3826,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3603,7 +3839,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -3689,7 +3925,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3937,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3950,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -3767,7 +4003,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +4015,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4028,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -3811,7 +4047,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +4059,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +4072,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Window) GetName() string {
@@ -3887,7 +4123,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +4135,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +4148,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -3946,7 +4182,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4194,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4207,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -3991,7 +4227,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4003,7 +4239,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4016,7 +4252,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -4053,7 +4289,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4065,7 +4301,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,7 +4314,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -4191,7 +4427,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4203,7 +4439,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4216,7 +4452,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -4277,7 +4513,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4289,7 +4525,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4302,7 +4538,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -4321,7 +4557,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4333,7 +4569,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4346,7 +4582,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -4373,7 +4609,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4621,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4398,7 +4634,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Standing) GetAccount() string {
@@ -4455,7 +4691,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4703,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,6 +4734,67 @@ func (x *SubmitBatchResponse_Result) GetCode() string {
 }
 
 func (x *SubmitBatchResponse_Result) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+// Refusal has a Connect code, and the cause.
+type ChangeResponse_Refusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
+	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeResponse_Refusal) Reset() {
+	*x = ChangeResponse_Refusal{}
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeResponse_Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeResponse_Refusal) ProtoMessage() {}
+
+func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
+func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36, 0}
+}
+
+func (x *ChangeResponse_Refusal) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ChangeResponse_Refusal) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *ChangeResponse_Refusal) GetError() string {
 	if x != nil {
 		return x.Error
 	}
@@ -4764,7 +5061,35 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"5\n" +
 	"\x0eUpdateResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"[\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xa9\x03\n" +
+	"\rChangeRequest\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x120\n" +
+	"\x04step\x18\x03 \x01(\x0e2\x1c.tutti.v1.ChangeRequest.StepR\x04step\x12\x1a\n" +
+	"\bdescribe\x18\x04 \x01(\bR\bdescribe\x12\x16\n" +
+	"\x06cancel\x18\x05 \x01(\bR\x06cancel\x12\x1f\n" +
+	"\vonly_queued\x18\x06 \x01(\bR\n" +
+	"onlyQueued\x12\x17\n" +
+	"\x04held\x18\a \x01(\bH\x00R\x04held\x88\x01\x01\x12\x19\n" +
+	"\bas_owner\x18\b \x01(\bR\aasOwner\x12\x1f\n" +
+	"\bpriority\x18\t \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x19\n" +
+	"\x05limit\x18\n" +
+	" \x01(\x01H\x02R\x05limit\x88\x01\x01\x12\x1b\n" +
+	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\"@\n" +
+	"\x04Step\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fSTEP_PREPARE\x10\x01\x12\x10\n" +
+	"\fSTEP_ABANDON\x10\x02B\a\n" +
+	"\x05_heldB\v\n" +
+	"\t_priorityB\b\n" +
+	"\x06_limit\"\xba\x01\n" +
+	"\x0eChangeResponse\x12%\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12<\n" +
+	"\brefusals\x18\x02 \x03(\v2 .tutti.v1.ChangeResponse.RefusalR\brefusals\x1aC\n" +
+	"\aRefusal\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
+	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"[\n" +
 	"\rSignalRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x06signal\x18\x02 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x10\n" +
@@ -4889,7 +5214,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x13CAUSE_HELD_BY_ADMIN\x10\x06\x12\x12\n" +
 	"\x0eCAUSE_THROTTLE\x10\a\x12\x15\n" +
 	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
-	"\x16CAUSE_HELD_AFTER_TRIES\x10\t2\x9b\a\n" +
+	"\x16CAUSE_HELD_AFTER_TRIES\x10\t2\xd8\a\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -4901,6 +5226,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06Status\x12\x17.tutti.v1.StatusRequest\x1a\x18.tutti.v1.StatusResponse\x128\n" +
 	"\x05Share\x12\x16.tutti.v1.ShareRequest\x1a\x17.tutti.v1.ShareResponse\x12;\n" +
 	"\x06Update\x12\x17.tutti.v1.UpdateRequest\x1a\x18.tutti.v1.UpdateResponse\x12;\n" +
+	"\x06Change\x12\x17.tutti.v1.ChangeRequest\x1a\x18.tutti.v1.ChangeResponse\x12;\n" +
 	"\x06Signal\x12\x17.tutti.v1.SignalRequest\x1a\x18.tutti.v1.SignalResponse\x12>\n" +
 	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x128\n" +
 	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
@@ -4919,158 +5245,167 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 	return file_tutti_v1_api_proto_rawDescData
 }
 
-var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
 	(Dependency_Kind)(0),               // 2: tutti.v1.Dependency.Kind
 	(Signal_Target)(0),                 // 3: tutti.v1.Signal.Target
-	(*JobSpec)(nil),                    // 4: tutti.v1.JobSpec
-	(*Array)(nil),                      // 5: tutti.v1.Array
-	(*Dependency)(nil),                 // 6: tutti.v1.Dependency
-	(*Piece)(nil),                      // 7: tutti.v1.Piece
-	(*Script)(nil),                     // 8: tutti.v1.Script
-	(*Signal)(nil),                     // 9: tutti.v1.Signal
-	(*Warning)(nil),                    // 10: tutti.v1.Warning
-	(*ResourceLimit)(nil),              // 11: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 12: tutti.v1.Silence
-	(*Summary)(nil),                    // 13: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 14: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 15: tutti.v1.Correction
-	(*Forecast)(nil),                   // 16: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 17: tutti.v1.PieceUse
-	(*Job)(nil),                        // 18: tutti.v1.Job
-	(*PieceRun)(nil),                   // 19: tutti.v1.PieceRun
-	(*Event)(nil),                      // 20: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 21: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 22: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 23: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 24: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 25: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 26: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 27: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 28: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 29: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 30: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 31: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 32: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 33: tutti.v1.Details
-	(*Paths)(nil),                      // 34: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 35: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 36: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 37: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 38: tutti.v1.UpdateResponse
-	(*SignalRequest)(nil),              // 39: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 40: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 41: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 42: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 43: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 44: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 45: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 46: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 47: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 48: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 49: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 50: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 51: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 52: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 53: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 54: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 55: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 56: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 57: tutti.v1.SubmitBatchResponse.Result
-	nil,                                // 58: tutti.v1.NodesResponse.MovedFromEntry
+	(ChangeRequest_Step)(0),            // 4: tutti.v1.ChangeRequest.Step
+	(*JobSpec)(nil),                    // 5: tutti.v1.JobSpec
+	(*Array)(nil),                      // 6: tutti.v1.Array
+	(*Dependency)(nil),                 // 7: tutti.v1.Dependency
+	(*Piece)(nil),                      // 8: tutti.v1.Piece
+	(*Script)(nil),                     // 9: tutti.v1.Script
+	(*Signal)(nil),                     // 10: tutti.v1.Signal
+	(*Warning)(nil),                    // 11: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 12: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 13: tutti.v1.Silence
+	(*Summary)(nil),                    // 14: tutti.v1.Summary
+	(*ClusterUse)(nil),                 // 15: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 16: tutti.v1.Correction
+	(*Forecast)(nil),                   // 17: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 18: tutti.v1.PieceUse
+	(*Job)(nil),                        // 19: tutti.v1.Job
+	(*PieceRun)(nil),                   // 20: tutti.v1.PieceRun
+	(*Event)(nil),                      // 21: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 22: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 23: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 24: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 25: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 26: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 27: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 28: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 29: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 30: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 31: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 32: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 33: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 34: tutti.v1.Details
+	(*Paths)(nil),                      // 35: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 36: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 37: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 38: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 39: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 40: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 41: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 42: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 43: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 44: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 45: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 46: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 47: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 48: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 49: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 50: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 51: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 52: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 53: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 54: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 55: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 56: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 57: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 58: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 59: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 60: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 61: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 62: tutti.v1.NodesResponse.MovedFromEntry
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	7,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	5,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	6,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	8,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	6,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	7,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	2,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	8,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	7,  // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
-	11, // 6: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	10, // 7: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	9,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	8,  // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	12, // 6: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	11, // 7: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
 	3,  // 8: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	9,  // 9: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	10, // 9: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	0,  // 10: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	16, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	17, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
 	1,  // 12: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	15, // 13: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	12, // 14: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	7,  // 15: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	17, // 16: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	14, // 17: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	13, // 18: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	4,  // 19: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	19, // 20: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	20, // 21: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	7,  // 22: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	4,  // 23: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	13, // 24: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	4,  // 25: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	57, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	4,  // 27: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	16, // 13: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	13, // 14: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	8,  // 15: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	18, // 16: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	15, // 17: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	14, // 18: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	5,  // 19: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	20, // 20: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	21, // 21: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	8,  // 22: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	5,  // 23: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	14, // 24: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	5,  // 25: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	60, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	5,  // 27: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	1,  // 28: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	16, // 29: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	18, // 30: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	13, // 31: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	33, // 32: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	7,  // 33: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	34, // 34: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	5,  // 35: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	6,  // 36: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	13, // 37: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	17, // 29: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	19, // 30: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	14, // 31: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	34, // 32: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	8,  // 33: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	35, // 34: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	6,  // 35: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	7,  // 36: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	14, // 37: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
 	0,  // 38: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	13, // 39: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	9,  // 40: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	13, // 41: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	13, // 42: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	45, // 43: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	48, // 44: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	45, // 45: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	58, // 46: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	7,  // 47: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	48, // 48: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	53, // 49: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	7,  // 50: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	56, // 51: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	13, // 52: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	21, // 53: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	23, // 54: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	25, // 55: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	27, // 56: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	29, // 57: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	31, // 58: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	35, // 59: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	51, // 60: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	54, // 61: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	37, // 62: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	39, // 63: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	41, // 64: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	43, // 65: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	46, // 66: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	49, // 67: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	22, // 68: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	24, // 69: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	26, // 70: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	28, // 71: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	30, // 72: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	32, // 73: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	36, // 74: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	52, // 75: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	55, // 76: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	38, // 77: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	40, // 78: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	42, // 79: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	44, // 80: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	47, // 81: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	50, // 82: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	68, // [68:83] is the sub-list for method output_type
-	53, // [53:68] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	14, // 39: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	4,  // 40: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	14, // 41: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	61, // 42: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	10, // 43: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	14, // 44: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	14, // 45: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	48, // 46: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	51, // 47: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	48, // 48: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	62, // 49: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	8,  // 50: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	51, // 51: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	56, // 52: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	8,  // 53: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	59, // 54: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	14, // 55: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	22, // 56: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	24, // 57: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	26, // 58: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	28, // 59: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	30, // 60: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	32, // 61: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	36, // 62: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	54, // 63: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	57, // 64: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	38, // 65: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	40, // 66: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	42, // 67: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	44, // 68: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	46, // 69: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	49, // 70: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	52, // 71: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	23, // 72: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	25, // 73: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	27, // 74: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	29, // 75: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	31, // 76: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	33, // 77: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	37, // 78: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	55, // 79: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	58, // 80: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	39, // 81: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	41, // 82: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	43, // 83: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	45, // 84: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	47, // 85: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	50, // 86: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	53, // 87: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	72, // [72:88] is the sub-list for method output_type
+	56, // [56:72] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -5082,13 +5417,14 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   55,
+			NumEnums:      5,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
-	"tutti/client"
 )
 
 func newCancelCommand() *cobra.Command {
@@ -20,7 +19,7 @@ and an array every task. Cancelling a finished job changes nothing.`,
   tutti cancel $(tutti queue --me --json | jq '.[].id')`,
 	}
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		return v.changeInOrder(ctx, args, describeCancelled, v.Cancel, func(ids []uint64) client.Order { return v.CancelOrder(ctx, v.timeout, ids, nil) })
+		return v.changeJobs(ctx, args, describeCancelled, &tuttiv1.ChangeRequest{Cancel: true})
 	})
 }
 

@@ -23,7 +23,7 @@ can still be running. To run one again instead, use tutti release.`,
 		if *as != "completed" && *as != "failed" {
 			return badInput(errors.New("give --as completed or --as failed, as in: tutti settle --as completed 17000"))
 		}
-		return v.changeJobs(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		return v.callEach(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			return v.Settle(ctx, id, *as == "completed")
 		})
 	})

@@ -35,7 +35,7 @@ tasks that srun has started, and all means every process of the job.`,
 			}
 			return describeJob(job) + "; sent " + jobspec.DescribeSignal(signal)
 		}
-		return v.changeJobs(ctx, args[1:], describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		return v.callEach(ctx, args[1:], describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			return v.Signal(ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal})
 		})
 	})

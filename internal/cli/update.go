@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -44,13 +43,7 @@ func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
 		cmd.Flags().BoolVar(&freeTurn, "free-turn", false, "let an array's next task start, though this one may be running on a silent machine")
 	}
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
-		apply := v.advanceJobs
-		if held {
-			apply = v.withdrawJobs
-		}
-		return apply(ctx, args, describeJob, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: &held, FreeTurn: freeTurn})
-		})
+		return v.changeJobs(ctx, args, describeJob, &tuttiv1.ChangeRequest{Held: &held, FreeTurn: freeTurn})
 	})
 }
 
@@ -70,9 +63,7 @@ more gaps. For an array, the tasks that have not started get the new limit.`,
 			return badInput(errors.New("give the new limit, as in: tutti limit --to 90m 17000"))
 		}
 		describe := func(job *tuttiv1.Summary) string { return describeJob(job) + "; limit " + showDuration(job.Limit) }
-		return v.advanceJobs(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Limit: new(limit.Seconds())})
-		})
+		return v.changeJobs(ctx, args, describe, &tuttiv1.ChangeRequest{Limit: new(limit.Seconds())})
 	})
 }
 
@@ -93,35 +84,39 @@ the owners' fair-share, and the usual priority is 0. Nothing that runs is stoppe
 		describe := func(job *tuttiv1.Summary) string {
 			return describeJob(job) + "; priority " + strconv.Itoa(int(job.Priority))
 		}
-		apply := v.advanceJobs
-		if *priority < 0 {
-			apply = v.withdrawJobs
-		}
-		return apply(ctx, args, describe, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-			return v.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Priority: priority})
-		})
+		return v.changeJobs(ctx, args, describe, &tuttiv1.ChangeRequest{Priority: priority})
 	})
 }
 
-// changeJobs makes a change to each job that args name, and prints how they then stand.
-func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
-	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return client.Order{Batches: [][]uint64{ids}} })
+// changeJobs makes one change to all the jobs that args name, and prints how they then stand.
+func (v *userVerb) changeJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, request *tuttiv1.ChangeRequest) error {
+	return v.actOn(ctx, args, describe, func(ctx context.Context, ids []uint64) (jobs []*tuttiv1.Summary, _ error) {
+		request.Ids, request.Describe = ids, true
+		outcomes := v.Change(ctx, v.timeout, request)
+		for i, o := range outcomes {
+			outcomes[i].Err = aboutJob(o.ID, o.Err)
+			if o.Err == nil {
+				jobs = append(jobs, o.Job)
+			}
+		}
+		return jobs, outcomes.Err()
+	})
 }
 
-// withdrawJobs is changeJobs for a change that takes jobs out of the queue, which must start none of the others.
-func (v *userVerb) withdrawJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
-	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return v.HoldOrder(ctx, v.timeout, ids, nil) })
+// callEach is changeJobs for a call that takes one job.
+func (v *userVerb) callEach(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string,
+	call func(context.Context, uint64) (*tuttiv1.Summary, error),
+) error {
+	return v.actOn(ctx, args, describe, func(ctx context.Context, ids []uint64) ([]*tuttiv1.Summary, error) {
+		return client.ChangeAll(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+			job, err := call(ctx, id)
+			return job, aboutJob(id, err)
+		}, ids)
+	})
 }
 
-// advanceJobs is changeJobs for a change that may let jobs start, which they must do in their order.
-func (v *userVerb) advanceJobs(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange) error {
-	return v.changeInOrder(ctx, args, describe, change, func(ids []uint64) client.Order { return v.ReleaseOrder(ctx, v.timeout, ids, nil) })
-}
-
-type jobChange func(context.Context, uint64) (*tuttiv1.Summary, error)
-
-func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string, change jobChange,
-	orderOf func([]uint64) client.Order,
+func (v *userVerb) actOn(ctx context.Context, args []string, describe func(*tuttiv1.Summary) string,
+	act func(context.Context, []uint64) ([]*tuttiv1.Summary, error),
 ) error {
 	resolving, cancel := v.timed(ctx)
 	defer cancel()
@@ -131,22 +126,17 @@ func (v *userVerb) changeInOrder(ctx context.Context, args []string, describe fu
 	}
 	// A job that is named twice is changed once, since two signals are not one.
 	var ids []uint64
-	places := map[uint64]int{}
+	seen := map[uint64]bool{}
 	for _, id := range named {
-		if _, seen := places[id]; !seen {
-			places[id], ids = len(ids), append(ids, id)
+		if !seen[id] {
+			seen[id], ids = true, append(ids, id)
 		}
 	}
 	var jobs []*tuttiv1.Summary
-	order := orderOf(ids)
 	err = interrupt.Delay(ctx, func(ctx context.Context) (err error) {
-		jobs, err = client.ChangeInOrder(ctx, v.timeout, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-			job, err := change(ctx, id)
-			return job, aboutJob(id, err)
-		}, order)
+		jobs, err = act(ctx, ids)
 		return err
 	})
-	slices.SortStableFunc(jobs, func(a, b *tuttiv1.Summary) int { return places[a.GetId()] - places[b.GetId()] })
 	if v.json {
 		return errors.Join(err, v.printJSON(eachAsJSON(jobs, summaryAsJSON)))
 	}

@@ -46,6 +46,8 @@ const (
 	SchedulerShareProcedure = "/tutti.v1.Scheduler/Share"
 	// SchedulerUpdateProcedure is the procedure name of the Scheduler's Update RPC.
 	SchedulerUpdateProcedure = "/tutti.v1.Scheduler/Update"
+	// SchedulerChangeProcedure is the procedure name of the Scheduler's Change RPC.
+	SchedulerChangeProcedure = "/tutti.v1.Scheduler/Change"
 	// SchedulerSignalProcedure is the procedure name of the Scheduler's Signal RPC.
 	SchedulerSignalProcedure = "/tutti.v1.Scheduler/Signal"
 	// SchedulerHistoryProcedure is the procedure name of the Scheduler's History RPC.
@@ -129,6 +131,13 @@ var (
 			Procedure:  SchedulerUpdateProcedure,
 		}
 	})
+	schedulerChangeSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Change"),
+			Procedure:  SchedulerChangeProcedure,
+		}
+	})
 	schedulerSignalSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -188,6 +197,8 @@ type SchedulerClient interface {
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
 	// Update holds or releases a job that has not started, or sets its limit or priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
+	// Change cancels or updates many jobs as one. Nothing is started on a view of only some of it.
+	Change(context.Context, *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error)
 	// Signal sends a signal to a running job's processes. It answers once that is saved.
 	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
@@ -228,6 +239,8 @@ type SchedulerHandler interface {
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
 	// Update holds or releases a job that has not started, or sets its limit or priority.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
+	// Change cancels or updates many jobs as one. Nothing is started on a view of only some of it.
+	Change(context.Context, *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error)
 	// Signal sends a signal to a running job's processes. It answers once that is saved.
 	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
@@ -254,6 +267,7 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerStatusSpec(), Handler: adapter.status},
 		connect.Method{Spec: schedulerShareSpec(), Handler: adapter.share},
 		connect.Method{Spec: schedulerUpdateSpec(), Handler: adapter.update},
+		connect.Method{Spec: schedulerChangeSpec(), Handler: adapter.change},
 		connect.Method{Spec: schedulerSignalSpec(), Handler: adapter.signal},
 		connect.Method{Spec: schedulerHistorySpec(), Handler: adapter.history},
 		connect.Method{Spec: schedulerNodesSpec(), Handler: adapter.nodes},
@@ -303,6 +317,10 @@ func (UnimplementedSchedulerHandler) Share(context.Context, *tuttiv1.ShareReques
 
 func (UnimplementedSchedulerHandler) Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Update is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Change(context.Context, *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Change is not implemented")
 }
 
 func (UnimplementedSchedulerHandler) Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error) {
@@ -404,6 +422,14 @@ func (c *schedulerClient) Share(ctx context.Context, req *tuttiv1.ShareRequest) 
 func (c *schedulerClient) Update(ctx context.Context, req *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error) {
 	var res tuttiv1.UpdateResponse
 	if err := c.client.CallUnary(ctx, schedulerUpdateSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Change(ctx context.Context, req *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error) {
+	var res tuttiv1.ChangeResponse
+	if err := c.client.CallUnary(ctx, schedulerChangeSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -565,6 +591,18 @@ func (h schedulerHandler) update(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.Update(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) change(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.ChangeRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Change(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -78,3 +78,6 @@ const MaxAnswerBytes = 512 << 20
 
 // MaxListedIDs is the most ids that one List or Details call may name.
 const MaxListedIDs = 1000
+
+// MaxChangedIDs bounds the ids in a ChangeRequest.
+const MaxChangedIDs = 1_000_000

@@ -92,6 +92,8 @@ type Ticket struct {
 	// Outside is CAUSE_DEPENDENCY or CAUSE_THROTTLE until a task's array lets it in. It is
 	// CAUSE_HELD for a held task that counts against the throttle, since a lost attempt may be running.
 	Outside tuttiv1.Cause `protobuf:"varint,5,opt,name=outside,proto3,enum=tutti.v1.Cause" json:"outside,omitempty"`
+	// HalfCancelledBy is a user whose cancel of the job was prepared, and then neither made nor abandoned.
+	HalfCancelledBy string `protobuf:"bytes,20,opt,name=half_cancelled_by,json=halfCancelledBy,proto3" json:"half_cancelled_by,omitempty"`
 	// Tries counts those that came to nothing since the job was last released, and
 	// last_try says how the latest ended.
 	Tries   uint32 `protobuf:"varint,70,opt,name=tries,proto3" json:"tries,omitempty"`
@@ -169,6 +171,13 @@ func (x *Ticket) GetOutside() tuttiv1.Cause {
 	return tuttiv1.Cause(0)
 }
 
+func (x *Ticket) GetHalfCancelledBy() string {
+	if x != nil {
+		return x.HalfCancelledBy
+	}
+	return ""
+}
+
 func (x *Ticket) GetTries() uint32 {
 	if x != nil {
 		return x.Tries
@@ -209,9 +218,11 @@ type LobbyArray struct {
 	// Over sums up the tasks that have ended for good.
 	Over *Tally `protobuf:"bytes,6,opt,name=over,proto3" json:"over,omitempty"`
 	// Chores have yet to be done to all the tasks, in this order.
-	Chores        []*Chore `protobuf:"bytes,7,rep,name=chores,proto3" json:"chores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Chores []*Chore `protobuf:"bytes,7,rep,name=chores,proto3" json:"chores,omitempty"`
+	// HalfCancelledBy is as in a Ticket.
+	HalfCancelledBy string `protobuf:"bytes,20,opt,name=half_cancelled_by,json=halfCancelledBy,proto3" json:"half_cancelled_by,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LobbyArray) Reset() {
@@ -291,6 +302,13 @@ func (x *LobbyArray) GetChores() []*Chore {
 		return x.Chores
 	}
 	return nil
+}
+
+func (x *LobbyArray) GetHalfCancelledBy() string {
+	if x != nil {
+		return x.HalfCancelledBy
+	}
+	return ""
 }
 
 // Chore is something to do to every task of an array.
@@ -459,6 +477,130 @@ func (x *Change) GetFreeTurn() bool {
 	return false
 }
 
+// Sweep is a change to many jobs that has been taken, and is not complete.
+type Sweep struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Admin bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
+	// Request has its ids in order and once each. Its step is the last that has come.
+	Request *tuttiv1.ChangeRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// Receipt is the key of the row that will say that it is complete, if the request has a key.
+	Receipt       []byte `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sweep) Reset() {
+	*x = Sweep{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sweep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sweep) ProtoMessage() {}
+
+func (x *Sweep) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
+func (*Sweep) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sweep) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Sweep) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
+func (x *Sweep) GetRequest() *tuttiv1.ChangeRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Sweep) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// Swept says what came of one slice of a sweep or, as its receipt, of them all.
+type Swept struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         int32                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Refused       []uint64               `protobuf:"varint,2,rep,packed,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Swept) Reset() {
+	*x = Swept{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Swept) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Swept) ProtoMessage() {}
+
+func (x *Swept) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Swept.ProtoReflect.Descriptor instead.
+func (*Swept) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Swept) GetCount() int32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Swept) GetRefused() []uint64 {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
 // Tally sums up some of an array's tasks.
 type Tally struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -474,7 +616,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +628,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +641,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tally) GetCounts() []int32 {
@@ -535,17 +677,18 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x9e\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xca\x02\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
 	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\x12*\n" +
 	"\x05after\x18\x04 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12)\n" +
-	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12\x14\n" +
+	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12*\n" +
+	"\x11half_cancelled_by\x18\x14 \x01(\tR\x0fhalfCancelledBy\x12\x14\n" +
 	"\x05tries\x18F \x01(\rR\x05tries\x12\x19\n" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
 	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
-	"\adoubted\x18I \x01(\rR\adoubted\"\xea\x01\n" +
+	"\adoubted\x18I \x01(\rR\adoubted\"\x96\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -554,7 +697,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\tsubmitted\x18\x04 \x01(\x03R\tsubmitted\x12*\n" +
 	"\x05after\x18\x05 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12%\n" +
 	"\x04over\x18\x06 \x01(\v2\x11.tutti.rows.TallyR\x04over\x12)\n" +
-	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\"\xed\x01\n" +
+	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\x12*\n" +
+	"\x11half_cancelled_by\x18\x14 \x01(\tR\x0fhalfCancelledBy\"\xed\x01\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.rows.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x05R\x04done\x12*\n" +
@@ -577,7 +721,15 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\tfree_turn\x18\v \x01(\bR\bfreeTurnB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
-	"\x06_limit\"l\n" +
+	"\x06_limit\"~\n" +
+	"\x05Sweep\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
+	"\x05admin\x18\x02 \x01(\bR\x05admin\x121\n" +
+	"\arequest\x18\x03 \x01(\v2\x17.tutti.v1.ChangeRequestR\arequest\x12\x18\n" +
+	"\areceipt\x18\x04 \x01(\fR\areceipt\"7\n" +
+	"\x05Swept\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x05R\x05count\x12\x18\n" +
+	"\arefused\x18\x02 \x03(\x04R\arefused\"l\n" +
 	"\x05Tally\x12\x16\n" +
 	"\x06counts\x18\x01 \x03(\x05R\x06counts\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x03R\astarted\x12\x14\n" +
@@ -597,34 +749,38 @@ func file_tutti_rows_lobby_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_lobby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_rows_lobby_proto_goTypes = []any{
-	(Chore_Kind)(0),            // 0: tutti.rows.Chore.Kind
-	(*Ticket)(nil),             // 1: tutti.rows.Ticket
-	(*LobbyArray)(nil),         // 2: tutti.rows.LobbyArray
-	(*Chore)(nil),              // 3: tutti.rows.Chore
-	(*Change)(nil),             // 4: tutti.rows.Change
-	(*Tally)(nil),              // 5: tutti.rows.Tally
-	(tuttiv1.Cause)(0),         // 6: tutti.v1.Cause
-	(*tuttiv1.Dependency)(nil), // 7: tutti.v1.Dependency
-	(tuttiv1.State)(0),         // 8: tutti.v1.State
+	(Chore_Kind)(0),               // 0: tutti.rows.Chore.Kind
+	(*Ticket)(nil),                // 1: tutti.rows.Ticket
+	(*LobbyArray)(nil),            // 2: tutti.rows.LobbyArray
+	(*Chore)(nil),                 // 3: tutti.rows.Chore
+	(*Change)(nil),                // 4: tutti.rows.Change
+	(*Sweep)(nil),                 // 5: tutti.rows.Sweep
+	(*Swept)(nil),                 // 6: tutti.rows.Swept
+	(*Tally)(nil),                 // 7: tutti.rows.Tally
+	(tuttiv1.Cause)(0),            // 8: tutti.v1.Cause
+	(*tuttiv1.Dependency)(nil),    // 9: tutti.v1.Dependency
+	(tuttiv1.State)(0),            // 10: tutti.v1.State
+	(*tuttiv1.ChangeRequest)(nil), // 11: tutti.v1.ChangeRequest
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	6,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	7,  // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	6,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	7,  // 3: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	5,  // 4: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	8,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	9,  // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	8,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	9,  // 3: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	7,  // 4: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
 	3,  // 5: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
 	0,  // 6: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
 	4,  // 7: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	6,  // 8: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	8,  // 9: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 8: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	10, // 9: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	11, // 10: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }
@@ -639,7 +795,7 @@ func file_tutti_rows_lobby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_lobby_proto_rawDesc), len(file_tutti_rows_lobby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

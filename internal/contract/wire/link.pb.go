@@ -1399,9 +1399,12 @@ type JobNews struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Awaits asks for each job's End, now or when it comes. Each side repeats what
 	// it still awaits in every session.
-	Awaits        []uint64       `protobuf:"varint,1,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
-	End           *JobNews_End   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Probe         *JobNews_Probe `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	Awaits []uint64       `protobuf:"varint,1,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`
+	End    *JobNews_End   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Probe  *JobNews_Probe `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
+	// Midway, from the parent, brackets the messages of one change to many workflows. A child runs no pass
+	// from a true to the next false, as long as the true is repeated. One that starts no jobs may ignore it.
+	Midway        *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1458,13 @@ func (x *JobNews) GetProbe() *JobNews_Probe {
 		return x.Probe
 	}
 	return nil
+}
+
+func (x *JobNews) GetMidway() bool {
+	if x != nil && x.Midway != nil {
+		return *x.Midway
+	}
+	return false
 }
 
 // Ask requests a Quote, and watches the part if it is new. For a part with a
@@ -3382,11 +3392,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xda\x02\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x82\x03\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
-	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x1a>\n" +
+	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x12\x1b\n" +
+	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x1a>\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1a\x9a\x01\n" +
@@ -3396,7 +3407,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12%\n" +
-	"\x05ended\x18\x06 \x01(\x0e2\x0f.tutti.v1.StateR\x05ended\"\x81\x01\n" +
+	"\x05ended\x18\x06 \x01(\x0e2\x0f.tutti.v1.StateR\x05endedB\t\n" +
+	"\a_midway\"\x81\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
@@ -3687,6 +3699,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Traits)(nil),
 		(*ToParent_Estimates)(nil),
 	}
+	file_tutti_wire_link_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -9,7 +9,6 @@ import (
 
 	"connectrpc.com/connect/v2"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/lab/apitest"
 )
 
@@ -31,15 +30,6 @@ func TestScancelEndsOnlyWhatIsNamed(t *testing.T) {
 		if slices.Sort(r.cancelled); !slices.Equal(r.cancelled, want) {
 			t.Errorf("scancel %s cancelled %v, want %v", options, r.cancelled, want)
 		}
-	}
-}
-
-func TestScancelFreesNodesLast(t *testing.T) {
-	first := queued(2001, "basalt:1", 0)
-	first.State = tuttiv1.State_STATE_RUNNING
-	r := newRig(t, queued(1001, "basalt:1", 0), first, queued(3001, "basalt:1", 0))
-	if r.prints("scancel --me"); len(r.cancelled) != 3 || r.cancelled[2] != 2001 {
-		t.Errorf("cancelled %v", r.cancelled)
 	}
 }
 

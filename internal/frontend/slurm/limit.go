@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -58,9 +59,23 @@ func (c *command) updateLimits(ctx context.Context, s *selection, words []string
 		return err
 	}
 	s.jobs, s.tasksApart = jobs, change.sign != 0
-	return c.update(ctx, s, false, func(ctx context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
-		limit, err := change.limitFor(ctx, c.Client, id)
-		return &tuttiv1.UpdateRequest{Id: id, Limit: &limit}, err
+	return c.update(ctx, s, func(ids []uint64) error {
+		type target struct {
+			id    uint64
+			limit float64
+		}
+		targets, err := client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (target, error) {
+			limit, err := change.limitFor(ctx, c.Client, id)
+			return target{id, limit}, updateError(id, err)
+		}, ids)
+		byLimit := map[float64][]uint64{}
+		for _, t := range targets {
+			byLimit[t.limit] = append(byLimit[t.limit], t.id)
+		}
+		for _, limit := range slices.Sorted(maps.Keys(byLimit)) {
+			err = errors.Join(err, c.change(ctx, &tuttiv1.ChangeRequest{Ids: byLimit[limit], Limit: &limit}, updateError))
+		}
+		return err
 	})
 }
 

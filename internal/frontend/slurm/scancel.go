@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"connectrpc.com/connect/v2"
@@ -46,46 +48,68 @@ func (c *command) scancel(ctx context.Context) error {
 		return errors.New("No job identification provided") //nolint:staticcheck // Slurm's words
 	}
 	var ids []uint64
-	var known []*tuttiv1.Summary
 	err = c.connected(ctx, func(ctx context.Context) (err error) {
 		if len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin() {
 			s.users = list{"me"}
 		}
-		ids, known, err = c.targets(ctx, &s)
+		ids, _, err = c.targets(ctx, &s)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	orderOf, cancel := c.CancelOrder, c.Cancel
-	if signal != nil {
-		orderOf = c.HoldOrder
-	}
-	queuedOnly := len(s.states) > 0 && !slices.Contains(s.states, running)
-	if queuedOnly {
-		cancel = c.CancelQueued // A job may have started since it was listed.
-	}
-	return apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
-		var err error
+	if *verbose {
 		doing := "Terminating"
-		if signal == nil {
-			if _, err = cancel(ctx, id); queuedOnly && refusedAs(err, connect.CodeFailedPrecondition) {
-				c.say("warning", err.Error())
-				return nil
-			}
-		} else {
+		if signal != nil {
 			doing = fmt.Sprintf("Signal %d to", signal.Number)
-			_, err = c.Signal(ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal})
 		}
-		if *verbose {
+		for _, id := range ids {
 			fmt.Fprintf(c.stderr, "scancel: %s job %d\n", doing, id)
 		}
-		// Slurm too is content if the job is not there. A filter also finds jobs that have not started.
-		if passedOver := notFound(err) || s.narrowed() && refusedAs(err, connect.CodeFailedPrecondition) && signal != nil; err != nil && !passedOver {
-			return fmt.Errorf("Kill job error on job id %d: %w", id, err) //nolint:staticcheck // Slurm's words
+	}
+	if signal != nil {
+		return c.signalAll(ctx, ids, signal, s.narrowed())
+	}
+	// A job may have started since it was listed.
+	queuedOnly := len(s.states) > 0 && !slices.Contains(s.states, running)
+	return c.change(ctx, &tuttiv1.ChangeRequest{Ids: ids, Cancel: true, OnlyQueued: queuedOnly}, func(id uint64, err error) error {
+		if queuedOnly && refusedAs(err, connect.CodeFailedPrecondition) {
+			c.say("warning", err.Error())
+			return nil
 		}
-		return nil
+		return killError(id, err)
 	})
+}
+
+// signalAll leaves the job that this program runs in for last, since the signal may end the program.
+// A filter also finds jobs that have not started, and those are passed over.
+func (c *command) signalAll(ctx context.Context, ids []uint64, signal *tuttiv1.Signal, filtered bool) error {
+	var others, own []uint64
+	for _, id := range ids {
+		if text := strconv.FormatUint(id, 10); text == os.Getenv("TUTTI_JOB_ID") || text == os.Getenv("TUTTI_ARRAY_ID") {
+			own = append(own, id)
+		} else {
+			others = append(others, id)
+		}
+	}
+	return interrupt.Delay(ctx, func(ctx context.Context) error {
+		_, err := client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+			job, err := c.Signal(ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal})
+			if filtered && refusedAs(err, connect.CodeFailedPrecondition) {
+				err = nil
+			}
+			return job, killError(id, err)
+		}, others, own)
+		return err
+	})
+}
+
+// killError words a job's error, which may be nil. Slurm too is content if the job is not there.
+func killError(id uint64, err error) error {
+	if err == nil || notFound(err) {
+		return nil
+	}
+	return fmt.Errorf("Kill job error on job id %d: %w", id, err) //nolint:staticcheck // Slurm's words
 }
 
 // signalFor returns the signal that scancel's options ask for, or nil if they cancel.
@@ -114,10 +138,15 @@ func (s *selection) narrowed() bool {
 	return len(slices.Concat(s.users, s.names, s.accounts, s.stateWords, s.nodeLists, s.partitions)) > 0
 }
 
-// apply calls do for every id, batch after batch, for as long as answers come.
-func apply(ctx context.Context, order client.Order, do func(context.Context, uint64) error) error {
+// change makes a change to many jobs. reword gives the error to report for one that failed, or nil.
+func (c *command) change(ctx context.Context, request *tuttiv1.ChangeRequest, reword func(id uint64, err error) error) error {
 	return interrupt.Delay(ctx, func(ctx context.Context) error {
-		_, err := client.ChangeInOrder(ctx, patience, func(ctx context.Context, id uint64) (uint64, error) { return id, do(ctx, id) }, order)
-		return err
+		outcomes := c.Change(ctx, patience, request)
+		for i, o := range outcomes {
+			if o.Err != nil {
+				outcomes[i].Err = reword(o.ID, o.Err)
+			}
+		}
+		return outcomes.Err()
 	})
 }

@@ -8,8 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/scheduling/jobspec"
@@ -40,8 +38,8 @@ func (c *command) scontrol(ctx context.Context) error {
 	switch verb {
 	case "hold", "uhold", "release":
 		s.jobs = operands
-		return c.update(ctx, &s, verb != "release", func(_ context.Context, id uint64) (*tuttiv1.UpdateRequest, error) {
-			return &tuttiv1.UpdateRequest{Id: id, Held: proto.Bool(verb != "release"), AsOwner: verb == "uhold"}, nil
+		return c.update(ctx, &s, func(ids []uint64) error {
+			return c.change(ctx, &tuttiv1.ChangeRequest{Ids: ids, Held: new(verb != "release"), AsOwner: verb == "uhold"}, updateError)
 		})
 	case "update":
 		return c.updateLimits(ctx, &s, args[1:])
@@ -63,8 +61,8 @@ func (c *command) scontrol(ctx context.Context) error {
 	return errors.New("this scontrol is Tutti's, and knows only: " + scontrolUses)
 }
 
-// update makes a change to each of the selected jobs. One that withdraws them starts at the back of the queue.
-func (c *command) update(ctx context.Context, s *selection, withdraws bool, change func(context.Context, uint64) (*tuttiv1.UpdateRequest, error)) error {
+// update makes a change to the selected jobs.
+func (c *command) update(ctx context.Context, s *selection, change func(ids []uint64) error) error {
 	if len(s.jobs) == 0 {
 		return errNoSuchJob
 	}
@@ -79,23 +77,17 @@ func (c *command) update(ctx context.Context, s *selection, withdraws bool, chan
 	if err != nil {
 		return err
 	}
-	orderOf := c.ReleaseOrder
-	if withdraws {
-		orderOf = c.HoldOrder
+	return errors.Join(change(ids), s.missingTasks(known))
+}
+
+// updateError words a job's error, which may be nil.
+func updateError(id uint64, err error) error {
+	if notFound(err) {
+		return fmt.Errorf("Invalid job id specified for job %d", id) //nolint:staticcheck // Slurm's words
+	} else if err != nil && !errors.Is(err, client.ErrRefused) {
+		return fmt.Errorf("job %d: %w", id, err)
 	}
-	err = apply(ctx, orderOf(ctx, patience, ids, known), func(ctx context.Context, id uint64) error {
-		request, err := change(ctx, id)
-		if err == nil {
-			_, err = c.Update(ctx, request)
-		}
-		if notFound(err) {
-			return fmt.Errorf("Invalid job id specified for job %d", id) //nolint:staticcheck // Slurm's words
-		} else if err != nil && !errors.Is(err, client.ErrRefused) {
-			return fmt.Errorf("job %d: %w", id, err)
-		}
-		return err
-	})
-	return errors.Join(err, s.missingTasks(known))
+	return err
 }
 
 func (c *command) showJobs(ctx context.Context, s *selection, oneLine bool) error {

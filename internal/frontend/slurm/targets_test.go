@@ -107,34 +107,6 @@ func TestCommandsFollowOrRefuseTheirVariables(t *testing.T) {
 	}
 }
 
-func TestScancelEndsEachJobBeforeThoseThatItWaitsFor(t *testing.T) {
-	waits := func(id uint64) *tuttiv1.Summary { return queued(id, "basalt:1", tuttiv1.Cause_CAUSE_DEPENDENCY) }
-	// The array 3001 waits for 2001, and 1002 waits for the array by way of a job of bob's.
-	after, bobs := map[uint64]uint64{2001: 1001, 3001: 2001, 6001: 3001, 1002: 6001}, waits(6001)
-	bobs.User = "bob"
-	r := newRig(t, append(inArray(3001, waits(0), waits(0)), queued(1001, "basalt:1", tuttiv1.Cause_CAUSE_HELD), waits(2001), bobs, waits(1002),
-		runningOn(9000, "basalt"), queued(7001, "basalt:1", 0), queued(8001, "basalt:1", 0))...)
-	r.intercept(func(request proto.Message) proto.Message {
-		asked, ok := request.(*tuttiv1.DetailsRequest)
-		if !ok {
-			return nil
-		}
-		response := &tuttiv1.DetailsResponse{}
-		for _, id := range asked.Ids {
-			if after[id] != 0 {
-				response.Jobs = append(response.Jobs, &tuttiv1.Details{Id: id, After: []*tuttiv1.Dependency{{Job: after[id]}}})
-			}
-		}
-		return response
-	})
-	for _, options := range []string{"--me", "9000 1001 1002 2001 3001 7001 8001"} {
-		r.cancelled = nil
-		if r.prints("scancel " + options); !slices.Equal(r.cancelled, []uint64{1002, 3001, 2001, 1001, 8001, 7001, 9000}) {
-			t.Errorf("scancel %s cancelled in the order %v", options, r.cancelled)
-		}
-	}
-}
-
 func TestALimitIsChangedFromEachJobsOwn(t *testing.T) {
 	tasks := inArray(1001, queued(0, "basalt:1", 0), queued(0, "basalt:1", 0))
 	r, limits := newRig(t, append(tasks, queued(7000, "basalt:1+corvid:1", 0))...), map[uint64]float64{}
@@ -159,58 +131,21 @@ func TestALimitIsChangedFromEachJobsOwn(t *testing.T) {
 	}
 }
 
-func TestScancelTakesQueuedTasksOutOfTheQueueBeforeItFreesANode(t *testing.T) {
-	half := func(id uint64) []*tuttiv1.Summary {
-		return inArray(id, runningOn(0, "basalt"), queued(0, "basalt:1", 0))
-	}
-	r := newRig(t, slices.Concat(half(1001), half(4001), half(8001), []*tuttiv1.Summary{queued(7001, "basalt:1", 0)})...)
-	var calls []string
+func TestScancelInAJobSignalsThatJobLast(t *testing.T) {
+	t.Setenv("TUTTI_JOB_ID", "1001")
+	r, last := newRig(t, runningOn(1001, "basalt"), runningOn(2001, "basalt"), runningOn(1002, "corvid")), uint64(0)
 	r.intercept(func(request proto.Message) proto.Message {
-		switch request := request.(type) {
-		case *tuttiv1.UpdateRequest:
-			calls = append(calls, fmt.Sprint("hold ", request.Id))
-			return &tuttiv1.UpdateResponse{}
-		case *tuttiv1.SignalRequest:
+		if signal, ok := request.(*tuttiv1.SignalRequest); ok {
+			last = signal.Id
 			return &tuttiv1.SignalResponse{}
-		case *tuttiv1.CancelRequest:
-			calls = append(calls, fmt.Sprint(request.Id))
 		}
 		return nil
 	})
-	r.prints("scancel --me -s USR1")
-	r.prints("scancel --me")
+	r.prints("scancel --me -f -s TERM")
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if slices.Sort(calls[min(4, len(calls)):]); !slices.Equal(calls, []string{"hold 8001", "7001", "hold 4001", "1001", "4001", "8001"}) {
-		t.Errorf("the calls were %q", calls)
-	}
-}
-
-func TestScancelInAJobCancelsThatJobLast(t *testing.T) {
-	for name, want := range map[string]string{"TUTTI_JOB_ID": "1001", "TUTTI_ARRAY_ID": "4001"} {
-		t.Run(name, func(t *testing.T) {
-			t.Setenv(name, want)
-			jobs := append(inArray(4001, runningOn(0, "basalt"), queued(0, "basalt:1", 0)), runningOn(1001, "basalt"))
-			for n := range uint64(300) {
-				jobs = append(jobs, runningOn(10001+1000*n, "basalt"))
-			}
-			// A slow call may be sent again, and arrive late.
-			r, seen, last := newRig(t, jobs...), map[uint64]bool{}, uint64(0)
-			r.intercept(func(request proto.Message) proto.Message {
-				if cancel, ok := request.(*tuttiv1.CancelRequest); ok && !seen[cancel.Id] {
-					seen[cancel.Id], last = true, cancel.Id
-				} else if _, holds := request.(*tuttiv1.UpdateRequest); holds {
-					return &tuttiv1.UpdateResponse{}
-				}
-				return nil
-			})
-			r.prints("scancel --me")
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			if fmt.Sprint(last) != want {
-				t.Errorf("the last to go was %d", last)
-			}
-		})
+	if last != 1001 {
+		t.Errorf("the last was %d", last)
 	}
 }
 

@@ -2,6 +2,7 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log"
@@ -19,6 +20,7 @@ import (
 	"tutti/api/tuttiv1/tuttiv1connect"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A Call is one request that reached a replica.
@@ -39,8 +41,40 @@ type Site struct {
 	Servers    map[core.Addr]*httptest.Server
 }
 
-// Start serves every call with answer, until the test ends.
+// Start serves every call with answer, until the test ends. A Change reaches it as a Cancel or an Update of each job.
 func Start(t testing.TB, answer func(Call) (proto.Message, error)) *Site {
+	return StartVerbatim(t, func(call Call) (proto.Message, error) {
+		if request, ok := call.Request.(*tuttiv1.ChangeRequest); ok {
+			return oneByOne(call, request, answer)
+		}
+		return answer(call)
+	})
+}
+
+func oneByOne(call Call, r *tuttiv1.ChangeRequest, answer func(Call) (proto.Message, error)) (proto.Message, error) {
+	response := &tuttiv1.ChangeResponse{}
+	if r.Step != 0 && jobspec.Withdraws(r) {
+		return response, nil
+	}
+	for _, id := range r.Ids {
+		call.Request = &tuttiv1.UpdateRequest{Id: id, Key: r.Key, Held: r.Held, AsOwner: r.AsOwner, FreeTurn: r.FreeTurn, Priority: r.Priority, Limit: r.Limit}
+		if r.Cancel {
+			call.Request = &tuttiv1.CancelRequest{Id: id, OnlyQueued: r.OnlyQueued}
+		}
+		one, err := answer(call)
+		if connect.CodeOf(err) == connect.CodeUnavailable || call.Err() != nil {
+			return nil, cmp.Or(err, call.Err())
+		} else if err != nil {
+			response.Refusals = append(response.Refusals, jobspec.Refusal(id, err))
+		} else if job := one.(interface{ GetJob() *tuttiv1.Summary }).GetJob(); job != nil && r.Describe {
+			response.Jobs = append(response.Jobs, job)
+		}
+	}
+	return response, nil
+}
+
+// StartVerbatim is like Start, but passes a Change on as it is.
+func StartVerbatim(t testing.TB, answer func(Call) (proto.Message, error)) *Site {
 	s := &Site{Servers: map[core.Addr]*httptest.Server{}}
 	for group, name := range []string{"parent", "basalt", "corvid"} {
 		scheduler := pki.Scheduler{Name: name, Group: group}
@@ -81,6 +115,7 @@ func handler(group, replica int, answer func(Call) (proto.Message, error)) http.
 		"Status": &tuttiv1.StatusRequest{}, "Share": &tuttiv1.ShareRequest{}, "Update": &tuttiv1.UpdateRequest{},
 		"History": &tuttiv1.HistoryRequest{}, "Nodes": &tuttiv1.NodesRequest{}, "Drain": &tuttiv1.DrainRequest{},
 		"Maintain": &tuttiv1.MaintainRequest{}, "Details": &tuttiv1.DetailsRequest{}, "Signal": &tuttiv1.SignalRequest{},
+		"Change": &tuttiv1.ChangeRequest{},
 	}
 	server := connect.NewServer()
 	for method, empty := range requests {

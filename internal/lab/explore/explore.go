@@ -70,6 +70,8 @@ func Run(seed uint64, log io.Writer) Result {
 	result := Result{Seed: seed, Aimed: r.aimed}
 	play := r.playFaults
 	switch {
+	case seed&togetherSeeds == togetherSeeds:
+		play = r.playTogether
 	case seed&focusedSeeds != 0:
 		play = func(seed uint64, log io.Writer) (*record.Record, error) {
 			return focuses[seed%uint64(len(focuses))](r, seed, log)

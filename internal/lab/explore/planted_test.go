@@ -37,6 +37,9 @@ var bugs = []bug{
 	{"a new leader forgets the throttle", "scheduling/lobby/lobby.go", "a.inside += l.census.inside[id]", "a.inside += 0"},
 	{"dependents do not wait for the dying", "scheduling/parent/dying.go", "if groups == nil {", "if true {"},
 	{"a new session awaits nothing", "scheduling/lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
+	{"a change: its first round stops no start", "scheduling/lobby/midway.go", "if len(l.sweeps.all) == 0 {", "if true {"},
+	{"a change: a new leader skips a slice", "scheduling/lobby/sweep.go", "s.done+int(slice.Count)", "len(s.Request.Ids)"},
+	{"a change: its first round never lapses", "scheduling/lobby/prepare.go", "left-lapseTick", "left"},
 	{"a held workflow negotiates", "scheduling/parent/choose.go", "idle, !w.eligible(),", "idle,"},
 	{"promised before the decision is saved", "scheduling/parent/gate.go", "if w.phase == saving || !w.every", "if !w.every"},
 	{"an estimate before the submission is saved", "scheduling/parent/submit.go", "(receipt == quoted ||", "(true ||"},
@@ -75,6 +78,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			first, seeds, seed := 1, 10000, uint64(0)
 			if b.name == "a short booking keeps nothing" { // Only a narrow seed has one.
 				first, seeds = focusedSeeds, 500
+			}
+			if strings.HasPrefix(b.name, "a change: ") {
+				first, seeds = togetherSeeds, 1000
 			}
 			// It exits non-zero when it finds the bug, and the output tells either way.
 			out, _ := exec.Command(build(t, b), "explore", "--first", fmt.Sprint(first), "--seeds", fmt.Sprint(seeds), "--max-failures", "1").Output()

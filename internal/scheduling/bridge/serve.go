@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -34,6 +35,8 @@ func (b *Bridge) Serve(call *core.Call) {
 		b.env.Reply(call, &tuttiv1.ShareResponse{}, nil)
 	case *tuttiv1.SubmitRequest, *tuttiv1.PlanRequest:
 		b.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, jobspec.OnlyWorkflows(b.cluster).Error()))
+	case *tuttiv1.ChangeRequest:
+		b.env.ReplyLater(call, func() proto.Message { return jobspec.NoneFound(b.site, b.cluster.Group, request.Ids) })
 	case interface{ GetId() uint64 }:
 		b.env.Reply(call, nil, jobspec.NotFound(b.site, b.cluster.Group, request.GetId()))
 	default:

@@ -44,7 +44,6 @@ type Child struct {
 	jobs jobIndex
 	// lobby has the jobs that may not join the queue yet.
 	lobby      *lobby.Lobby
-	letIn      letIn
 	dispatcher dispatcher
 	estimator  estimator
 	forecaster forecaster
@@ -126,7 +125,6 @@ func (c *Child) Advance() core.Time {
 		c.fleet.Thaw(c.occupancy.allowOvertime)
 	}
 	c.book.armDue(now)
-	c.awaitDependents()
 	if c.mayPlan() && c.timers.Next() > now {
 		c.planner.PlanIfDue(now)
 	}
@@ -148,7 +146,7 @@ func (c *Child) Advance() core.Time {
 // mayPlan reports whether a pass would see the cluster and the queue whole. Until the agents
 // have reported in, the cluster looks smaller than it is, and narrow jobs would overtake wide ones.
 func (c *Child) mayPlan() bool {
-	return c.fleet.Settled() && !c.fleet.Releasing() && !c.link.awaiting.Pending() && !c.letIn.patience.Pending()
+	return c.fleet.Settled() && !c.fleet.Releasing() && !c.link.awaiting.Pending() && !c.lobby.Midway()
 }
 
 func (c *Child) parentLost(since core.Time) {

@@ -57,7 +57,7 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 			return append(left, starts[i:]...)
 		}
 		j := c.jobs.get(s.Entry.ID)
-		if j.standIn != nil {
+		if j.standIn != nil || c.lobby.Stays(j.ID) {
 			left = append(left, s)
 			continue
 		}

@@ -1,14 +1,11 @@
 package child
 
 import (
-	"time"
-
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
@@ -119,22 +116,6 @@ func (c host) Silence(id uint64) *tuttiv1.Silence {
 	return c.silenceOf(j)
 }
 
-// letInPatience bounds how long passes wait for dependents, so that no stream of them stops all starts.
-const letInPatience = time.Second
+func (c host) Summary(id uint64) (*tuttiv1.Summary, error) { return c.summaryOf(id), nil }
 
-// letIn is a wait for the lobby, which lets many dependents in over several batches. A pass
-// before the last would give the nodes that their predecessor has left to lower jobs.
-type letIn struct {
-	underWay bool
-	patience timers.Timer
-}
-
-func (c *Child) awaitDependents() {
-	was := c.letIn.underWay
-	c.letIn.underWay = c.lobby.LettingIn()
-	if !c.letIn.underWay {
-		c.timers.Stop(&c.letIn.patience)
-	} else if !was {
-		c.after(&c.letIn.patience, letInPatience, func() {})
-	}
-}
+func (c host) Resume() { c.planner.Replan() }

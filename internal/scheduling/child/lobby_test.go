@@ -1,7 +1,6 @@
 package child
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -264,21 +262,8 @@ func TestNoLowerJobPassesDependentsWhileTheyAreLetIn(t *testing.T) {
 	}
 }
 
-// The stalled disk keeps the array from being let in.
-func TestPassesWaitForDependentsOnlySoLong(t *testing.T) {
-	r := newRig(t)
-	array := after(spec("ann", 16, 60, 60), r.submit(spec("ann", 16, 10, 3)))
-	array.Array = &tuttiv1.Array{Indices: "1-2000"}
-	task := jobspec.TaskID(r.submit(array), 0)
-	r.host.DiskStalled = true
-	r.until(3.5 + letInPatience.Seconds())
-	if !r.lobby.LettingIn() || r.jobs.get(task).queued() {
-		t.Errorf("it is being let in: %v, and its first task is %v", r.lobby.LettingIn(), r.jobs.get(task).row.State)
-	}
-}
-
 // The stalled disk keeps the first array, and so the second, from being let in.
-func TestKnownDependentsThatAreSlowToBeLetInArePassed(t *testing.T) {
+func TestDependentsThatAreSlowToBeLetInAreNotPassed(t *testing.T) {
 	r := newRig(t)
 	prep := r.submit(spec("ann", 16, 10, 3))
 	var tasks []uint64
@@ -289,9 +274,9 @@ func TestKnownDependentsThatAreSlowToBeLetInArePassed(t *testing.T) {
 	}
 	r.host.DiskStalled = true
 	r.until(5)
-	var wrong error
-	if r.jobs.get(tasks[0]).row.Until != 0 {
-		wrong = errors.New("the lower array has the cluster")
+	r.host.DiskStalled = false
+	r.until(6)
+	if low, high := r.summary(tasks[0]), r.summary(tasks[1]); high.State != tuttiv1.State_STATE_RUNNING {
+		t.Errorf("the higher array is %v, and the lower %v", high.State, low.State)
 	}
-	knownbug.Expect(t, "very many dependents", wrong)
 }

@@ -24,7 +24,9 @@ func (c *Child) Serve(call *core.Call) {
 	case *tuttiv1.GetRequest:
 		c.serveGet(call, request)
 	case *tuttiv1.CancelRequest:
-		err = c.serveCancel(call, request.Id)
+		err = c.lobby.Cancel(call, request, c.summaryOf)
+	case *tuttiv1.ChangeRequest:
+		err = c.lobby.Change(call, request)
 	case *tuttiv1.UpdateRequest:
 		err = c.lobby.Update(call, request, func() {
 			c.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
@@ -141,21 +143,6 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 		job.Summary = v.summary(o)
 		return &tuttiv1.GetResponse{Job: job}
 	})
-}
-
-func (c *Child) serveCancel(call *core.Call, id uint64) error {
-	row := c.findJob(id)
-	if row == nil {
-		return c.lobby.Cancel(call, id)
-	}
-	if err := c.lobby.MayCancel(call, row.Spec.User); err != nil {
-		return err
-	}
-	if j := c.jobs.get(id); j != nil {
-		c.cancelJob(j, "cancelled by "+call.User)
-	}
-	c.env.Reply(call, &tuttiv1.CancelResponse{Job: c.viewOf(row, nil).summary(outlook{})}, nil)
-	return nil
 }
 
 func (c *Child) status() *tuttiv1.StatusResponse {

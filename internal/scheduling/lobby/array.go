@@ -26,6 +26,8 @@ type array struct {
 	// indices are those of tasks that are being created, and waiters wait for the last chore.
 	indices []uint32
 	waiters []func()
+	// pressing is set while passes wait for its chores.
+	pressing bool
 	// described spares a walk of the tasks for each question. Any change drops it.
 	described *tuttiv1.Job
 	// underway has the tasks that it found promised or running, and waiting says that it found others unfinished.

@@ -45,34 +45,50 @@ func (l *Lobby) lineUp(a *array) {
 }
 
 func (l *Lobby) workSoon() {
-	if c := &l.chores; len(c.line) > 0 && c.unsaved < slicesUnsaved && !c.called {
+	if c := &l.chores; (len(c.line) > 0 || l.sweeps.next() != nil) && c.unsaved < slicesUnsaved && !c.called {
 		c.called = true
 		l.env.Background(func() {}, l.work)
 	}
 }
 
-// work does a slice for the first array in line.
+// work does one slice. Whatever passes wait for goes first.
 func (l *Lobby) work() {
 	c := &l.chores
 	c.called = false
-	a := c.line[0]
+	first := slices.IndexFunc(c.line, func(a *array) bool { return a.pressing || a.has(rows.Chore_KIND_RESEAT) })
+	if s := l.sweeps.next(); s != nil && first < 0 {
+		l.sweepOn(s)
+		l.countSlice()
+	} else if len(c.line) > 0 {
+		l.workOn(max(first, 0))
+	}
+	l.workSoon()
+}
+
+// countSlice follows one that has changed a row.
+func (l *Lobby) countSlice() {
+	l.chores.unsaved++
+	l.env.WhenSaved(func() {
+		l.chores.unsaved--
+		l.workSoon()
+	})
+}
+
+// workOn does a slice for the array at a place in the line.
+func (l *Lobby) workOn(place int) {
+	a := l.chores.line[place]
 	if len(a.row.Chores) > 0 {
 		l.doSlice(a)
-		c.unsaved++
-		l.env.WhenSaved(func() {
-			c.unsaved--
-			l.workSoon()
-		})
+		l.countSlice()
 	}
 	if len(a.row.Chores) == 0 {
-		c.line = c.line[1:]
+		l.chores.line = slices.Delete(l.chores.line, place, place+1)
 		waiters := a.waiters
-		a.waiters, a.indices = nil, nil
+		a.waiters, a.indices, a.pressing = nil, nil, false
 		for _, done := range waiters {
 			done()
 		}
 	}
-	l.workSoon()
 }
 
 // doSlice goes on with an array's first chore. The array's end drops all its chores.

@@ -9,6 +9,8 @@
 //  3. A job depends only on jobs that existed before it, so there are no cycles.
 //  4. Tickets and arrays are saved. Who waits for whom is rebuilt from them by each
 //     leader, and told again in each session.
+//  5. A pass sees all of a change to many jobs, or none: the host runs none while [Lobby.Midway],
+//     and gives no start to a job that [Lobby.Stays].
 package lobby
 
 import (
@@ -29,6 +31,8 @@ import (
 // The lobby's tables, which the parent and the children leave to it.
 const (
 	arrayTable    = 'a'
+	sweepTable    = 'x'
+	receiptTable  = 'X'
 	finishedTable = 'A'
 	specTable     = 'B'
 )
@@ -49,6 +53,8 @@ type Host interface {
 	Unfinished(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
+	// Summary describes a job or an array that exists, or says why it cannot just now.
+	Summary(id uint64) (*tuttiv1.Summary, error)
 	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
 	// That of a job that has begun is always open.
 	SetTicket(id uint64, ticket *rows.Ticket)
@@ -62,6 +68,8 @@ type Host interface {
 	Cancel(id uint64, reason string)
 	// Settle ends one that is held because nobody knows how it ended.
 	Settle(id uint64, state tuttiv1.State, reason string)
+	// Resume follows the end of a sweep, when jobs may have ceased to stay.
+	Resume()
 	// Tell sends news to a neighbour, if there is a session. A child's only
 	// neighbour is the parent.
 	Tell(group int, news *wire.JobNews)
@@ -98,6 +106,8 @@ type Job struct {
 type Lobby struct {
 	// MayBook returns what keeps a checked booking out, or nil. Only the parent is sent any.
 	MayBook func(*tuttiv1.JobSpec) error
+	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.
+	MayUpdate func(*tuttiv1.UpdateRequest) error
 	// Combinations adds up those of a user's unfinished jobs that have alternatives. Only the parent has any.
 	Combinations func(user string) int
 
@@ -113,11 +123,13 @@ type Lobby struct {
 	census census
 	arrays map[uint64]*array
 	chores chores
+	sweeps sweeps
 	// watches has an entry for each job, anywhere, whose end is awaited here.
 	watches map[uint64]*watch
-	// ends lists the watches whose end is yet to be passed on.
-	ends  []*watch
-	drain timers.Timer
+	// ends lists the watches whose end is yet to be passed on. It has had some since behindSince.
+	ends        []*watch
+	behindSince core.Time
+	drain       timers.Timer
 
 	// known has, for other groups, the highest id that is known to exist.
 	known  map[int]uint64
@@ -132,16 +144,20 @@ type Lobby struct {
 func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host) *Lobby {
 	return &Lobby{
 		env: env, timers: queue, site: s, group: group, host: host,
-		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
-		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},
+		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil },
+		census:    census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
+		arrays:    map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},
 	}
 }
 
 // Owns reports whether a live row is the lobby's.
-func Owns(key core.Key) bool { return key.Table() == arrayTable }
+func Owns(key core.Key) bool { return key.Table() == arrayTable || key.Table() == sweepTable }
 
 // Load restores one of the lobby's rows.
 func (l *Lobby) Load(key core.Key, value []byte) error {
+	if key.Table() == sweepTable {
+		return l.sweeps.load(key, value)
+	}
 	a := &array{row: &rows.LobbyArray{}}
 	l.arrays[key.Number()] = a
 	return proto.Unmarshal(value, a.row)
@@ -165,6 +181,7 @@ func (l *Lobby) Start() {
 		l.awaitAll(id, job.Ticket.GetAfter())
 	}
 	l.census = census{}
+	l.resumeSweeps()
 }
 
 // Requeued is called when an attempt that had begun is over, and the job is back in

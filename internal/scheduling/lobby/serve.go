@@ -118,38 +118,6 @@ func (l *Lobby) Get(call *core.Call, id uint64) error {
 	return nil
 }
 
-// MayCancel returns what keeps a CancelRequest from being carried out on an owner's job or array, or nil.
-func (l *Lobby) MayCancel(call *core.Call, owner string) error {
-	request := call.Request.(*tuttiv1.CancelRequest)
-	if err := jobspec.MayCancel(owner, call.User, call.Admin); err != nil || !request.OnlyQueued {
-		return err
-	}
-	switch job, ok := l.changeable(request.Id); {
-	case ok && (job.State == tuttiv1.State_STATE_RUNNING || job.State == tuttiv1.State_STATE_PROMISED && job.Begun && l.env.Now() >= job.Due):
-		return connect.Errorf(connect.CodeFailedPrecondition, "job %d has left the queue to start, and was not cancelled", request.Id)
-	case !ok && l.find(request.Id) != nil:
-		return connect.Errorf(connect.CodeInvalidArgument, "only_queued takes no array: name the tasks of %d", request.Id)
-	}
-	return nil
-}
-
-// Cancel is like Get, and cancels every task that has not finished.
-func (l *Lobby) Cancel(call *core.Call, id uint64) error {
-	a := l.find(id)
-	if a == nil {
-		return jobspec.NotFound(l.site, l.group, id)
-	}
-	if err := l.MayCancel(call, l.specOf(a).User); err != nil {
-		return err
-	}
-	l.cancelArray(a, "cancelled by "+call.User)
-	reply := func() { l.env.Reply(call, &tuttiv1.CancelResponse{Job: l.Describe(id).Summary}, nil) }
-	if !l.Busy(id, reply) {
-		reply()
-	}
-	return nil
-}
-
 // Expand returns ids in order and once each, with each array's tasks in its place.
 func (l *Lobby) Expand(ids []uint64) ([]uint64, error) {
 	var jobs []uint64

@@ -1,9 +1,12 @@
 package lobby
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
+
+	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
@@ -19,6 +22,8 @@ const (
 	jobsPerBatch = 1000
 	afterPerJob  = 16
 	endsPause    = time.Millisecond
+
+	backlogPatience = time.Second
 )
 
 // ended has an end passed on, if anyone awaits it.
@@ -30,6 +35,7 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 	w.end = &wire.JobNews_End{Job: id, State: state}
 	l.ends = append(l.ends, w)
 	if len(l.ends) == 1 {
+		l.behindSince = l.env.Now()
 		l.timers.Set(&l.drain, l.env.Now(), l.passOnEnds)
 	}
 }
@@ -54,9 +60,19 @@ func (l *Lobby) passOnEnds() {
 	}
 }
 
-// LettingIn reports whether some jobs whose dependencies have been met may have yet to join the queue.
-func (l *Lobby) LettingIn() bool {
-	return len(l.ends) > 0 || slices.ContainsFunc(l.chores.line, func(a *array) bool { return a.has(rows.Chore_KIND_RESEAT) })
+// lettingIn reports whether some jobs whose dependencies have been met may have yet to join the queue.
+func (l *Lobby) lettingIn() bool {
+	return slices.ContainsFunc(l.ends, func(w *watch) bool { return w.fewest <= len(l.ends) }) ||
+		slices.ContainsFunc(l.chores.line, func(a *array) bool { return a.has(rows.Chore_KIND_RESEAT) })
+}
+
+// backlog refuses a new dependent once ends have been behind for backlogPatience. Passes wait
+// for those, so a stream of dependents could otherwise stop all starts.
+func (l *Lobby) backlog(spec *tuttiv1.JobSpec) error {
+	if len(spec.After) == 0 || len(l.ends) == 0 || l.env.Now().Sub(l.behindSince) < backlogPatience || !l.lettingIn() {
+		return nil
+	}
+	return connect.NewError(connect.CodeUnavailable, "the scheduler is busy letting in other jobs whose dependencies have ended")
 }
 
 // settle applies the known ends to a job or array, and returns how much work that was.
@@ -69,7 +85,7 @@ func (l *Lobby) settle(id uint64) (work int) {
 	if !ok || len(after) == 0 {
 		return 1
 	}
-	switch rest, failure := l.cross(after); {
+	switch rest, failure := l.cross(after, cmp.Or(job.Ticket.HalfCancelledBy, l.sweeps.canceller(id, job.User))); {
 	case failure != "":
 		l.host.Cancel(id, failure)
 	case len(rest) < len(after):
@@ -82,7 +98,7 @@ func (l *Lobby) settle(id uint64) (work int) {
 
 func (l *Lobby) settleArray(a *array) (work int) {
 	work = afterPerJob + len(a.row.After)
-	switch rest, failure := l.cross(a.row.After); {
+	switch rest, failure := l.cross(a.row.After, cmp.Or(a.row.HalfCancelledBy, l.sweeps.canceller(a.row.Id, l.specOf(a).User))); {
 	case failure != "":
 		l.cancelArray(a, failure)
 		return work + afterPerJob*int(a.row.Tasks)
@@ -99,13 +115,23 @@ func (l *Lobby) settleArray(a *array) (work int) {
 
 // cross returns the dependencies that the known ends leave unmet, or says why one never
 // can be met. Taking all that are known spares saving a long list once for each.
-func (l *Lobby) cross(after []*tuttiv1.Dependency) (rest []*tuttiv1.Dependency, failure string) {
+//
+// A canceller has named the job in a cancel that has not been made here. It may have been made
+// elsewhere, so an end that it could have caused meets nothing.
+func (l *Lobby) cross(after []*tuttiv1.Dependency, canceller string) (rest []*tuttiv1.Dependency, failure string) {
 	for _, d := range after {
 		switch w := l.watches[d.Job]; {
 		case w == nil || w.end == nil:
 			rest = append(rest, d)
 		case !meets(w.end.State, d):
 			return nil, whyCancelled(d, w.end.State)
+		case canceller != "" && w.end.State != tuttiv1.State_STATE_COMPLETED:
+			return nil, cancelledBy(canceller)
+		}
+	}
+	for _, d := range rest {
+		if w := l.watches[d.Job]; w != nil {
+			w.fewest = min(w.fewest, len(rest))
 		}
 	}
 	return rest, ""

@@ -17,7 +17,7 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	return jobspec.ChangeOnce(l.env, call, request.Key, func() error {
-		owner, unfinished := l.targets(request.Id)
+		owner, unfinished := l.ownerOf(request.Id), l.targets(request.Id)
 		if owner == "" {
 			return jobspec.NotFound(l.site, l.group, request.Id)
 		}

@@ -18,37 +18,37 @@ func (l *Lobby) Update(call *core.Call, request *tuttiv1.UpdateRequest, done fun
 	if l.Busy(request.Id, func() { l.host.Serve(call) }) {
 		return nil
 	}
-	err := jobspec.ChangeOnce(l.env, call, request.Key, func() error { return l.update(call, request) })
+	err := jobspec.ChangeOnce(l.env, call, request.Key, func() error { return carryOut(l.vetUpdate(callerOf(call), request)) })
 	if err == nil && !l.Busy(request.Id, done) {
 		done()
 	}
 	return err
 }
 
-func (l *Lobby) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
-	owner, ids := l.targets(request.Id)
+// vetUpdate returns what carries out a request, or else why it is refused.
+func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(), _ error) {
+	owner, ids := l.ownerOf(request.Id), l.targets(request.Id)
 	if owner == "" {
-		return jobspec.NotFound(l.site, l.group, request.Id)
+		return nil, jobspec.NotFound(l.site, l.group, request.Id)
 	}
-	if err := jobspec.MayUpdate(owner, call.User, call.Admin, request); err != nil {
-		return err
-	}
-	change := &rows.Change{By: call.User, Admin: call.Admin, Hold: holdOf(request, call.User == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
+	change := &rows.Change{By: by.user, Admin: by.admin, Hold: holdOf(request, by.user == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
 	change.Settle, change.FreeTurn = request.Settle, request.FreeTurn
-	if err := cmp.Or(l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids)); err != nil {
-		return err
+	err := cmp.Or(l.MayUpdate(request), jobspec.MayUpdate(owner, by.user, by.admin, request),
+		l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids))
+	if err != nil {
+		return nil, err
 	}
-	if a := l.arrays[request.Id]; a != nil {
-		l.setArrayLimit(a, request.Limit)
-		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: change})
-	} else if len(ids) > 0 {
-		job, _ := l.host.Live(request.Id)
-		l.change(request.Id, change)
-		if a := l.arrays[job.Ticket.GetArray()]; a != nil {
-			l.fill(a)
+	return func() {
+		if a := l.arrays[request.Id]; a != nil {
+			l.setArrayLimit(a, request.Limit)
+			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: change})
+		} else if job, ok := l.changeable(request.Id); ok {
+			l.change(request.Id, change)
+			if a := l.arrays[job.Ticket.GetArray()]; a != nil {
+				l.fill(a)
+			}
 		}
-	}
-	return nil
+	}, nil
 }
 
 func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
@@ -81,24 +81,19 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	}
 }
 
-// targets returns the owner of a job or array, or "", and the unfinished jobs that
-// the id stands for.
-func (l *Lobby) targets(id uint64) (owner string, ids []uint64) {
-	if job, live := l.host.Live(id); live && !jobspec.Finished(job.State) {
-		return job.User, []uint64{id}
-	} else if live {
-		return job.User, nil
+// targets returns the unfinished jobs that the id of a job or an array stands for.
+func (l *Lobby) targets(id uint64) (ids []uint64) {
+	if _, ok := l.changeable(id); ok {
+		return []uint64{id}
 	}
-	a := l.find(id)
-	if a == nil {
-		return l.host.Archived(id).GetUser(), nil
-	}
-	for task, job := range l.liveTasks(a) {
-		if !jobspec.Finished(job.State) {
-			ids = append(ids, task)
+	if a := l.arrays[id]; a != nil {
+		for task, job := range l.liveTasks(a) {
+			if !jobspec.Finished(job.State) {
+				ids = append(ids, task)
+			}
 		}
 	}
-	return l.specOf(a).User, ids
+	return ids
 }
 
 // checkHold refuses to end an admin's hold for anyone else. A job that has begun is held

@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,6 +14,8 @@ import (
 type watch struct {
 	// dependents are jobs and arrays of this scheduler.
 	dependents []uint64
+	// No dependent has fewer unmet dependencies than fewest.
+	fewest int
 	// groups are neighbours.
 	groups []int
 	// end is set once the job has ended. The watch goes when all have been told.
@@ -57,7 +60,7 @@ func (l *Lobby) unmet(after []*tuttiv1.Dependency) []*tuttiv1.Dependency {
 func (l *Lobby) awaitAll(dependent uint64, after []*tuttiv1.Dependency) {
 	for _, d := range after {
 		w := l.watchFor(d.Job)
-		w.dependents = append(w.dependents, dependent)
+		w.dependents, w.fewest = append(w.dependents, dependent), min(cmp.Or(w.fewest, len(after)), len(after))
 	}
 }
 
@@ -95,6 +98,9 @@ func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
 	}
 	if end := news.End; end != nil {
 		l.ended(end.Job, end.State)
+	}
+	if news.Midway != nil {
+		l.heedParent(*news.Midway)
 	}
 	if news.Probe != nil {
 		l.probed(news.Probe)

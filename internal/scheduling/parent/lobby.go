@@ -105,7 +105,7 @@ func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSu
 // SetTicket closes only the ticket of a workflow that has not had go, so giving up
 // its holds is safe.
 func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
-	w := p.live[id]
+	w := p.changing(id)
 	leaves := w.eligible() && !lobby.Open(ticket)
 	joins := !w.eligible() && lobby.Open(ticket)
 	w.row.Ticket = ticket
@@ -132,13 +132,18 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 		p.freeSlot(w)
 	} else if joins {
 		p.queueMeanwhile(w) // It may still be in line from before it was held.
+		p.sweeping.joined = append(p.sweeping.joined, w)
 	}
 }
 
-func (p host) Note(id uint64, text string) { p.note(p.live[id], 0, "%s", text) }
+func (p host) Note(id uint64, text string) { p.note(p.changing(id), 0, "%s", text) }
 
+func (p host) Summary(id uint64) (*tuttiv1.Summary, error) { return p.summaryOf(id), p.checkReach(id) }
+
+// Cancel is final at once. An attempt that has not had go never will, and one
+// that has gets no more lease, even where its release cannot be delivered.
 func (p host) Cancel(id uint64, reason string) {
-	p.finish(p.live[id], tuttiv1.State_STATE_CANCELLED, reason, 0)
+	p.finish(p.changing(id), tuttiv1.State_STATE_CANCELLED, reason, 0)
 }
 
 func (p host) Tell(group int, news *wire.JobNews) {

@@ -44,6 +44,10 @@ func (p *Parent) stepOpen(w *workflow) {
 
 // negotiate begins or carries on a round, if one is called for.
 func (p *Parent) negotiate(w *workflow) {
+	if p.stays(w) {
+		p.stay(w)
+		return
+	}
 	switch {
 	case w.phase == holding:
 		p.weighHolds(w, w.round)

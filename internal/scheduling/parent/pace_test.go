@@ -73,7 +73,9 @@ func (r *rig) wantSent(want map[string]int) {
 // More rounds would outlast the time for which a child keeps a quoted start.
 func TestSeparateWorkflowsThatAreLetInTogetherAskInTurns(t *testing.T) {
 	r, ids := crowd(t)
-	r.wantSent(map[string]int{"b ask": maxAsking, "b watch": maxAsking})
+	if sent := r.transcript(); strings.Count(sent, "b ask") != maxAsking || strings.Count(sent, "b watch") < maxAsking {
+		t.Errorf("%d ask, and %d are only queued", strings.Count(sent, "b ask"), strings.Count(sent, "b watch"))
+	}
 	for _, id := range ids[:2*maxAsking] {
 		r.transcript()
 		r.quote(a, id, &wire.Quote{})

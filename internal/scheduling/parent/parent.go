@@ -64,7 +64,8 @@ type Parent struct {
 	// losses has, by job and in order, the requeued attempts of which word may yet come.
 	losses map[uint64][]*rows.ParentLoss
 	// lobby says which workflows may compete for nodes.
-	lobby *lobby.Lobby
+	lobby    *lobby.Lobby
+	sweeping sweeping
 	// active has the workflows that did more than wait for their turn at their last
 	// step, and unsure those of them whose state may be unknown.
 	active, unsure map[uint64]bool
@@ -109,6 +110,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		inquiries: map[uint64]*inquiry{},
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
+	p.lobby.MayUpdate = p.mayUpdate
 	p.combinations = map[string]int{}
 	p.lobby.Combinations = func(user string) int { return p.combinations[user] }
 	p.lobby.MayBook, p.bounds = p.mayBook, calibration.New(p.waits)

@@ -18,7 +18,9 @@ func (p *Parent) Serve(call *core.Call) {
 	case *tuttiv1.SubmitRequest:
 		err = p.submit(call)
 	case *tuttiv1.CancelRequest:
-		err = p.cancel(call, request.Id)
+		err = p.lobby.Cancel(call, request, p.summaryOf)
+	case *tuttiv1.ChangeRequest:
+		err = p.lobby.Change(call, request)
 	case *tuttiv1.UpdateRequest:
 		err = p.update(call, request)
 	case *tuttiv1.SignalRequest:
@@ -52,14 +54,16 @@ func (p *Parent) Serve(call *core.Call) {
 // update is never parked like a query: served again without a key, it could be refused
 // after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
-	if w := p.live[request.Id]; w != nil && w.spec.Book {
-		if err := w.mayChangeBooking(request); err != nil {
-			return err
-		}
-	}
 	return p.lobby.Update(call, request, func() {
 		p.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
 	})
+}
+
+func (p *Parent) mayUpdate(request *tuttiv1.UpdateRequest) error {
+	if w := p.live[request.Id]; w != nil && w.spec.Book {
+		return w.mayChangeBooking(request)
+	}
+	return nil
 }
 
 // replyWithSummary answers a change to a workflow or an array, once it is complete.
@@ -104,22 +108,4 @@ func (p *Parent) obstacle(w *workflow) string {
 		return l.outOfStep()
 	}
 	return ""
-}
-
-// cancel is final at once. An attempt that has not had go never will, and one
-// that has gets no more lease, even where its release cannot be delivered.
-func (p *Parent) cancel(call *core.Call, id uint64) error {
-	job := p.lookUp(id)
-	if job == nil {
-		return p.lobby.Cancel(call, id)
-	}
-	if err := p.lobby.MayCancel(call, job.Summary.User); err != nil {
-		return err
-	}
-	if w := p.live[id]; w != nil {
-		p.finish(w, tuttiv1.State_STATE_CANCELLED, "cancelled by "+call.User, 0)
-		job = p.finished(id)
-	}
-	p.env.Reply(call, &tuttiv1.CancelResponse{Job: job.Summary}, nil)
-	return nil
 }

@@ -37,6 +37,7 @@ func (p *Parent) Advance() core.Time {
 	}
 	p.timers.Run(p.env.Now())
 	p.settleAims()
+	p.closeBrackets()
 	if len(s.line) > 0 || p.inbound.count > 0 {
 		return p.env.Now()
 	}

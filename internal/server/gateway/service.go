@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -55,6 +56,18 @@ func (s service) Update(ctx context.Context, r *tuttiv1.UpdateRequest) (*tuttiv1
 	return one[*tuttiv1.UpdateResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
 }
 
+func (s service) Change(ctx context.Context, r *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error) {
+	if err := checkIDs(r.Ids, endpoint.MaxChangedIDs); err != nil {
+		return nil, err
+	}
+	slices.Sort(r.Ids) // It spares the leader's loop that.
+	if r.Priority != nil && visitOf(ctx).caller.Admin {
+		return logged[*tuttiv1.ChangeResponse](ctx, s.Gateway, "priority", r,
+			"jobs", r.Ids[:min(len(r.Ids), endpoint.MaxListedIDs)], "count", len(r.Ids), "priority", r.GetPriority())
+	}
+	return one[*tuttiv1.ChangeResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
+}
+
 func (s service) Signal(ctx context.Context, r *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error) {
 	return one[*tuttiv1.SignalResponse](ctx, s.Gateway, &s.lanes.changes, "", r)
 }
@@ -97,22 +110,22 @@ func (s service) Nodes(ctx context.Context, r *tuttiv1.NodesRequest) (*tuttiv1.N
 	return one[*tuttiv1.NodesResponse](ctx, s.Gateway, &s.lanes.reports, "", r)
 }
 
-func checkIDs(ids []uint64) error {
-	if len(ids) > endpoint.MaxListedIDs {
-		return connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, and the limit is %d", len(ids), endpoint.MaxListedIDs)
+func checkIDs(ids []uint64, limit int) error {
+	if len(ids) > limit {
+		return connect.Errorf(connect.CodeInvalidArgument, "the request has %d ids, and the limit is %d", len(ids), limit)
 	}
 	return nil
 }
 
 func (s service) Details(ctx context.Context, r *tuttiv1.DetailsRequest) (*tuttiv1.DetailsResponse, error) {
-	if err := checkIDs(r.Ids); err != nil {
+	if err := checkIDs(r.Ids, endpoint.MaxListedIDs); err != nil {
 		return nil, err
 	}
 	return one[*tuttiv1.DetailsResponse](ctx, s.Gateway, &s.lanes.reports, "", r)
 }
 
 func (s service) List(ctx context.Context, r *tuttiv1.ListRequest) (*tuttiv1.ListResponse, error) {
-	if err := checkIDs(r.Ids); err != nil {
+	if err := checkIDs(r.Ids, endpoint.MaxListedIDs); err != nil {
 		return nil, err
 	} else if len(r.Ids) > 0 {
 		return one[*tuttiv1.ListResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)

@@ -1,0 +1,47 @@
+package lobby
+
+import (
+	"slices"
+	"time"
+)
+
+// MidwayLife is how long a child heeds the parent's word that it is midway. That outlasts a change
+// of leader, and a parent that is gone stops the cluster's own jobs for no longer.
+const MidwayLife = 1500 * time.Millisecond
+
+// Midway reports whether the queue shows only some of a change: of a sweep, of what an
+// end lets in, or of one at the parent.
+func (l *Lobby) Midway() bool {
+	ss := &l.sweeps
+	return ss.slicing || slices.ContainsFunc(ss.line, (*sweep).hasChanged) || ss.parent.Pending() || l.lettingIn()
+}
+
+func (s *sweep) hasChanged() bool { return s.done > len(s.refused) && !s.lapsed() }
+
+// Stays reports whether a sweep that is not complete names a job, or its array. The job keeps its
+// place and any promise, and must get no new start.
+func (l *Lobby) Stays(id uint64) bool {
+	if len(l.sweeps.all) == 0 {
+		return false
+	}
+	job, _ := l.host.Live(id)
+	array := job.Ticket.GetArray()
+	return slices.ContainsFunc(l.sweeps.all, func(s *sweep) bool { return s.names(id, job.User) || array != 0 && s.names(array, job.User) })
+}
+
+// names reports whether a sweep has an id, and the right to change that owner's jobs.
+func (s *sweep) names(id uint64, owner string) bool {
+	if !s.Admin && s.User != owner {
+		return false
+	}
+	_, found := slices.BinarySearch(s.Request.Ids, id)
+	return found
+}
+
+func (l *Lobby) heedParent(midway bool) {
+	if midway {
+		l.timers.Set(&l.sweeps.parent, l.env.Now().Add(MidwayLife), func() {})
+	} else {
+		l.timers.Stop(&l.sweeps.parent)
+	}
+}
