@@ -299,6 +299,12 @@ func TestAppointments(t *testing.T) {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 30, NodeDown: "b[1-7]", For: 600}} },
 			Appointments{Broken: 1, Unexplained: 1}, false,
 		},
+		"a node lost that it did not need": {
+			func(d draft) { miss(d); d.Faults = []record.Fault{lost("b[1-6]", 90, 150)} }, Appointments{Broken: 1, Unexplained: 1}, false,
+		},
+		"nodes lost and back in time": {
+			func(d draft) { miss(d); d.Faults = []record.Fault{lost("b[1-7]", 70, 80)} }, Appointments{Broken: 1, Unexplained: 1}, false,
+		},
 		"node lost afterwards": {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 200, NodeDown: "b[1-7]", For: 60}} },
 			Appointments{Broken: 1, Unexplained: 1}, false,
