@@ -391,11 +391,13 @@ func (x *Pass) GetPartial() bool {
 
 // Span is nodes of each class that are taken over [from, until).
 type Pass_Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	From          int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
-	Take          []int32                `protobuf:"varint,4,rep,packed,name=take,proto3" json:"take,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	From  int64                  `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Until int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"`
+	Take  []int32                `protobuf:"varint,4,rep,packed,name=take,proto3" json:"take,omitempty"`
+	// After is how many entries outrank it, if it was kept at the rank of its job.
+	After         int32 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *Pass_Span) GetTake() []int32 {
 		return x.Take
 	}
 	return nil
+}
+
+func (x *Pass_Span) GetAfter() int32 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 // Need is a count of nodes from the given classes, tried in that order.
@@ -693,18 +702,19 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x0fKIND_RUN_THAWED\x10\x15\x12\x16\n" +
 	"\x12KIND_LAUNCH_FAILED\x10\x16\x12\x11\n" +
 	"\rKIND_JOB_HELD\x10F\x12\x15\n" +
-	"\x11KIND_JOB_RELEASED\x10G\"\x85\x05\n" +
+	"\x11KIND_JOB_RELEASED\x10G\"\x9b\x05\n" +
 	"\x04Pass\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x03(\x05R\bcapacity\x12+\n" +
 	"\x05spans\x18\x03 \x03(\v2\x15.tutti.wire.Pass.SpanR\x05spans\x120\n" +
 	"\aentries\x18\x04 \x03(\v2\x16.tutti.wire.Pass.EntryR\aentries\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\x1aV\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\x1al\n" +
 	"\x04Span\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
 	"\x05until\x18\x03 \x01(\x03R\x05until\x12\x12\n" +
-	"\x04take\x18\x04 \x03(\x05R\x04take\x1a6\n" +
+	"\x04take\x18\x04 \x03(\x05R\x04take\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x05R\x05after\x1a6\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\x05R\x05nodes\x12\x18\n" +
 	"\aclasses\x18\x02 \x03(\x05R\aclasses\x1a\xc5\x02\n" +

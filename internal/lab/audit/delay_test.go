@@ -83,6 +83,7 @@ func TestAJointStartMayBeNoLaterThanItNeedBe(t *testing.T) {
 		part := entry(2, []string{"bob"}, []float64{0}, 8, 112, joint)
 		part.Part, part.Priority, part.NotBefore = true, 1, joint*second
 		d.Passes = []record.Pass{{Cluster: "a", At: 500, Plan: &wire.Pass{Now: 500 * second, Capacity: []int32{5, 3}, Entries: []*wire.Pass_Entry{part}}}}
+		d.Passes[0].Plan.Spans = []*wire.Pass_Span{{Job: 1, Until: 1125 * second, Take: []int32{1, 0}}}
 		if v := Check(d.Record).Promises[3]; v.OK() == blamed {
 			t.Errorf("at %d: got %+v", joint, v)
 		}

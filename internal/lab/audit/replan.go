@@ -22,8 +22,9 @@ const century = int64(100 * 365 * 24 * time.Hour)
 // replan gives each entry in turn its earliest start, with the reference planner.
 func replan(pass *wire.Pass) error {
 	plan := reference.New(pass.Capacity)
+	spansAfter := map[int][]*wire.Pass_Span{}
 	for _, span := range pass.Spans {
-		plan.Reserve(span.From, span.Until, span.Take)
+		spansAfter[int(span.After)] = append(spansAfter[int(span.After)], span)
 	}
 	since := func(start int64) string {
 		if start == noStart {
@@ -32,7 +33,10 @@ func replan(pass *wire.Pass) error {
 		return "now + " + time.Duration(start-pass.Now).String()
 	}
 	earlier := precedents{}
-	for entries := pass.Entries; ; entries = entries[1:] {
+	for planned, entries := 0, pass.Entries; ; planned, entries = planned+1, entries[1:] {
+		for _, span := range spansAfter[planned] {
+			plan.Reserve(span.From, span.Until, span.Take)
+		}
 		// Room only shrinks, so a skipped entry at the end that cannot start now never will.
 		for n := len(entries) - 1; n >= 0 && entries[n].Start == skipped && !entries[n].Started &&
 			reference.Spare(needsOf(entries[n]), plan.Free(pass.Now, entries[n].Length)) < 0; n-- {

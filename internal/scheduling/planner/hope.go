@@ -86,7 +86,6 @@ func (p *pass) keepHopeBeside(pt *part, claimed []Span) {
 	for _, s := range p.vetoes.withdraw(pt.ID) {
 		p.keepUndecided(s.beyond(p.extra[kept:]...)...)
 	}
-	p.clipExtra(kept)
 }
 
 // keepHope keeps the room that a held part would move to, beside its hold and the spans that it claims for now.

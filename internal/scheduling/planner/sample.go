@@ -33,8 +33,12 @@ func (p *pass) sample() (witness func()) {
 			spans = append(spans, held...)
 		}
 	})
-	for _, s := range spans {
+	atRank := map[uint64][]*wire.Pass_Span{}
+	for i, s := range spans {
 		sample.Spans = append(sample.Spans, &wire.Pass_Span{Job: s.Job, From: s.From, Until: s.Until, Take: s.Take})
+		if i < len(p.extra) {
+			atRank[s.Job] = append(atRank[s.Job], sample.Spans[i])
+		}
 	}
 
 	walk, trail, lots := &fairshare.Walk[*Entry]{}, slices.Clone(p.trail), planner.lots
@@ -43,7 +47,7 @@ func (p *pass) sample() (witness func()) {
 	return func() {
 		s := &planner.sampler
 		s.first, s.next = cmp.Or(s.first, now), plan.Never
-		planner.env.Background(func() { sample.Entries = describe(walk, trail, lots, now) }, func() {
+		planner.env.Background(func() { sample.Entries = describe(walk, trail, atRank, lots, now) }, func() {
 			planner.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_PASS, At: now - int64(planner.env.Now()), Pass: sample})
 			gap := max(int64(time.Second), (now-s.first)/50)
 			s.next = now + gap*int64(1+(len(sample.Spans)+len(sample.Entries))/200)
@@ -51,23 +55,8 @@ func (p *pass) sample() (witness func()) {
 	}
 }
 
-// clipExtra follows the keeping of spans over lower holds, and notes only what they have beside those. A sample
-// has all its spans before any entry, so nodes that it counted twice would be missed by the higher entries.
-func (p *pass) clipExtra(from int) {
-	if p.quotes || !p.planner.env.Witnessing() {
-		return
-	}
-	line, spans := &p.line.Timeline, slices.Clone(p.extra[from:])
-	swap(line, spans, nil)
-	p.extra = p.extra[:from]
-	for _, s := range spans {
-		p.extra = append(p.extra, clipToFree(line, s)...)
-		s.reserve(line)
-	}
-}
-
-// describe lists the entries that a pass visited, with those that it skipped between them.
-func describe(walk *fairshare.Walk[*Entry], trail []visit, lots plan.Lots, now int64) (entries []*wire.Pass_Entry) {
+// describe lists the entries that a pass visited, with those that it skipped between them. It notes where each kept its other spans.
+func describe(walk *fairshare.Walk[*Entry], trail []visit, atRank map[uint64][]*wire.Pass_Span, lots plan.Lots, now int64) (entries []*wire.Pass_Entry) {
 	for len(trail) > 0 && len(entries) < mostSampled {
 		item := walk.Next()
 		e := item.Value
@@ -77,7 +66,13 @@ func describe(walk *fairshare.Walk[*Entry], trail []visit, lots plan.Lots, now i
 		} else if item.Held {
 			continue
 		}
-		if v.at == unplanned || v.from == plan.Never {
+		listed := v.at != unplanned && v.from != plan.Never
+		for _, span := range atRank[item.ID] {
+			if span.After = int32(len(entries)); listed {
+				span.After++
+			}
+		}
+		if !listed {
 			continue
 		}
 		out := &wire.Pass_Entry{

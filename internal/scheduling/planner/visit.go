@@ -199,9 +199,7 @@ func (p *pass) keepOverLower(w waiter, own ...Span) bool {
 	joint, _ := p.jointOverLower(w)
 	swap(&p.line.Timeline, nil, own)
 	if joint.Take != nil {
-		kept := len(p.extra)
 		p.keep(p.reserveIfSure(w.Entry, joint.beyond(own...)...))
-		p.clipExtra(kept)
 	}
 	return joint.Take != nil
 }
