@@ -102,9 +102,6 @@ func (a *allocator) awaitLayout() *wire.Layout {
 	if setting.BatchEnv != nil {
 		return &wire.Layout{Refusal: "on a Slurm cluster only Slurm starts tasks: use srun"}
 	}
-	if len(setting.Cpus) == 0 {
-		return &wire.Layout{Refusal: "this cluster's scheduler is too old to run commands on a job's nodes"}
-	}
 	if len(setting.Cpus) > len(order.Nodes) {
 		roster = a.awaitRoster()
 	}

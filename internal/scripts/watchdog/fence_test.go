@@ -1,7 +1,6 @@
 package watchdog
 
 import (
-	"bytes"
 	"os"
 	"strings"
 	"syscall"
@@ -10,7 +9,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 )
 
 // ticking has a daemon that adds a line to a file until it is told to end.
@@ -103,20 +101,6 @@ func TestAMachineThatWakesPastItsFenceFreezesItsScript(t *testing.T) {
 	r.awaitFreeze()
 	if r.state.FrozenAt != r.order.Fence {
 		t.Errorf("it is %v, want it frozen as of its fence", r.state)
-	}
-}
-
-func TestAWatchdogWithoutAFenceGetsRequestsOfTheFirstSize(t *testing.T) {
-	whole := request{Lease: 7, Kill: wire.Outcome_OUTCOME_CANCELLED, AtOnce: true, Fence: agent.Fence{At: 8, Overtime: 9}}
-	for fence, want := range map[int64]request{0: {Lease: 7, Kill: whole.Kill}, 1: whole} {
-		var pipe bytes.Buffer
-		order := &wire.StartShare{Fence: fence}
-		if err := whole.write(&pipe, order); err != nil || fence == 0 && pipe.Len() != 12 {
-			t.Errorf("wrote %d bytes: %v", pipe.Len(), err)
-		}
-		if got, err := readRequest(&pipe, order); err != nil || got != want || pipe.Len() > 0 {
-			t.Errorf("read %v, want %v: %v", got, want, err)
-		}
 	}
 }
 

@@ -146,7 +146,7 @@ func (w *handle) follow() {
 				w.mu.Lock()
 				latest := w.request
 				w.mu.Unlock()
-				_ = latest.write(requests, w.spec.Order) // It fails only once the watchdog is gone.
+				_ = latest.write(requests) // It fails only once the watchdog is gone.
 			case <-w.ended:
 				return
 			case <-w.scripts.closed:
@@ -209,9 +209,6 @@ func (w *handle) latest() *rows.WatchdogReport {
 
 func (w *handle) read() *rows.WatchdogReport {
 	report := w.latest()
-	if endpoint := report.State.Endpoint; endpoint.GetKey() != "" && endpoint.Public == nil { // It is from format 4 or earlier.
-		endpoint.Public, _ = step.KeyPair(endpoint.Key)
-	}
 	if state := report.State; w.spec.Boot != w.scripts.boot {
 		// Its times and process numbers mean nothing now, but a run is charged by its length.
 		if state.Phase != wire.ShareState_PHASE_ENDED {

@@ -36,17 +36,15 @@ func foretell(state *wire.ShareState) {
 	state.Outcome, state.Stopped = wire.Outcome_OUTCOME_UNSPECIFIED, 0
 }
 
-// callRollFor calls it for a watchdog that died in the call, or is from format 4 or earlier and so does not date an exit.
+// callRollFor calls it for a watchdog that died in the call.
 func (w *handle) callRollFor(report *rows.WatchdogReport) {
-	end := report.State
-	exited := end.Outcome == wire.Outcome_OUTCOME_COMPLETED || end.Outcome == wire.Outcome_OUTCOME_FAILED
-	if !exited || !end.Ran || end.Stopped != 0 && !report.Calling || standsBy(w.spec.Order) {
+	if !report.Calling {
 		return
 	}
 	roster := &wire.Roster{}
 	if w.folder.read(rosterFile, roster) != nil {
 		roster = nil
 	}
-	end.Whole, end.WholePieces = step.CallRoll(w.spec.Order, roster)
+	report.State.Whole, report.State.WholePieces = step.CallRoll(w.spec.Order, roster)
 	report.Calling = false
 }

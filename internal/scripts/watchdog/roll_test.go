@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -114,20 +115,24 @@ func TestANodeThatSaysNothingHoldsUpAnExitOnlyForAMoment(t *testing.T) {
 	}
 }
 
-func TestAnAgentCallsTheRollForAnOldWatchdog(t *testing.T) {
+func TestAnAgentWaitsOutAScriptOfAFormatThatIsTooOld(t *testing.T) {
 	r := newRig(t, awaitsEnd)
-	r.lead(r.another(0).standBy())
+	r.scripts.Start(r.order)
 	f := r.scripts.handles[r.order.Share].folder
-	r.endAlone()
+	r.eventually("its start is saved", func() bool { return f.report(r.order.Share).State.Ran })
+	r.scripts.Close()
 	report := f.report(r.order.Share)
-	report.State.Stopped, report.State.Whole = 0, false
+	report.Latest, report.Inbox = 0, 0
 	if err := f.write(reportFile, report, false); err != nil {
 		t.Fatal(err)
 	}
-	r.open()
-	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); !end.Whole {
-		t.Errorf("got %v", end)
+	if _, err := Open(r.dir, nil); err == nil || !strings.Contains(err.Error(), "job 1001 is still running") {
+		t.Errorf("a new agent says %v", err)
 	}
+	r.write("end", "")
+	r.eventually("its watchdog has gone", func() bool { return !alive(int(report.Pid)) })
+	r.open()
+	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
 }
 
 func TestANodeThatStandsBySaysWhetherItsLimitStoppedTasks(t *testing.T) {
@@ -142,23 +147,6 @@ func TestANodeThatStandsBySaysWhetherItsLimitStoppedTasks(t *testing.T) {
 				t.Errorf("got %v", end)
 			}
 		})
-	}
-}
-
-func TestAnOldWatchdogsEndpointCanBeTriedWithoutItsKey(t *testing.T) {
-	r := newRig(t, "")
-	want := r.standBy().Public
-	f := r.scripts.handles[r.order.Share].folder
-	r.shutDown()
-	r.scripts.Close()
-	report := f.report(r.order.Share)
-	report.State.Endpoint.Public = nil
-	if err := f.write(reportFile, report, false); err != nil {
-		t.Fatal(err)
-	}
-	r.open()
-	if got := r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE).Endpoint; len(want) == 0 || !slices.Equal(got.Public, want) {
-		t.Errorf("got %v", got)
 	}
 }
 

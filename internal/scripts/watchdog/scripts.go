@@ -154,6 +154,9 @@ func (s *Scripts) adopt(f folder) error {
 		return err
 	}
 	w := s.newHandle(f, spec)
+	if saved := f.report(spec.Order.Share); saved.Pid != 0 && saved.Latest == 0 && !w.died() {
+		return fmt.Errorf("job %d is still running here under a version of format 4 or earlier: wait for its end, or send its watchdog SIGTERM, as process %d", spec.Order.Job, saved.Pid)
+	}
 	s.adopted = append(s.adopted, spec.Order)
 	if w.passOn() {
 		go w.follow()

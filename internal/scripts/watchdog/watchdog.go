@@ -92,7 +92,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	}
 	go func() {
 		for {
-			next, err := readRequest(requests, w.order)
+			next, err := readRequest(requests)
 			if err != nil {
 				return
 			}
