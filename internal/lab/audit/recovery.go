@@ -115,11 +115,18 @@ func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
 	switch {
 	case j.cancelSent() < end, j.holdSent(a.firstStart-tooLate) < a.firstStart:
 	case own.during(a.firstStart-lag, end, nodeLost, groups), h.mayBeGivenUp(j, a, end):
+	case j.cutShort(first):
 	case j.workflow && own.during(a.firstStart-lag, min(end, a.firstStart+young), down|cut|silent, groups):
 	case j.workflow && own.lasted(longOutage, a.firstStart, end, down|cut|silent, groups):
 	default:
 		v.blame(j, "lost attempt %d at %v, though no node had failed or been silent for long", a.number, moment(*first.End))
 	}
+}
+
+// cutShort reports whether a run came to its limit after a freeze, which another rule must allow.
+func (j *job) cutShort(run *record.Run) bool {
+	limit, _ := j.limits(run)
+	return len(run.Frozen) > 0 && *run.End-run.Start >= limit-lag
 }
 
 // checkFailure checks that a failure is held against a job if it had all of its nodes, and not otherwise.
