@@ -377,7 +377,20 @@ func TestOvertimeYieldsToMaintenance(t *testing.T) {
 	ask[*tuttiv1.MaintainResponse](s, "a", &tuttiv1.MaintainRequest{Window: &tuttiv1.Window{Name: "m", From: zero + 24*minute, Until: zero + hour}})
 	s.send(minute, fault(trace.Kill, "a", trace.AllReplicas, 20*minute))
 	s.wantAt(23*minute, "j", running)
-	s.wantAt(24*minute, "j", tuttiv1.State_STATE_TIMEOUT)
+	s.wantAt(24*minute, "j", pending)
+	s.wantAt(hour+21*minute, "j", completed)
+	s.finish(hour + 22*minute)
+}
+
+func TestAPieceThatWaitsOutItsLimitBesideAFrozenPartnerHasNotTimedOut(t *testing.T) {
+	s := machines(t)
+	w := job("w", "wendy", 20*minute, on("a", 2), on("b", 2))
+	w.Runtime = new(2 * w.Limit)
+	s.send(0, w)
+	s.send(4*minute, fault(trace.Kill, "a", trace.AllReplicas, 30*minute))
+	s.wantAt(36*minute, "w", running)
+	s.wantAt(hour, "w", tuttiv1.State_STATE_TIMEOUT) // This time it has had its whole limit.
+	s.finish(hour + 1)
 }
 
 func TestALeaderThatLosesMostOfItsAgentsSuspectsItself(t *testing.T) {

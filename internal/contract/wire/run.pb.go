@@ -670,6 +670,8 @@ type RunStatus struct {
 	// Untold says of a node failure that nobody can tell how the run ended. It may have completed.
 	// Of a completion it says the same, but that stops no partner.
 	Untold bool `protobuf:"varint,71,opt,name=untold,proto3" json:"untold,omitempty"`
+	// Frozen is the longest that any of its nodes is known to have been frozen.
+	Frozen int64 `protobuf:"varint,140,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	// Silence is set while some nodes that may be running it are out of touch.
 	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Unheard names the nodes that were given up on. Until they are heard from, even a run that
@@ -907,6 +909,13 @@ func (x *RunStatus) GetUntold() bool {
 	return false
 }
 
+func (x *RunStatus) GetFrozen() int64 {
+	if x != nil {
+		return x.Frozen
+	}
+	return 0
+}
+
 func (x *RunStatus) GetSilence() *Silence {
 	if x != nil {
 		return x.Silence
@@ -1116,7 +1125,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xda\a\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xf3\a\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1145,7 +1154,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x16\n" +
-	"\x06untold\x18G \x01(\bR\x06untold\x12-\n" +
+	"\x06untold\x18G \x01(\bR\x06untold\x12\x17\n" +
+	"\x06frozen\x18\x8c\x01 \x01(\x03R\x06frozen\x12-\n" +
 	"\asilence\x18( \x01(\v2\x13.tutti.wire.SilenceR\asilence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12\x14\n" +
 	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +

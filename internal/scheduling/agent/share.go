@@ -60,6 +60,9 @@ func (a *Agent) wake(s *share) {
 	case s.state.Ran:
 		at, outcome, exitCode := s.fate()
 		s.state.ExitCode = exitCode
+		if outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
+			s.state.Detail = jobspec.CutShort
+		}
 		a.end(s, at, outcome)
 	case s.order == nil:
 		a.refuse(s, "no order to start came in time")

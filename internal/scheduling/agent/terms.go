@@ -21,6 +21,9 @@ const CannotLaunch = "its node cannot launch jobs: "
 // window, so that a machine which only just misses its starts does not pass.
 const RehearsalPatience = core.StartDeadline / 2
 
+// StallTold is the longest that an agent which is in touch says nothing of the stall of a script's watchdog.
+const StallTold = 750 * time.Millisecond
+
 // PortTaken is the detail of a hetjob's share that replaced a failed one, and could not listen
 // at its port. Trying it again is no use, since only a new attempt has a new port.
 const PortTaken = "its port for the script's commands was already in use"
@@ -43,7 +46,8 @@ func Limit(order *wire.StartShare, started core.Time, state *wire.ShareState, fe
 	return started.Add(time.Duration(order.Task.GetLimit()) + overtime)
 }
 
-// Cutoff returns when a share that has not ended must be stopped, and why. No limit ends a frozen one.
+// Cutoff returns when a share that has not ended must be stopped, and why. No limit ends a frozen one,
+// and one that was not given its frozen time back is cut short.
 func Cutoff(order *wire.StartShare, started core.Time, state *wire.ShareState, fence Fence) (core.Time, wire.Outcome) {
 	opens, lease := core.Time(order.Window.Opens), core.Time(state.Lease)
 	switch {
@@ -51,6 +55,8 @@ func Cutoff(order *wire.StartShare, started core.Time, state *wire.ShareState, f
 		return opens + lease, wire.Outcome_OUTCOME_KILLED_ALONE
 	case state.FrozenAt != 0:
 		return core.Never, wire.Outcome_OUTCOME_TIMEOUT
+	case fence.Overtime < time.Duration(state.FrozenFor):
+		return Limit(order, started, state, fence), wire.Outcome_OUTCOME_NODE_FAILURE
 	}
 	return Limit(order, started, state, fence), wire.Outcome_OUTCOME_TIMEOUT
 }

@@ -39,6 +39,9 @@ func (f *Fleet) fence() time.Duration { return max(usualFence, f.nodeTimeout+old
 func (f *Fleet) surelyStopped(s *share) core.Time {
 	r := s.run
 	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
+	if s.mayStandBy() && life+r.Overtime() >= time.Duration(r.row.Fence)-oldestRenewal {
+		life += oldestRenewal // With its limit so near its fence, it outwaits a script that may be frozen.
+	}
 	if lease := time.Duration(r.lease); r.leased() && (lease < life || r.Status.Started == 0) {
 		life = lease
 	}
@@ -51,6 +54,12 @@ func (f *Fleet) surelyStopped(s *share) core.Time {
 		return min(dead, f.surelyAfter(start, time.Duration(r.row.FirstFence)))
 	}
 	return min(dead, f.surelyAfter(max(start, s.agent.renewed), time.Duration(r.row.Fence)))
+}
+
+// mayStandBy reports whether the share may be running the tasks of another's script. An ended run no longer knows of a hetjob.
+func (s *share) mayStandBy() bool {
+	r := s.run
+	return r.row.Scripted && (!s.row.Lead || r.ID.Piece > 0 && (r.script == nil || r.script.Hetjob))
 }
 
 // surelyAfter returns a time by which an agent will have seen d pass since t, and acted on it.
@@ -136,8 +145,7 @@ func (f *Fleet) hearFrozen(s *share, state *wire.ShareState) {
 	r, frozen := s.run, int64(agent.FrozenFor(state, s.agent.reading()))
 	s.frozen = state.FrozenAt != 0
 	if frozen > r.row.Frozen {
-		r.row.Frozen = frozen
-		f.save(r)
+		r.row.Frozen, f.revise(r).Frozen = frozen, frozen
 	}
 	if s.frozen || frozen > r.row.Overtime || r.scriptFrozen() {
 		f.thawSoon(r)

@@ -172,7 +172,7 @@ func (f *Fleet) silence(p *peer) {
 		if !s.mayStart() {
 			f.setArmed(s, false)
 		} else if !s.row.Kept {
-			f.showSilent(s, s.lastHeard())
+			f.showSilent(s, s.vouchedFor())
 			f.saveUnrepeatable(s)
 		}
 		f.reviewSoon(s.run)

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 // Silence raises three questions, each with its own clock:
@@ -228,7 +229,7 @@ func (f *Fleet) quietSince(s *share) core.Time {
 	case s.row.Kept || !s.mayStart():
 		return core.Never
 	case s.agent.state != present:
-		return min(since, s.lastHeard())
+		return min(since, s.vouchedFor())
 	case r.decided() && !s.row.Stopped && f.env.Now() >= r.decidedAt.Add(answerPatience):
 		return min(since, r.decidedAt)
 	}
@@ -278,6 +279,14 @@ func (s *share) lastHeard() core.Time {
 		return given
 	}
 	return s.agent.lostAt
+}
+
+// vouchedFor returns until when that agent's word shows that the share had not ended.
+func (s *share) vouchedFor() core.Time {
+	if s.run.row.Scripted && s.row.Lead {
+		return s.lastHeard().Add(-agent.StallTold)
+	}
+	return s.lastHeard()
 }
 
 // Unconfirmed gives the nodes of a run that have not said whether they started it.

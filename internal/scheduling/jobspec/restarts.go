@@ -53,6 +53,9 @@ func RunsScript(task *wire.Task) bool {
 // StoppedWithAgent is the detail of a run whose scripts were stopped on purpose, along with their agent.
 const StoppedWithAgent = "its scripts were stopped with their site or their machine"
 
+// CutShort is the detail of a run that is lost because it came to its limit without having had all of its time.
+const CutShort = "it reached its limit, but had lost time to a freeze"
+
 // CostsTry reports whether a job may be why this run of it came to nothing.
 func CostsTry(run *wire.RunStatus) bool { return run.GetCostsTry() && run.Detail != StoppedWithAgent }
 

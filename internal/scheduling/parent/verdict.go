@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -86,9 +88,21 @@ func (p *Parent) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, 
 		}
 	}
 	if piece := jobspec.Cause(ends...); piece >= 0 {
-		return verdicts[piece], true
+		return verdicts[piece].besideFrozen(runs), true
 	}
 	return verdict{}, false
+}
+
+// besideFrozen turns a timeout into a loss if the piece may have spent its time waiting for a partner that was frozen.
+func (v verdict) besideFrozen(runs []*wire.RunStatus) verdict {
+	if v.outcome == wire.Outcome_OUTCOME_TIMEOUT && slices.ContainsFunc(runs, func(run *wire.RunStatus) bool {
+		afterwards := max(0, run.GetStopped()-v.run.Stopped)
+		return run.GetFrozen()-afterwards > v.run.Frozen
+	}) {
+		v.outcome, v.run = wire.Outcome_OUTCOME_NODE_FAILURE, proto.CloneOf(v.run)
+		v.run.Detail = jobspec.CutShort
+	}
+	return v
 }
 
 // atFault reports whether a piece is known to have ended badly.

@@ -18,6 +18,8 @@ type fence struct {
 	granted core.Time
 	// thawed is when the script last went on, and checkAt when its processes are next stopped.
 	thawed, checkAt core.Time
+	// reprieved is when it was last put off from near by.
+	reprieved core.Time
 }
 
 func firstFence(order *wire.StartShare) fence {
@@ -68,6 +70,9 @@ func (w *watchdog) keepFrozen() core.Time {
 func (w *watchdog) renew(granted agent.Fence) {
 	if w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
 		return
+	}
+	if now := Now(); granted.At > w.fence.granted && now >= w.nearFence() {
+		w.fence.reprieved = now
 	}
 	w.fence.extend(granted)
 	if now := Now(); w.state.FrozenAt != 0 && now < w.fence.At {

@@ -161,8 +161,8 @@ func (w *handle) follow() {
 		return err
 	}
 	for w.passOn() {
-		for err = await(heartbeatEvery / 2); errors.Is(err, os.ErrDeadlineExceeded); err = await(heartbeatEvery / 2) {
-			w.noteLife(nil)
+		for err = await(longestNap); errors.Is(err, os.ErrDeadlineExceeded); {
+			err = await(w.noteLife(nil))
 		}
 		if err != nil {
 			return

@@ -10,22 +10,21 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 // A watchdog that is killed, or dies with its machine, records no end. So it keeps writing the
 // time in a file, and its script is charged until the last that was written.
 const (
-	heartbeatFile  = "pulse"
+	heartbeatFile = "pulse"
+	// heartbeatEvery is the longest between two, with time to spare. A watchdog beats after each nap.
 	heartbeatEvery = time.Second
-	// stalledFor is for how long a watchdog may show no sign of life before its script's state is not known.
+	// stalledFor is how long a watchdog must have done nothing to count as held up.
 	stalledFor = 3 * time.Second
 )
 
 // A heartbeat is the watchdog's side. If its file cannot be written, the script is only charged less exactly.
-type heartbeat struct {
-	file *os.File
-	due  core.Time
-}
+type heartbeat struct{ file *os.File }
 
 func newHeartbeat(f folder) *heartbeat {
 	file, _ := os.OpenFile(f.path(heartbeatFile), os.O_WRONLY|os.O_CREATE, 0o600)
@@ -33,10 +32,7 @@ func newHeartbeat(f folder) *heartbeat {
 }
 
 func (p *heartbeat) beat() {
-	if now := Now(); now >= p.due {
-		p.due = now.Add(heartbeatEvery)
-		_, _ = p.file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(now)), 0)
-	}
+	_, _ = p.file.WriteAt(binary.NativeEndian.AppendUint64(nil, uint64(Now())), 0)
 }
 
 // lastHeartbeat returns when the folder's watchdog was last alive, or zero if that is not known.
@@ -56,8 +52,8 @@ func (f folder) diedAt() core.Time {
 	return Now()
 }
 
-// noteLife takes in a watchdog's heartbeat, and its state unless that is nil.
-func (w *handle) noteLife(state *wire.ShareState) {
+// noteLife takes in a watchdog's heartbeat, and its state unless that is nil. It returns how soon to look again.
+func (w *handle) noteLife(state *wire.ShareState) time.Duration {
 	sign, s := w.folder.lastHeartbeat(), w.scripts
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -65,13 +61,26 @@ func (w *handle) noteLife(state *wire.ShareState) {
 		w.sign = max(w.sign, sign)
 	}
 	w.restate(state)
+	if left := w.stallsAt().Sub(Now()); left >= 0 {
+		return min(left, longestNap)
+	}
+	return longestNap
+}
+
+// stallsAt returns when the watchdog is said to have stalled, with no further sign of life. That
+// is soon only for a script's own, and one with a record of version 1 beats too seldom for it.
+func (w *handle) stallsAt() core.Time {
+	if standsBy(w.spec.Order) || w.spec.Version == 1 {
+		return w.sign.Add(stalledFor)
+	}
+	return w.sign.Add(agent.StallTold)
 }
 
 // restate posts a new state, or else the last again if the watchdog has stalled or woken since.
 // It reads no file, and the scripts must be locked.
 func (w *handle) restate(state *wire.ShareState) {
 	var stalled int64
-	if w.sign != 0 && Now().Sub(w.sign) > stalledFor {
+	if w.sign != 0 && Now() > w.stallsAt() {
 		stalled = int64(w.sign)
 	}
 	if state == nil && (w.posted == nil || w.posted.Stalled == stalled) {

@@ -9,6 +9,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
 func TestAScriptThatExitsWhileItsWatchdogIsPausedEndsAsItExited(t *testing.T) {
@@ -65,6 +66,9 @@ func TestAPausedWatchdogIsSaidToHaveStalled(t *testing.T) {
 	defer r.send(syscall.SIGCONT, watchdog)
 	r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" })
 	r.await(func(s *wire.ShareState) bool { return s.Stalled == int64(f.lastHeartbeat()) })
+	if took := Now().Sub(f.lastHeartbeat()); took > agent.StallTold+time.Second {
+		t.Errorf("the stall went untold for %v", took)
+	}
 	r.scripts.Close()
 	r.open()
 	if news := r.scripts.News(); len(news) == 0 || news[0].Stalled == 0 {

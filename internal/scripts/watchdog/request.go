@@ -12,8 +12,8 @@ import (
 // A request is all that an agent has asked of a watchdog since its start. A watchdog
 // outlives an upgrade, so its fields must not change.
 type request struct {
-	Lease int64
-	Kill  wire.Outcome
+	Lease  int64
+	Kill   wire.Outcome
 	AtOnce bool
 	Fence  agent.Fence
 }

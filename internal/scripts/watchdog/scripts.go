@@ -252,7 +252,7 @@ func (s *Scripts) News() []*wire.ShareState {
 	}
 	// After a pause of the agent, this comes before any goroutine has heard its watchdog again.
 	if now := Now(); now >= s.lookAt {
-		s.lookAt = now.Add(heartbeatEvery)
+		s.lookAt = now.Add(longestNap)
 		s.mu.Lock()
 		for _, w := range s.handles {
 			w.restate(nil)

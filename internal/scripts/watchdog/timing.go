@@ -6,7 +6,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
@@ -16,7 +15,7 @@ import (
 // the others just before either can matter. They then count from its start, and all freeze with the first.
 
 const (
-	// limitNotice is how long before its first limit a late script tells its other nodes.
+	// limitNotice is how long before its first limit a script tells its other nodes.
 	limitNotice = 20 * time.Second
 	// timingPause is the first pause before a call that some node missed is repeated.
 	timingPause = time.Second
@@ -30,6 +29,8 @@ type timing struct {
 	// next is the earliest time for another call, after so many failures in a row.
 	next     core.Time
 	failures int
+	// heard is set on a node that stands by, once it has had a call.
+	heard bool
 }
 
 // shareTiming calls a script's other nodes if that is due, and returns when it next is.
@@ -78,18 +79,18 @@ func (w *watchdog) shareTiming() core.Time {
 // startIsDue returns from when the other nodes need to know of the script's start.
 func (w *watchdog) startIsDue() core.Time {
 	started, task := core.Time(w.state.Started), w.order.Task
-	if w.timing.toldStart || jobspec.HeadStart(core.Time(w.order.Window.Opens), started) == 0 {
+	if w.timing.toldStart {
 		return core.Never
 	}
 	return started.Add(time.Duration(slices.Min(append(slices.Clip(task.Limits), task.Limit))) - limitNotice)
 }
 
-// fenceIsDue does the same for its fence. A job's first fences are all one.
+// fenceIsDue does the same for its fence.
 func (w *watchdog) fenceIsDue() core.Time {
-	if w.fence.granted == agent.FirstFence(w.order).At || w.fence.At == w.timing.toldFence {
+	if w.fence.At == w.timing.toldFence {
 		return core.Never
 	}
-	return w.fence.granted.Add(-agent.OldestRenewal)
+	return w.nearFence()
 }
 
 // compare is the other end of such a call.
@@ -107,6 +108,7 @@ func (w *watchdog) compare(script *wire.Timing) *wire.Timing {
 // heed takes a timing. The job's owner could have sent it, so it gains no more than a late start could.
 func (w *watchdog) heed(script *wire.Timing, heard core.Time) {
 	if w.state.Ran {
+		w.timing.heard = true
 		started := min(heard-core.Time(script.Age), core.Time(w.order.Window.Closes))
 		w.fence.Overtime = max(w.fence.Overtime, jobspec.HeadStart(core.Time(w.state.Started), started))
 	}

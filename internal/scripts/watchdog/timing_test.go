@@ -1,7 +1,6 @@
 package watchdog
 
 import (
-	"fmt"
 	"net"
 	"strconv"
 	"testing"
@@ -10,9 +9,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestALateScriptsTasksHaveItsWholeLimitOnANodeThatHearsNothing(t *testing.T) {
@@ -120,29 +119,35 @@ func TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst(t *testing.T) {
 				node.renew(time.Hour, time.Hour)
 				node.await(func(s *wire.ShareState) bool { return s.FrozenAt == 0 })
 			}
-			var wrong error
 			if other.state.Stopped != 0 || r.state.Stopped != 0 {
-				wrong = fmt.Errorf("the script has time in hand, and they are %v and %v", r.state, other.state)
-			}
-			if cut {
-				knownbug.Expect(t, "a freeze in a job's last minute", wrong)
-			} else if wrong != nil {
-				t.Error(wrong)
+				t.Errorf("the script has time in hand, and they are %v and %v", r.state, other.state)
 			}
 		})
 	}
 }
 
-func TestKnownALateScriptsTasksAreStoppedEarlyOnANodeThatIsCutOff(t *testing.T) {
+func TestALateScriptsTasksHaveItsWholeLimitOnANodeThatIsCutOff(t *testing.T) {
 	r := newRig(t, awaitsEnd)
 	r.order.Task.Limit = int64(15 * time.Second)
 	other := r.another(0)
 	endpoint := other.standBy()
 	time.Sleep(2 * time.Second)
 	r.lead(r.outOfReach(endpoint))
-	var wrong error
 	if left := r.state.Started + r.order.Task.Limit - other.awaitEnd(wire.Outcome_OUTCOME_TIMEOUT).Stopped; left > 0 {
-		wrong = fmt.Errorf("they were stopped with %v of the limit left", time.Duration(left))
+		t.Errorf("they were stopped with %v of the limit left", time.Duration(left))
 	}
-	knownbug.Expect(t, "a late script's tasks are stopped early", wrong)
+}
+
+func TestAScriptWhoseTasksMayBeFrozenHasNotTimedOut(t *testing.T) {
+	for fence, want := range map[time.Duration]string{time.Minute: jobspec.CutShort, time.Hour: ""} {
+		t.Run(fence.String(), func(t *testing.T) {
+			r := newRig(t, awaitsEnd)
+			r.order.Fence, r.order.Task.Limit = int64(Now().Add(30*time.Second)), int64(5*time.Second)
+			r.lead(&wire.Endpoint{Trouble: "it is out of reach"})
+			r.renew(fence, 0)
+			if end := r.await(func(s *wire.ShareState) bool { return s.Stopped != 0 }); end.Detail != want || jobspec.Lost(end.Outcome) != (want != "") {
+				t.Errorf("it ended as %v", end)
+			}
+		})
+	}
 }

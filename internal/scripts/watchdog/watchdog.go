@@ -16,6 +16,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -173,20 +174,20 @@ func (w *watchdog) enforce() core.Time {
 	if w.hasExited() {
 		return core.Never
 	}
-	started := core.Time(w.order.Window.Closes)
-	if w.state.Ran {
-		started = core.Time(w.state.Started)
-	}
-	if cutoff, _ := agent.Cutoff(w.order, started, w.state, w.fence.Fence); w.fence.At < cutoff {
+	if cutoff, _ := w.cutoff(); w.fence.At < cutoff {
 		w.freezeIfDue()
 	}
-	cutoff, outcome := agent.Cutoff(w.order, started, w.state, w.fence.Fence)
+	cutoff, outcome := w.cutoff()
 	if Now() < cutoff {
 		return min(cutoff, w.keepFrozen())
 	}
+	var detail string
+	if outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
+		detail = jobspec.CutShort
+	}
 	// It looks again, since it may have been held up between the first look and the clock.
 	if !w.hasExited() {
-		w.stop(outcome, max(cutoff, w.fence.thawed), "")
+		w.stop(outcome, max(cutoff, w.fence.thawed), detail)
 	}
 	return cutoff
 }
