@@ -2,9 +2,6 @@ package watchdog
 
 import (
 	"cmp"
-	"fmt"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -14,15 +11,11 @@ import (
 )
 
 func TestALauncherThatStallsAsItEmptiesTheOutputSparesALaterAttempts(t *testing.T) {
-	if err := exec.Command("strace", "-o", os.DevNull, "true").Run(); err != nil {
-		t.Skip("strace does not work:", err)
-	}
 	r := newRig(t, "echo results")
 	r.order.Task.Script.Output = "out"
 	r.write("out", "another job's\n")
 	first := folder(filepath.Join(t.TempDir(), "first"))
-	stalled := exec.Command("strace", "-f", "-o", filepath.Join(r.work, "calls"), "-e", "trace=ftruncate", "-e", "inject=ftruncate:delay_enter=2s",
-		fmt.Sprintf("/proc/%d/exe", os.Getpid()), "watchdog", string(first), launchWord)
+	stalled := r.traced("-e trace=ftruncate -e inject=ftruncate:delay_enter=2s", string(first), launchWord)
 	if err := cmp.Or(first.create(r.scripts.newSpec(r.order)), stalled.Start()); err != nil {
 		t.Fatal(err)
 	}

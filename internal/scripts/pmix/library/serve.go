@@ -25,6 +25,8 @@ var settings = map[string]string{
 	"PMIX_MCA_gds": "hash", "PMIX_MCA_psec": "native", "PMIX_MCA_preg": "^compress",
 	// With epoll, it would go on watching a socket that guardListener has replaced.
 	"EVENT_NOEPOLL": "1",
+	// That part of hwloc binds itself to each CPU in turn, and so waits behind whatever is running there.
+	"HWLOC_COMPONENTS": "-x86",
 }
 
 // Serve does what standard input orders, until it ends.
