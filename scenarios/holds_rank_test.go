@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -25,7 +24,7 @@ func TestAHoldsSpareDelaysNoHigherJob(t *testing.T) {
 
 // staysBehind reports whether a workflow fails to move to room that has come free, with so many long jobs ahead that are not in its way.
 func staysBehind(t *testing.T, ahead int) bool {
-	s := newStage(t, 8, sim.Options{})
+	s := newStage(t, 8, sim.Options{Full: true})
 	s.send(0, job("on a", "ann", 10*hour, on("a", 8)))
 	s.send(1, job("w", "ann", hour, on("a", 2), on("b", 5)))
 	s.wantAt(5, "w", tuttiv1.State_STATE_PROMISED)
@@ -44,6 +43,8 @@ func TestAHoldMovesBehindMuchWorkThatIsNotInItsWay(t *testing.T) {
 	}
 }
 
-func TestKnownAHoldDeepInTheQueueDoesNotMove(t *testing.T) {
-	knownbug.Expect(t, "a promised workflow that is deep in a queue", errorIf(staysBehind(t, 600), "it has not moved"))
+func TestAHoldDeepInTheQueueMoves(t *testing.T) {
+	if staysBehind(t, 600) {
+		t.Error("it has not moved")
+	}
 }

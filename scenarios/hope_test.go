@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -54,12 +53,14 @@ func TestASecondWorkflowKeepsNothingForTheAbsentNodeThatTheFirstAwaits(t *testin
 	s.wantAt(10, "low", running)
 }
 
-func TestKnownAJobIsShownAsDueOnNodesThatAHopeKeeps(t *testing.T) {
+func TestAJobIsShownBehindTheRoomThatAHopeKeeps(t *testing.T) {
 	s := machines(t)
 	s.send(0, draining("b4"))
 	s.send(1, job("b", "ann", 3*day, on("b", 2)))
 	s.send(2, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 2))))
 	s.send(3, job("low", "cy", hour, on("a", 4)))
 	s.RunUntil(30)
-	knownbug.Expect(t, "a reserved start of now", errorIf(s.shownStart("low", pending) < 31, "it is shown as due, and does not start"))
+	if start := s.shownStart("low", pending); start < hour {
+		t.Errorf("it is shown as starting at %.0f", start)
+	}
 }

@@ -99,7 +99,7 @@ func TestKnownNodesThatIdleForACancelledJobAreFree(t *testing.T) {
 	knownbug.Expect(t, "a decoy", errorIf(charge == 0, "three nodes idled for ten minutes, at no charge"))
 }
 
-func TestKnownANewLeaderForgetsAWorkflowThatHadJustCome(t *testing.T) {
+func TestANewLeaderKnowsOfAWorkflowThatHadJustCome(t *testing.T) {
 	s := machines(t)
 	s.send(19.999, from(2*hour, ranked(5, job("w", "bob", hour, on("a", 4), on("b", 4)))))
 	s.send(20, fault(trace.Kill, parent, trace.AllReplicas, 8))
@@ -109,5 +109,5 @@ func TestKnownANewLeaderForgetsAWorkflowThatHadJustCome(t *testing.T) {
 	if s.get("w").Summary.Submitted > s.get("low").Summary.Submitted {
 		t.Fatal("the workflow was not saved before the fault")
 	}
-	knownbug.Expect(t, "parts that are not saved", errorIf(s.get("low").Summary.State == running, "a lower job has the workflow's nodes"))
+	s.wantAt(41, "low", pending)
 }

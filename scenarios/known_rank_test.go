@@ -3,21 +3,10 @@ package scenarios
 import (
 	"testing"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
-func TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow(t *testing.T) {
-	s := machines(t)
-	s.send(0, job("first", "zed", 20, on("a", 4)))
-	s.send(1, job("next", "ann", 200, on("a", 4)))
-	s.send(2, job("w", "bob", 10*hour, on("a", 4), on("b", 4)))
-	s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
-	s.At(19, func() { s.silence(trace.Isolate, "a1", 25) })
-	s.wantAt(300, "w", running)
-	knownbug.Expect(t, "a start that slips", errorIf(s.get("next").Summary.State == pending, "it waits ten hours for a later workflow"))
-}
 
 // The workflow's two pieces on a end one after the other.
 func TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds(t *testing.T) {

@@ -31,3 +31,19 @@ func TestAStartThatSlipsByAMomentKeepsItsPlaceBeforeALaterWorkflow(t *testing.T)
 		})
 	}
 }
+
+func TestAHoldYieldsToAJobThatSlipsBehindASilentMachineOnlyIfItWasPromisedAroundIt(t *testing.T) {
+	for first, submitted := range map[string]float64{"next": 1, "w": 3} {
+		t.Run(first, func(t *testing.T) {
+			s := machines(t)
+			s.send(0, job("first", "zed", 20, on("a", 4)))
+			s.send(submitted, job("next", "ann", 200, on("a", 4)))
+			s.send(2, from(236, job("w", "bob", 10*hour, on("a", 4), on("b", 4))))
+			s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
+			s.At(19, func() { s.silence(trace.Isolate, "a1", 25) })
+			s.wantAt(240, first, running)
+			s.wantAt(300, "w", running)
+			s.finish(301)
+		})
+	}
+}

@@ -49,6 +49,8 @@ type occupant struct {
 	// planned is what due was before any overtime.
 	planned core.Time
 	overdue timers.Timer
+	// behind has the starts from before its span was first made longer, or is nil.
+	behind *planner.Reserved
 }
 
 type listener struct{ *Child }
@@ -100,6 +102,9 @@ func (y *occupancy) allowOvertime(run *fleet.Run, wanted time.Duration) time.Dur
 // reserve replaces the run's span in base with its present nodes.
 func (y *occupancy) reserve(o *occupant, due core.Time) {
 	if o.take != nil {
+		if o.behind == nil && max(due, o.run.KeptUntil()) > o.until {
+			o.behind = y.planner.BeginOverstay()
+		}
 		y.unreserve(o)
 	}
 	o.take, o.due, o.until = append(o.take[:0], o.run.Take...), due, max(due, o.run.KeptUntil())
@@ -129,6 +134,7 @@ func (y *occupancy) unreserve(o *occupant) {
 func (y *occupancy) vacate(o *occupant) {
 	y.unreserve(o)
 	y.planner.RunEnded()
+	y.planner.EndOverstay(o.behind, o.planned)
 	y.timers.Stop(&o.overdue)
 	delete(y.runs, o.run.ID)
 	y.forecaster.ended(o, len(y.runs))

@@ -45,6 +45,8 @@ type holds struct {
 	ceiling int64
 	// No hold may hope from hopeUntil on.
 	hopeUntil int64
+	// unreached is set if the last whole pass stopped short of a hold that may move.
+	unreached bool
 	rousing   rousing
 	// scratch is memory that coverShortfalls reuses.
 	scratch plan.Timeline
@@ -178,7 +180,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 	}
 	claim, way := p.chooseNodes(pt, view, start)
 	for _, o := range way {
-		p.clearAway(o)
+		p.clearAway(o, takenByPriority)
 	}
 	p.singleOut(pt)
 	p.become(pt, offered)

@@ -62,17 +62,6 @@ func (p *Planner) SetHope(h *Hold, hope *wire.Hope) {
 	}
 }
 
-// hopefuls returns the room of each hold that may hope, by job.
-func (p *Planner) hopefuls(now int64) map[uint64][]Span {
-	held := map[uint64][]Span{}
-	for _, h := range p.holds.placed {
-		if h.mayHope(now) {
-			held[h.part.ID] = []Span{{h.part.ID, h.spans[0].From, h.spans[0].Until, slices.Clone(h.spans[0].Take)}}
-		}
-	}
-	return held
-}
-
 // keepHopeBeside is keepHope for a part that may have claimed undecided room, over what is lifted.
 func (p *pass) keepHopeBeside(pt *part, claimed []Span) {
 	if !pt.hold.hopes(p.now) {
@@ -94,26 +83,31 @@ func (p *pass) keepHope(pt *part, claimed []Span) {
 	if h == nil || !h.hopes(p.now) {
 		return
 	}
-	hope, held := h.Row.Hope, h.spans[0]
+	hope, own := h.Row.Hope, slices.Concat(h.spans, claimed)
 	p.planner.replanIn(time.Duration(hope.Until - p.now))
-	first := max(p.now, pt.NotBefore, hope.Start-pt.Lead())
-	last := min(held.From-int64(p.planner.policy.Horizon), p.lastStart(pt.family))
-	own := slices.Concat(h.spans, claimed)
-	if p.mayStartSoonAfter(pt, first, own) {
+	if p.mayStartSoonAfter(pt, p.hopedFrom(&pt.Entry, hope), own) {
 		h.doubtAt = 0
 	} else if p.planner.doubtHope(h, p.now) {
 		return
 	}
-	if first > last {
-		return
+	p.keep(p.reserveHope(&pt.Entry, hope, p.lastStart(pt.family), own))
+}
+
+func (s *sweep) hopedFrom(e *Entry, hope *wire.Hope) int64 {
+	return max(s.now, e.NotBefore, hope.Start-e.Lead())
+}
+
+// reserveHope returns what a hope that begins by last adds to a part's own spans, of which its hold's is the first.
+func (s *sweep) reserveHope(e *Entry, hope *wire.Hope, last int64, own []Span) []Span {
+	first, held := s.hopedFrom(e, hope), own[0]
+	if last = min(last, held.From-int64(s.horizon)); first > last {
+		return nil
 	}
-	second, more := p.reserveSecond(&pt.Entry, first, last, own...)
-	p.keep(more)
-	if second.Take != nil {
-		p.keep(p.reserveSlip(&pt.Entry, second, hope.Until, held))
-	} else {
-		p.keep(p.borrow(&pt.Entry, first, last, held))
+	second, more := s.reserveSecond(e, first, last, own...)
+	if second.Take == nil {
+		return s.borrow(e, first, last, held)
 	}
+	return append(more, s.reserveSlip(e, second, hope.Until, held)...)
 }
 
 // mayStartSoonAfter reports whether a part has room within a horizon of a time, or else for a move before its hope

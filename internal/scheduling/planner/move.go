@@ -1,15 +1,17 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 )
 
 // The policy for moving a hold earlier.
 const (
 	// A pass looks for holds to move this many times as deep as the front, and for moveWork. It goes
-	// deeper only for one that could start now, or is urgent.
+	// deeper only for one that could start now, or is urgent. Surveys find the rest.
 	moveDepth = 4
 	moveWork  = sliceWork / 16
 	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
@@ -20,6 +22,44 @@ const (
 
 // movable reports whether the hold's start may still come earlier.
 func (h *Hold) movable(now int64) bool { return now < h.movesUntil }
+
+// gainsEnough reports whether a held part should move to a span that begins at a time.
+func (e *Entry) gainsEnough(held Span, at, now int64) bool {
+	return held.From-max(now, e.StartFor(at, now)-int64(core.ArmAhead)) >= int64(core.MoveGain(time.Duration(held.From-now)))
+}
+
+// A mover is a hold that may come earlier, as a snapshot has it.
+type mover struct {
+	// room has its span, and then its spares.
+	room []Span
+	// hope is nil unless it may have one.
+	hope *wire.Hope
+}
+
+// movers returns, by job, the holds that may hope or have yet to nudge.
+func (p *Planner) movers(now int64) map[uint64]mover {
+	movers := map[uint64]mover{}
+	for _, h := range p.holds.placed {
+		if !h.mayHope(now) && (!h.movable(now) || h.part.state != watching) {
+			continue
+		}
+		m := mover{room: slices.Concat(h.spans[:1], h.spare)}
+		if m.room[0].Take = slices.Clone(m.room[0].Take); h.mayHope(now) {
+			m.hope = h.Row.Hope
+		}
+		movers[h.part.ID] = m
+	}
+	return movers
+}
+
+// nudgeToMove follows a survey that has found room for some holds.
+func (p *Planner) nudgeToMove(jobs []uint64) {
+	for _, job := range jobs {
+		if pt := p.parts.byJob[job]; pt != nil && pt.state == watching && pt.claimsRoom(int64(p.env.Now())) {
+			p.nudge(pt)
+		}
+	}
+}
 
 // claimsRoom reports whether a part has a hold that is looking for an earlier start.
 func (pt *part) claimsRoom(now int64) bool {
@@ -67,7 +107,7 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 // own is when its span begins at present.
 func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 	h, held := pt.hold, pt.hold.spans[0]
-	movable, wait := h.movable(p.now), time.Duration(held.From-p.now)
+	movable := h.movable(p.now)
 	// The hold's spare nodes would move with it, so they are not in its way either.
 	line := &p.line.Timeline
 	held.release(line)
@@ -85,7 +125,7 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 		pt.pin = more
-	case held.From-max(p.now, pt.StartFor(at, p.now)-int64(core.ArmAhead)) < int64(core.MoveGain(wait)):
+	case !pt.gainsEnough(held, at, p.now):
 		more = nil // No nudge follows, so nothing would end the claim.
 	case pt.state == watching:
 		p.planner.nudge(pt)

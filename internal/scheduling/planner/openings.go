@@ -10,14 +10,15 @@ import (
 // A survey plans a snapshot in the site's order, on any goroutine.
 type survey struct {
 	*Snapshot
-	// It plans depth entries, or as far as the last of the waiting parts and of the hopefuls, on a cluster of size nodes.
+	// It plans depth entries, or as far as the last of the waiting parts and of the movers, on a cluster of size nodes.
 	depth, waiting, size int
-	hopefuls             map[uint64][]Span
 
 	planned int
-	// found has the waiting parts in order of rank, and hoped the hopefuls.
+	// found has the waiting parts in order of rank, and hoped the held ones that may hope.
 	found, hoped []*wire.Openings
 	front        []uint64
+	// moves has the holds that have room to move.
+	moves []uint64
 	// takes are for sitePlace.
 	takes  map[uint64][]int32
 	lineUp *lineUp
@@ -34,7 +35,7 @@ func (s *survey) run() {
 		}
 		delete(byJob, w.ID)
 	}
-	for ; s.planned < s.depth && (len(s.found) < s.waiting || len(s.hoped) < len(s.hopefuls)) && s.next() != nil; s.planned++ {
+	for ; s.planned < s.depth && (len(s.found) < s.waiting || len(s.movers) > 0) && s.next() != nil; s.planned++ {
 		switch w := s.waiter(); {
 		case w.part == nil:
 			s.reserve(w)
@@ -73,11 +74,22 @@ func (s *survey) yieldingTo(w waiter) []Span {
 }
 
 func (s *survey) visitHeld(w waiter) {
-	if held := s.hopefuls[w.ID]; held != nil {
+	m, ok := s.movers[w.ID]
+	if !ok {
+		return
+	}
+	delete(s.movers, w.ID)
+	lifted, first, own := slices.Concat(s.yieldingTo(w), m.room), max(s.now, w.NotBefore), w.part.spanFrom(m.room[0])
+	if m.hope != nil {
 		o := &wire.Openings{Job: w.ID, Held: true}
-		s.without(slices.Concat(s.yieldingTo(w), held), func() { s.findOpenings(w.Entry, o) })
+		s.without(lifted, func() { s.findOpenings(w.Entry, o) })
 		s.hoped = append(s.hoped, o)
 	}
+	swap(&s.line.Timeline, lifted, nil)
+	if at, ok := s.line.Earliest(w.Needs, first, max(first, own), w.Length); ok && w.gainsEnough(m.room[0], at, s.now) {
+		s.moves = append(s.moves, w.ID)
+	}
+	swap(&s.line.Timeline, nil, lifted)
 }
 
 // findOpenings lists a part's possible starts. They count on absent nodes if it would.

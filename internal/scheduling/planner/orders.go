@@ -13,6 +13,7 @@ func (p *Planner) Watch(spec *wire.Part) {
 	pt := p.partFor(spec)
 	p.become(pt, watching)
 	p.recount(pt)
+	p.saveNew(pt)
 	p.Replan()
 }
 

@@ -148,13 +148,22 @@ func (p *Planner) passIfDue(now core.Time) {
 	}
 }
 
-func (p *Planner) beginPass(now core.Time, s scope) {
-	c := &p.pace
+// reviewHolds makes every change to the holds that a pass must see.
+func (p *Planner) reviewHolds(now core.Time) {
 	p.rouseHolds(now)
 	p.shiftForBookings(now)
 	p.coverShortfalls(now)
 	p.dropSparesOnBookings(now)
+	for _, before := range p.overstays.ended {
+		p.yieldToSlipped(before, int64(now))
+	}
+	p.overstays.ended = nil
 	p.yieldToPriority(now)
+}
+
+func (p *Planner) beginPass(now core.Time, s scope) {
+	c := &p.pace
+	p.reviewHolds(now)
 	pass, work, end := c.quick, 0, tooBold
 	var roomNow, started bool
 	for end == tooBold && work < sliceWork {
@@ -196,6 +205,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 	cost := time.Duration(work) * workTime
 	if s.focus == nil {
 		c.wholeCost += (cost - c.wholeCost) / 4
+		p.holds.unreached = pass.movable > 0 || pass.detached && len(p.holds.placed) > 0
 	}
 	if !s.quotes {
 		// In a large queue, cache misses make a pass take several times what it counts. A simulated one takes no time.

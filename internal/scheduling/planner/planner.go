@@ -21,8 +21,8 @@ import (
 type Host interface {
 	// Launch starts jobs, and returns those that must wait for a later pass.
 	Launch(starts []Start) (left []Start)
-	// Displace gives up a hold that is in the way of a higher admin priority.
-	Displace(h *Hold)
+	// Displace gives up a hold that is in the way of a higher entry.
+	Displace(h *Hold, reason string)
 	// SaveHold follows a change to the lots that a hold takes.
 	SaveHold(h *Hold)
 	// Nudge, Quote and Survey go to the parent.
@@ -68,9 +68,10 @@ type Planner struct {
 	// divisions counts the calls of Divide.
 	divisions int
 
-	parts    parts
-	holds    holds
-	absences absences
+	parts     parts
+	holds     holds
+	absences  absences
+	overstays overstays
 
 	pace     pace
 	trial    trial
@@ -87,7 +88,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		layers: newLayers(len(cluster.Classes), nil, nil),
 		parts: parts{
 			byJob: map[uint64]*part{}, alternatives: map[uint64][]*part{},
-			wave: &wave{}, ordered: map[uint64]sitePlace{},
+			unsaved: unsaved{fresh: map[uint64]bool{}}, wave: &wave{}, ordered: map[uint64]sitePlace{},
 			allowance: allowance{byOwner: map[*Member]int64{}}, remnants: map[uint64]remnant{},
 		},
 		absences: absences{row: &rows.ChildAbsences{}},

@@ -36,6 +36,7 @@ func (p *Planner) Ask(m *wire.Ask) {
 	if !m.Dry {
 		p.recount(pt)
 		p.singleOut(pt)
+		p.saveNew(pt)
 	}
 	p.ReplanSoon()
 }

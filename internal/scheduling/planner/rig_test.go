@@ -80,7 +80,7 @@ func (r *rig) Launch(starts []Start) []Start {
 	return nil
 }
 
-func (r *rig) Displace(h *Hold)                           { r.Retire(h) }
+func (r *rig) Displace(h *Hold, _ string)                 { r.Retire(h) }
 func (r *rig) SaveHold(*Hold)                             {}
 func (r *rig) Nudge(*wire.Nudge)                          {}
 func (r *rig) Quote(q *wire.Quote)                        { r.quotes = append(r.quotes, q) }

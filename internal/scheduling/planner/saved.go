@@ -11,7 +11,7 @@ import (
 
 // The parent names the waiting parts in each session, but a new leader may have none for a while. So the
 // first savedParts are saved with their joint starts, and stay so until they are twice as far down.
-// Of the rest, only the earliest joint start is saved.
+// A new one has no known rank, so as many again are saved until a survey has told of them. Of the rest, only the earliest joint start is saved.
 const savedParts = 512
 
 type unsaved struct {
@@ -20,15 +20,34 @@ type unsaved struct {
 	// lacking is set while a new leader has yet to be told of them. They rank behind so many saved parts.
 	lacking bool
 	behind  int
+	// fresh has the parts that are saved only for being new. overflowed numbers the first survey that has all those for which it had no room.
+	fresh      map[uint64]bool
+	overflowed uint64
 }
+
+// saveNew follows the parent's naming a waiting part.
+func (p *Planner) saveNew(pt *part) {
+	switch u := &p.parts.unsaved; {
+	case pt.saved || pt.survey != 0 || !pt.maySave():
+	case len(u.fresh) < savedParts:
+		u.fresh[pt.ID] = true
+		p.savePart(pt)
+	default:
+		u.overflowed = p.surveyor.begun + 1
+		p.saveUnsaved(earlierOf(u.from, pt.reservedFrom()))
+	}
+}
+
+func (pt *part) maySave() bool { return pt.hold == nil && !pt.spec.Booked && !pt.isAlternative() }
 
 // saveFront takes some of a survey's parts, which come after so many others. It returns when the first of
 // those that stay unsaved is reserved, or zero.
 func (p *Planner) saveFront(found []*wire.Openings, ahead int) (from int64) {
 	for i, o := range found {
 		pt := p.parts.byJob[o.Job]
+		delete(p.parts.unsaved.fresh, o.Job)
 		switch {
-		case pt == nil || pt.hold != nil || pt.spec.Booked || pt.isAlternative():
+		case pt == nil || !pt.maySave():
 			continue
 		case ahead+i >= 2*savedParts:
 			p.unsavePart(pt)
@@ -77,6 +96,7 @@ func (p *Planner) savePart(pt *part) {
 func (p *Planner) unsavePart(pt *part) {
 	if pt.saved {
 		pt.saved = false
+		delete(p.parts.unsaved.fresh, pt.ID)
 		p.host.DeletePart(pt.ID)
 	}
 }
@@ -84,7 +104,8 @@ func (p *Planner) unsavePart(pt *part) {
 // RestoreParts queues the parts that an earlier leader saved, and takes up what it last gave to Host.SaveUnsaved.
 // They stay as long as that leader would have kept them.
 func (p *Planner) RestoreParts(saved []*rows.ChildPart, unsavedFrom int64) {
-	p.parts.unsaved = unsaved{from: unsavedFrom, lacking: unsavedFrom != 0, behind: min(len(saved), savedParts)}
+	u := &p.parts.unsaved
+	u.from, u.lacking, u.behind = unsavedFrom, unsavedFrom != 0, min(len(saved), savedParts)
 	for _, row := range saved {
 		pt := p.partFor(row.Part)
 		pt.saved, pt.slipsUntil = true, row.SlipsUntil

@@ -13,8 +13,7 @@ type Snapshot struct {
 	sweep
 	// onWaiter reserves a waiting part.
 	onWaiter func(waiter) Span
-	// onHeld may be nil.
-	onHeld func(waiter)
+	movers   map[uint64]mover
 	// unlent has the absent nodes that no entry so far would start on by themselves.
 	unlent *plan.Pass
 }
@@ -31,7 +30,7 @@ type Slot struct {
 
 // Snapshot copies the queue and the plan as they are.
 func (p *Planner) Snapshot(now int64) *Snapshot {
-	s := &Snapshot{}
+	s := &Snapshot{movers: p.movers(now)}
 	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w) }
 	s.beginPlan(p, now)
 	s.unlent, s.places = p.newLoans(now).free, maps.Clone(s.places)
@@ -67,8 +66,8 @@ func (s *Snapshot) reserveNext(e *Entry) (reserved Span) {
 	case e.part == nil:
 		reserved = s.reserveFrom(w)
 	case s.item.Held:
-		if s.onHeld != nil {
-			s.onHeld(w)
+		if m := s.movers[e.ID]; m.hope.GetStart() != 0 {
+			s.reserveHope(e, m.hope, s.limit(), m.room[:1])
 		}
 	default:
 		reserved = s.onWaiter(w)

@@ -70,7 +70,7 @@ func (p *Planner) surveysSoon(pt *part) bool {
 }
 
 func (p *Planner) surveyIfDue(now core.Time) {
-	if !p.parts.linked || p.Waiting() == 0 && int64(now) >= p.holds.hopeUntil {
+	if !p.parts.linked || p.Waiting() == 0 && int64(now) >= p.holds.hopeUntil && !p.holds.unreached {
 		return
 	}
 	depths := surveyDepths[:]
@@ -103,7 +103,7 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	number, session := p.surveyor.begun, p.parts.session
 	s := &survey{
 		Snapshot: p.Snapshot(int64(now)), takes: map[uint64][]int32{},
-		depth: depth, waiting: p.Waiting(), size: max(1, p.cluster.Size()), hopefuls: p.hopefuls(int64(now)),
+		depth: depth, waiting: p.Waiting(), size: max(1, p.cluster.Size()),
 	}
 	s.liftUndecided(p)
 	heard, whole := p.parts.heard, depth >= p.Tree.Len()
@@ -129,7 +129,7 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 		}
 		p.report(number, found[:count], m)
 		found, sent, s.front = found[count:], sent+count, nil
-		if len(found) == 0 && whole {
+		if len(found) == 0 && whole && number >= p.parts.unsaved.overflowed {
 			p.saveUnsaved(unsavedFrom)
 		} else {
 			p.saveUnsaved(earlierOf(p.parts.unsaved.from, unsavedFrom))
@@ -139,7 +139,10 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 	p.env.Background(func() {
 		s.run()
 		found = slices.Concat(s.found, s.hoped)
-	}, send)
+	}, func() {
+		p.nudgeToMove(s.moves)
+		send()
+	})
 }
 
 // report sends some of a survey's openings in m, but for parts of which a later survey has already told, or whose last nodes linger.

@@ -29,7 +29,8 @@ type sweep struct {
 	// obstacles may be nil if none gives way to any entry, and none is below floor.
 	obstacles []obstacle
 	floor     int64
-	// lots and capacity are the planner's.
+	// horizon, lots and capacity are the planner's.
+	horizon  time.Duration
 	lots     plan.Lots
 	capacity []int32
 	// slips is set once room has been kept for a start that may slip.
@@ -40,7 +41,7 @@ type sweep struct {
 
 // beginPlan begins a plan of all that waits.
 func (s *sweep) beginPlan(p *Planner, now int64) {
-	s.now, s.cutoffs, s.risks = now, s.cutoffs[:0], s.risks[:0]
+	s.now, s.horizon, s.cutoffs, s.risks = now, p.policy.Horizon, s.cutoffs[:0], s.risks[:0]
 	s.line.Borrow(p.padded, now)
 	s.walk.Reset(p.Tree)
 	s.loans, s.slips, s.places = p.newLoans(now), false, p.parts.ordered
