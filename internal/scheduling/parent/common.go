@@ -52,9 +52,9 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 }
 
 // recordAim adds a part's first joint start to its link's chain.
-func (p *Parent) recordAim(pt *part, start core.Time) {
+func (p *Parent) recordAim(pt *part) {
 	l := pt.link
-	aim := &sentHold{start: start, length: l.holdLength(time.Duration(pt.wire.Limit)), aimed: pt.nodes(), firmness: pt.wire.Priority, withheld: true}
+	aim := &sentHold{start: pt.aim.start, length: l.holdLength(time.Duration(pt.wire.Limit)), aimed: pt.nodes(), firmness: pt.wire.Priority, withheld: true}
 	l.lastHold.next, l.lastHold = aim, aim
 	p.env.WhenSaved(func() {
 		aim.withheld = false

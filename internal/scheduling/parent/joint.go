@@ -87,7 +87,13 @@ func (p *Parent) aimByQuotes(w *workflow, bids []bid) {
 			}
 		}
 	}
+	unaimed := slices.DeleteFunc(slices.Clone(w.parts), func(pt *part) bool { return pt.aim.start != 0 })
 	p.aim(w)
+	for _, pt := range unaimed {
+		if pt.aim.start != 0 && pt.aim.start != core.Never {
+			p.recordAim(pt)
+		}
+	}
 }
 
 // aim tells the children of a change to w's joint start.
@@ -105,9 +111,6 @@ func (p *Parent) aim(w *workflow) {
 	}
 	for _, pt := range w.parts {
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, p.env.Now()) {
-			if pt.aim.start == 0 && w.round != nil {
-				p.recordAim(pt, start)
-			}
 			pt.aim = a
 			pt.link.aims.unsent = append(pt.link.aims.unsent, &wire.Aim{
 				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),

@@ -222,8 +222,14 @@ func (p *Planner) become(pt *part, state partState) {
 	case offered:
 		p.becomeAfter(pt, keepFor, awaitingPartners)
 	case deferred:
-		p.becomeAfter(pt, keepFor, watching)
+		p.becomeAfter(pt, keepFor-stagger(pt.ID, p.env.Now()), watching)
 	}
+}
+
+// stagger returns up to a quarter of keepFor. Two workflows that were each put off by the other's quoted start must not ask together again.
+func stagger(job uint64, now core.Time) time.Duration {
+	const golden = 0x9e3779b97f4a7c15
+	return keepFor / 4 / 256 * time.Duration((job^uint64(now))*golden>>56)
 }
 
 func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {

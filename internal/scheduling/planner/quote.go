@@ -51,7 +51,7 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 		case pt.state != asked:
 		case pt.hold != nil:
 			asking = true
-		case p.inFront(pt), p.findsFirstStart(pt):
+		case p.inFront(pt), p.needsWholePlan(pt):
 			return true, true
 		case mayStart:
 			// One open ask keeps the pass going, so the others can wait.
@@ -67,10 +67,11 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 	return asking, false
 }
 
-// findsFirstStart reports whether the pass should go on to a part that has no joint start, though its turn has not come.
-// The parent makes the first one from the quotes, and only behind a long queue will a rough estimate do for that.
-func (p *pass) findsFirstStart(pt *part) bool {
-	return pt.From == 0 && pt.isCoupled() && len(p.trail) < frontDepth && len(p.cutoffs) == 0 && p.planner.surveysSoon(pt)
+// needsWholePlan reports whether the pass should go on to a part that is past the front, and cut nothing on the way. A first joint start
+// is made from the quotes, so they should be exact. And a cutoff may rest on holds that would give way to the part.
+func (p *pass) needsWholePlan(pt *part) bool {
+	first := pt.From == 0 && pt.isCoupled() && p.planner.surveysSoon(pt)
+	return (first || p.outranks(pt.clout())) && len(p.trail) < frontDepth && len(p.cutoffs) == 0
 }
 
 // askedUpTo returns the last start that the answer to an ask must cover.
