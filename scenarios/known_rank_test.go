@@ -7,7 +7,6 @@ import (
 	"tutti/internal/lab/trace"
 )
 
-
 // The workflow's two pieces on a end one after the other.
 func TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds(t *testing.T) {
 	s := machines(t)

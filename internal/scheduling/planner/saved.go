@@ -45,15 +45,15 @@ func (pt *part) maySave() bool { return pt.hold == nil && !pt.spec.Booked && !pt
 func (p *Planner) saveFront(found []*wire.Openings, ahead int) (from int64) {
 	for i, o := range found {
 		pt := p.parts.byJob[o.Job]
-		delete(p.parts.unsaved.fresh, o.Job)
 		switch {
 		case pt == nil || !pt.maySave():
 			continue
-		case ahead+i >= 2*savedParts:
+		case ahead+i >= 2*savedParts, ahead+i >= savedParts && p.parts.unsaved.fresh[pt.ID]:
 			p.unsavePart(pt)
 		case ahead+i < savedParts && !pt.saved:
 			p.savePart(pt)
 		}
+		delete(p.parts.unsaved.fresh, pt.ID)
 		if !pt.saved {
 			from = earlierOf(from, pt.reservedFrom())
 		}

@@ -62,14 +62,25 @@ func (p *pass) keepUndecided(spans ...Span) {
 		if v.room == nil {
 			v.room, v.byJob = plan.NewTimeline(make([]int32, len(p.capacity))), map[uint64][]Span{}
 		}
-		for i, n := range s.Take {
-			if lot := int32(i); n > 0 {
-				room := min(p.line.Lowest(lot, s.From, s.Until), p.leftBeside(lot, s.From, s.Until, n))
-				v.margins = append(v.margins, margin{lot, s.From, room - n})
+		for lot, n := range s.Take {
+			if n > 0 {
+				p.noteMargins(int32(lot), s)
 			}
 		}
 		v.byJob[s.Job] = append(v.byJob[s.Job], s)
 		s.reserve(v.room)
+	}
+}
+
+// noteMargins lets starts take no more of a lot than leaves a span its nodes at its rank. They count the other undecided room too.
+func (p *pass) noteMargins(lot int32, s Span) {
+	least, nodes := int32(math.MaxInt32), s.Take[lot]
+	for from := s.From; from < s.Until && least > nodes; p.work += lookWork {
+		until := min(s.Until, p.line.StepEnd(lot, from))
+		if room := min(p.line.Lowest(lot, from, until), p.leftBeside(lot, from, until, nodes)); room < least {
+			least, p.vetoes.margins = room, append(p.vetoes.margins, margin{lot, from, room - nodes})
+		}
+		from = until
 	}
 }
 
