@@ -11,8 +11,8 @@ var (
 	notServed = newRule(keeping, "a revoked credential is never served")
 	backedUp  = newRule(keeping, "a restore has each job that was acknowledged before the backup, and none from after it")
 	asItWas   = newRule(keeping, "a job that had finished is as it was, and does not run again")
-	runsAgain = newRule(keeping, "a job that had not finished runs again, or fails if it was running with no_requeue")
-	heldAgain = newRule(keeping, "a job that was held waits for its release")
+	runsAgain = newRule(keeping, "a job that had not finished runs again once it is released")
+	heldAgain = newRule(keeping, "a job that was held, or was running with no_requeue, waits for its release")
 	freshIDs  = newRule(keeping, "ids after a restore are above all that were given out")
 )
 
@@ -87,20 +87,13 @@ func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 		t.check(asItWas, same && len(s.scripts) == 0, "%v was %s, and is %s after %d more scripts", j, j.end.State, s.end.State, len(s.scripts))
 		return
 	}
-	if (j.Held || j.Tasks == 0 && j.granted(record.Hold) < backup.from) && j.firstSent(record.Release) > backup.to {
+	running, decided := j.stage(backup)
+	if (j.Held || j.Tasks == 0 && j.granted(record.Hold) < backup.from) && j.firstSent(record.Release) > backup.to || j.NoRequeue && running {
 		released := cmp.Or(s.asked[record.Release], never)
 		t.check(heldAgain, !slices.ContainsFunc(s.scripts, func(script record.Note) bool { return script.Start < released }), "%v ran", j)
 	}
-	var agrees bool
-	switch started, running, decided := j.stage(backup); {
-	case decided || s.asked[record.Cancel] != 0 || j.After != "" && s.end.State == record.Cancelled:
-		agrees = true
-	case j.NoRequeue && (running || started && len(s.scripts) == 0):
-		agrees = s.end.State == record.Failed && len(s.scripts) == 0
-	default:
-		agrees = s.end.Ended > backup.to && s.end.State != record.Cancelled &&
-			(len(s.scripts) >= j.scripted() || len(s.scripts) > 0 && s.end.State == record.Failed)
-	}
+	agrees := decided || s.asked[record.Cancel] != 0 || j.After != "" && s.end.State == record.Cancelled ||
+		s.end.Ended > backup.to && s.end.State != record.Cancelled && (len(s.scripts) >= j.scripted() || len(s.scripts) > 0 && s.end.State == record.Failed)
 	t.check(runsAgain, agrees && record.Finished(s.end.State), "%v is %s after %d more scripts: %s", j, s.end.State, len(s.scripts), s.end.Reason)
 }
 
@@ -113,9 +106,8 @@ func (j *job) stoppingAt(at float64) bool {
 	return j.end.State == record.Cancelled && at < j.late.passed(dead)+window
 }
 
-// stage says whether a job may have been started by the end of a backup, surely ran all through it, and may have had its end decided.
-func (j *job) stage(backup span) (started, running, decided bool) {
-	started = j.end.Attempts > len(j.attempts) || len(j.attempts) > 0 && j.orderedBy(j.attempts[0], backup.to)
+// stage says whether a job surely ran all through a backup, and whether it may have had its end decided.
+func (j *job) stage(backup span) (running, decided bool) {
 	decided = j.end.Ended < backup.to+slack || j.firstSent(record.Cancel) < backup.to
 	if len(j.attempts) > 0 {
 		last := j.attempts[len(j.attempts)-1]
@@ -125,5 +117,5 @@ func (j *job) stage(backup span) (started, running, decided bool) {
 				return script.Last < backup.to+blur && (script.Exit == nil || *script.Exit != 0) || script.Term != 0 && script.Term < backup.to+blur
 			})
 	}
-	return started, running, decided
+	return running, decided
 }

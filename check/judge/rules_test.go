@@ -309,7 +309,7 @@ var forgeries = []struct {
 	{runsAgain, func(f *forge) { f.restore().erase(next, 0) }},
 	{runsAgain, func(f *forge) { f.restore().erase(flow, 1) }},
 	{runsAgain, func(f *forge) { f.restore().end(task0).State = record.Pending }},
-	{runsAgain, func(f *forge) { f.restore(); f.ask("next").NoRequeue = true }},
+	{heldAgain, func(f *forge) { f.restore(); f.ask("next").NoRequeue = true }},
 	{runsAgain, func(f *forge) {
 		after := f.restore()
 		after.erase(flow, 0)
