@@ -44,7 +44,7 @@ func (t *trial) judgeAppointments(j *job) {
 		if j.Fixed {
 			t.check(pinned, !moved || sameT(next.T, promise.T) || excused, "%v moved from %.2f to %.2f", j, promise.T, next.T)
 		}
-		if moved {
+		if moved || j.wentBack(promise, events[i+1:]) {
 			continue
 		}
 		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.whole(a) })
@@ -53,6 +53,13 @@ func (t *trial) judgeAppointments(j *job) {
 		}
 		t.check(kept, met || excused, "%v was promised T=%.2f at %.2f, and then at %.2f: %s", j, promise.T, promise.At, next.At, next.Text)
 	}
+}
+
+// wentBack reports whether a promise was given up in an outage, and made again as soon as that was over.
+// A move does so when it meets one. The new promise then stands for the old.
+func (j *job) wentBack(promise record.Event, later []record.Event) bool {
+	i := slices.IndexFunc(later, func(event record.Event) bool { return event.T != 0 })
+	return i > 0 && sameT(later[i].T, promise.T) && j.cut.touch(later[0].At-window, later[0].At) && later[i].At <= j.cut.passed(later[0].At)+window
 }
 
 // withoutChanges gives a job's history, less each change of alternative that is at once followed by its T.
