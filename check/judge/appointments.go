@@ -39,7 +39,7 @@ func (t *trial) judgeAppointments(j *job) {
 			until = min(until, next.At)
 		}
 		taken := t.nodesTaken(j, next)
-		excused := taken || t.excused(j, promise, until)
+		excused := taken || t.excused(j, promise, until) || t.endedBefore(j, promise, events[i+1:])
 		moved := next.T != 0 && next.T <= promise.T
 		if j.Fixed {
 			t.check(pinned, !moved || sameT(next.T, promise.T) || excused, "%v moved from %.2f to %.2f", j, promise.T, next.T)
@@ -60,6 +60,18 @@ func (t *trial) judgeAppointments(j *job) {
 func (j *job) wentBack(promise record.Event, later []record.Event) bool {
 	i := slices.IndexFunc(later, func(event record.Event) bool { return event.T != 0 })
 	return i > 0 && sameT(later[i].T, promise.T) && j.cut.touch(later[0].At-window, later[0].At) && later[i].At <= j.cut.passed(later[0].At)+window
+}
+
+// endedBefore reports whether a promise was made while the last attempt's machine was silent, and word from there then ended the job.
+func (t *trial) endedBefore(j *job, promise record.Event, later []record.Event) bool {
+	if len(j.attempts) == 0 || len(later) == 0 || later[0].At > promise.T+window || !record.Finished(j.end.State) ||
+		slices.ContainsFunc(later, func(event record.Event) bool { return event.T != 0 }) {
+		return false
+	}
+	last := j.attempts[len(j.attempts)-1]
+	return last.launch < promise.At && slices.ContainsFunc(t.agentsIn(j, last), func(agent string) bool {
+		return t.during(out, agent).touch(promise.At, promise.At) && !t.during(surelySilent, agent).cover(promise.At, later[0].At+slack)
+	})
 }
 
 // withoutChanges gives a job's history, less each change of alternative that is at once followed by its T.

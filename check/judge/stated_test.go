@@ -40,3 +40,17 @@ func TestAMoveThatMeetsAnOutageMayGoBackToItsOldT(t *testing.T) {
 		"that T is not kept": func(f *forge) { f.erase(flow, 0) },
 	})
 }
+
+func TestAPromiseLapsesIfTheAttemptBeforeTurnsOutToHaveEnded(t *testing.T) {
+	onlyIf(t, kept, func(f *forge) {
+		f.fault(record.Pause, 116, 240, "a-agent-1")
+		f.end(flow).History = []record.Event{{At: 91, T: 110}, {At: 110}, {At: 232}, {At: 233, T: 260}, {At: 240.5}}
+	}, map[string]func(*forge){
+		"no silence":          noFault,
+		"another's silence":   anotherMachine,
+		"it was heard before": func(f *forge) { f.Faults[0].To = 220 },
+		"it is heard later":   func(f *forge) { f.Faults[0].To = 250 },
+		"it waits on":         func(f *forge) { f.end(flow).State = record.Waiting },
+		"a later promise":     func(f *forge) { f.end(flow).History[4].T = 270 },
+	})
+}
