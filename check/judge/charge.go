@@ -54,16 +54,17 @@ func (t *trial) judgeCharge(j *job) {
 func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 	used := map[string]float64{}
 	for _, note := range a.notes() {
-		life := span{note.Start, note.Last}
+		life, lead := span{note.Start, note.Last}, note
 		if j.Hetjob && j.completed(a) {
+			lead = a.scripts[0]
 			// A failing agent's nodes may have started later than the script.
-			if life.to = a.scripts[0].Last; !t.during(out, t.agentOf(note)).touch(a.launch, a.launch+doubt) {
-				life.from = a.scripts[0].Start
+			if life.to = lead.Last; !t.during(out, t.agentOf(note)).touch(a.launch, a.launch+doubt) {
+				life.from = lead.Start
 			}
 		}
 		for _, node := range note.Nodes {
 			if note.Piece == piece {
-				used[node] = max(used[node], t.chargedUntil(j, a, note, node, life)-life.from-note.Stood-leeway)
+				used[node] = max(used[node], t.chargedUntil(j, a, lead, node, life)-life.from-note.Stood-leeway)
 			}
 		}
 	}

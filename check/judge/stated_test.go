@@ -54,3 +54,18 @@ func TestAPromiseLapsesIfTheAttemptBeforeTurnsOutToHaveEnded(t *testing.T) {
 		"a later promise":     func(f *forge) { f.end(flow).History[4].T = 270 },
 	})
 }
+
+// The hetjob's script is frozen at 115, and it is cancelled at 120. The script exits with 0 as it wakes at 125.
+func TestAHetjobsOtherNodeCountsOnlyUntilItIsStoppedBesideAFrozenScript(t *testing.T) {
+	onlyIf(t, notUnder, func(f *forge) {
+		f.fault(record.Freeze, 115, 125, "a-agent-1")
+		f.ask("flow").Hetjob, f.ask("flow").Pieces[1].Act = true, nil
+		f.Notes[2].Last, f.Notes[2].Stood, f.Notes[3].Task = 125, 10, true
+		f.end(flow).State, f.end(flow).NodeSeconds = record.Cancelled, 15
+		f.call(record.Cancel, 120, "flow")
+	}, map[string]func(*forge){
+		"another's silence":    anotherMachine,
+		"no cancel":            func(f *forge) { f.Calls = f.Calls[:len(f.Calls)-1] },
+		"less than until then": func(f *forge) { f.end(flow).NodeSeconds = 13 },
+	})
+}
