@@ -78,9 +78,10 @@ func (t *trial) surelyUsed(j *job, a *attempt, piece int) (sum float64) {
 // It then counts up to its last word. A script's other nodes may be freed while its own machine is silent.
 func (t *trial) chargedUntil(j *job, a *attempt, note *record.Note, node string, life span) float64 {
 	cluster, agent, _ := t.Locate(node)
-	// An attempt that was run again, or failed in its stead, may have ended unheard. An agent tells of it once its own tasks are dead too.
+	// An attempt that was run again, failed in its stead or was cancelled may have ended unheard.
+	// An agent tells of it once its own tasks are dead too.
 	told := life.to + blur
-	if a != j.attempts[len(j.attempts)-1] || j.NoRequeue && j.end.State == record.Failed {
+	if a != j.attempts[len(j.attempts)-1] || j.NoRequeue && j.end.State == record.Failed || j.end.State == record.Cancelled {
 		empty := max(life.to, t.lastTaskOn(a, agent))
 		told = t.during(out, cluster).deadline(empty, 1+t.lateness(cluster, empty))
 	}

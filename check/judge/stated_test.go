@@ -69,3 +69,17 @@ func TestAHetjobsOtherNodeCountsOnlyUntilItIsStoppedBesideAFrozenScript(t *testi
 		"less than until then": func(f *forge) { f.end(flow).NodeSeconds = 13 },
 	})
 }
+
+// The job is cancelled at 101 and ends at 102, with no scheduler up. Its agent loses its disk before there is one.
+func TestACancelledRunCountsUntilItsLastWordIfItsEndIsForgotten(t *testing.T) {
+	onlyIf(t, notUnder, func(f *forge) {
+		f.fault(record.Wipe, 105, 106, "a-agent-1")
+		f.fault(record.Kill, 101.5, 108, record.Replicas("a")...)
+		f.end(plain).State, f.end(plain).NodeSeconds = record.Cancelled, 1
+	}, map[string]func(*forge){
+		"another's disk":    anotherMachine,
+		"the disk is kept":  func(f *forge) { f.Faults[0].Kind = record.Kill },
+		"it could be told":  func(f *forge) { f.Faults[1].From = 104 },
+		"its end was heard": func(f *forge) { f.end(plain).State = record.Completed },
+	})
+}
