@@ -81,9 +81,9 @@ func (t *trial) judgeRestore(after *record.Record) {
 func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 	if j.seenFinished < backup.from {
 		// A cancelled job gets its exit code and its last attempt's charge only once it has been stopped.
-		stopping := j.stoppingAt(backup.from)
+		stopping := t.stoppingAt(j, backup.from)
 		same := s.end.State == j.end.State && sameT(s.end.Ended, j.end.Ended) && (s.end.Exit == j.end.Exit || stopping && s.end.Exit == 0) &&
-			(s.end.NodeSeconds == j.end.NodeSeconds || stopping && s.end.NodeSeconds < j.end.NodeSeconds)
+			(s.end.NodeSeconds == j.end.NodeSeconds || stopping && s.end.NodeSeconds < j.end.NodeSeconds+t.unheardIdle(j, backup))
 		t.check(asItWas, same && len(s.scripts) == 0, "%v was %s, and is %s after %d more scripts", j, j.end.State, s.end.State, len(s.scripts))
 		return
 	}
@@ -98,12 +98,24 @@ func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 }
 
 // stoppingAt reports whether a job was cancelled, and its scheduler may not yet have heard that its processes were dead.
-func (j *job) stoppingAt(at float64) bool {
-	dead := j.end.Ended
+func (t *trial) stoppingAt(j *job, at float64) bool {
+	dead, late := j.end.Ended, j.late
 	for _, a := range j.attempts {
-		dead = max(dead, a.to)
+		dead, late = max(dead, a.to), union(late, t.during(out, t.agentsIn(j, a)...))
 	}
-	return j.end.State == record.Cancelled && at < j.late.passed(dead)+window
+	return j.end.State == record.Cancelled && at < late.passed(dead)+window
+}
+
+// unheardIdle is the node-seconds up to a backup since the ends of scripts whose agents had been away from then on.
+func (t *trial) unheardIdle(j *job, backup span) (seconds float64) {
+	for _, a := range j.attempts {
+		for _, script := range a.scripts {
+			if script.Last < backup.to && union(j.cut, t.during(out, t.agentOf(script))).cover(script.Last+window, backup.from) {
+				seconds += float64(len(script.Nodes)) * (backup.to - script.Last + leeway)
+			}
+		}
+	}
+	return seconds
 }
 
 // stage says whether a job surely ran all through a backup, and whether it may have had its end decided.

@@ -83,3 +83,19 @@ func TestACancelledRunCountsUntilItsLastWordIfItsEndIsForgotten(t *testing.T) {
 		"its end was heard": func(f *forge) { f.end(plain).State = record.Completed },
 	})
 }
+
+// The job ends at 102 behind a cut, and is cancelled at 110. The backup at 140 lacks its end.
+func TestACancelledJobIsStillBeingStoppedWhileItsAgentIsAway(t *testing.T) {
+	restored := func(f *forge) *record.Seen { return (&forge{*f.Restored}).end(plain) }
+	onlyIf(t, asItWas, func(f *forge) {
+		f.fault(record.Pause, 101, 141, "a-agent-1")
+		f.end(plain).State, f.end(plain).Ended = record.Cancelled, 110
+		f.restore().end(plain).NodeSeconds = 10
+		backup := &f.Calls[len(f.Calls)-1]
+		backup.Sent, backup.Back = 140, 140.01
+	}, map[string]func(*forge){
+		"another's silence":        anotherMachine,
+		"it was back":              func(f *forge) { f.Faults[0].To = 130 },
+		"a charge past the backup": func(f *forge) { restored(f).NodeSeconds = 42 },
+	})
+}
