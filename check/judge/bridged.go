@@ -16,6 +16,8 @@ const (
 	reaped = 20
 	// slurmNotices is the longest that Slurm, as the check sets it up, takes to give up on a node.
 	slurmNotices = 100
+	// stepRetry is how long Slurm's step daemon waits before it tells the controller again of a step's end.
+	stepRetry = 60
 )
 
 // slurmFailing gives the times at which a job's Slurm had no controller, or had a dead slurmd that it may have counted on.
@@ -34,7 +36,20 @@ func (t *trial) slurmFailing(j *job) spans {
 // lostBySlurm reports whether a promise stood while Slurm failed, or while the bridge was away for long enough to be reaped.
 func (t *trial) lostBySlurm(j *job, promise record.Event, lostAt float64) bool {
 	return t.slurmFailing(j).touch(promise.At, lostAt+window) ||
-		slices.Contains(j.Clusters(), record.Bridged) && t.during(apart, record.Bridged).longer(reaped).touch(promise.At, lostAt)
+		slices.Contains(j.Clusters(), record.Bridged) && (t.during(apart, record.Bridged).longer(reaped).touch(promise.At, lostAt) || t.completing(lostAt))
+}
+
+// completing reports whether Slurm may have been keeping a node at some time for a step that had ended while its controller was away.
+func (t *trial) completing(at float64) bool {
+	outages := t.during(unruled, record.Bridged)
+	untold := func(task *record.Note) bool {
+		return groupOf(t.agentOf(task)) == record.Bridged && task.Last <= at && slices.ContainsFunc(outages, func(s span) bool {
+			return s.from <= task.Last+slack && task.Last <= s.to && at <= s.to+stepRetry
+		})
+	}
+	return slices.ContainsFunc(t.jobs, func(j *job) bool {
+		return slices.ContainsFunc(j.attempts, func(a *attempt) bool { return slices.ContainsFunc(a.tasks, untold) })
+	})
 }
 
 // judgeInspections allows what the page on Slurm clusters does: a release needs the controller, and a running piece keeps its nodes.

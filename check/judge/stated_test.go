@@ -99,3 +99,18 @@ func TestACancelledJobIsStillBeingStoppedWhileItsAgentIsAway(t *testing.T) {
 		"a charge past the backup": func(f *forge) { restored(f).NodeSeconds = 42 },
 	})
 }
+
+// A task ends at 72 while the controller is away. Its node is still completing at T = 110.
+func TestAStepThatEndsWithoutTheControllerMayCostAStartForAMinute(t *testing.T) {
+	onlyIf(t, kept, func(f *forge) {
+		f.missStart()
+		f.Mixed, f.ask("flow").Pieces[1].Cluster = true, record.Bridged
+		f.fault(record.Kill, 70, 75, record.Controller)
+		f.task(record.NodesOf(record.Bridged)[0], 72)
+	}, map[string]func(*forge){
+		"the controller was up": noFault,
+		"it ended before":       func(f *forge) { f.Notes[len(f.Notes)-1].Last = 65 },
+		"another cluster's":     func(f *forge) { f.Notes[len(f.Notes)-1].Nodes = []string{"a01"} },
+		"over a minute before":  func(f *forge) { f.Faults[0].From, f.Faults[0].To, f.Notes[len(f.Notes)-1].Last = 35, 40, 37 },
+	})
+}
