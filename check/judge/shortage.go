@@ -79,3 +79,28 @@ func (t *trial) lastScriptOn(node string, by float64) (owner *job, last *record.
 	}
 	return owner, last
 }
+
+// waitedForRoom reports whether a workflow was promised a start within 30 s of the beginning of a wait,
+// and its clusters at no time in it left enough nodes idle for 30 s.
+func (t *trial) waitedForRoom(j *job, wait span) bool {
+	for from := wait.from; from+cleanup <= wait.to; from++ {
+		if !slices.ContainsFunc(j.Pieces, func(piece record.Piece) bool { return t.idleNodes(piece.Cluster, from, from+cleanup) < piece.Nodes }) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(j.end.History, func(event record.Event) bool {
+		return event.T != 0 && wait.from-slack <= event.At && event.At <= j.cut.deadline(wait.from, cleanup)
+	})
+}
+
+// idleNodes counts a cluster's nodes that no script had between two times, and that no silence kept out of use.
+func (t *trial) idleNodes(cluster string, from, to float64) (count int) {
+	for _, node := range record.NodesOf(cluster) {
+		_, agent, _ := t.Locate(node)
+		_, script := t.lastScriptOn(node, to)
+		if !t.during(out, agent).touch(from, to) && (script == nil || script.Last < from && !t.during(out, t.agentOf(script)).touch(from, to)) {
+			count++
+		}
+	}
+	return count
+}

@@ -168,6 +168,9 @@ func (t *trial) judgeRerun(j *job, later []*attempt, agent string, silence span)
 	if len(later) > 0 {
 		again = later[0].from
 	}
+	if declared < due && due < again && t.waitedForRoom(j, span{declared, again}) {
+		due = min(silence.from+fence, j.attempts[len(j.attempts)-len(later)-1].launch+j.Limit)
+	}
 	t.check(runsSoon, again != 0 && again <= due, "%v lost %s at %.2f, and next ran or ended at %.2f", j, agent, silence.from, again)
 }
 

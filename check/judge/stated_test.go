@@ -114,3 +114,21 @@ func TestAStepThatEndsWithoutTheControllerMayCostAStartForAMinute(t *testing.T) 
 		"over a minute before":  func(f *forge) { f.Faults[0].From, f.Faults[0].To, f.Notes[len(f.Notes)-1].Last = 35, 40, 37 },
 	})
 }
+
+// The workflow's machine dies at 111, and is declared dead at 130. It runs again at 170.
+func TestAJobWhoseMachineIsDeclaredDeadWaitsOnlyForRoom(t *testing.T) {
+	onlyIf(t, runsSoon, func(f *forge) {
+		f.loseMachine(record.Die, record.Forever, 131, 170)
+		f.call(record.Declare, 130, "dead").Nodes = []string{"a02"}
+		f.end(flow).History = []record.Event{{At: 91, T: 110}, {At: 110}, {At: 131}, {At: 132, T: 170}, {At: 170}}
+		f.note(next).Nodes, f.note(next).Last = record.NodesOf("a")[6:], 900
+	}, map[string]func(*forge){
+		"a node is idle":      func(f *forge) { f.note(next).Nodes = record.NodesOf("a")[7:] },
+		"the nodes come free": func(f *forge) { f.note(next).Last = 135 },
+		"a late promise":      func(f *forge) { f.end(flow).History[3].At = 165 },
+		"it waits for the fence": func(f *forge) {
+			f.Notes = f.Notes[:len(f.Notes)-2]
+			f.run(flow, 2, 850, "a20", "b01")
+		},
+	})
+}
