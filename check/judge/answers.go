@@ -167,7 +167,7 @@ func (t *trial) doubts(j *job) spans {
 	return union(j.cut, t.during(shaken, j.Clusters()...), t.during(out, agents...), t.during(lost, agents...))
 }
 
-// mayWait allows a job to wait beside an attempt that has been given up.
+// mayWait allows a job to wait beside an attempt that has been given up, or stands frozen past its lease.
 func (t *trial) mayWait(j *job, call *record.Call) bool {
 	for _, a := range j.attempts {
 		for _, script := range a.scripts {
@@ -175,7 +175,8 @@ func (t *trial) mayWait(j *job, call *record.Call) bool {
 			if j.Workflow() {
 				since = a.launch + doubt + slack
 			}
-			if since < call.Sent && call.Back < script.Last-blur && call.Back < a.givenUp() {
+			if since < call.Sent && call.Back < script.Last-blur && call.Back < a.givenUp() &&
+				(!t.standsToItsEnd(script, call.Sent) || !t.leaseOver(j, script, call.Back)) {
 				return false
 			}
 		}

@@ -180,3 +180,13 @@ func (t *trial) ranAfter(a *attempt, at float64) bool {
 		return note.Last > at+blur && note.Last > t.during(frozen, t.agentOf(note)).deadline(at, 0)-recovery+waking
 	})
 }
+
+// standsToItsEnd reports whether a process was frozen with its machine at some time, and died as that woke.
+func (t *trial) standsToItsEnd(note *record.Note, at float64) bool {
+	return t.during(frozen, t.agentOf(note)).cover(at, note.Last+recovery-waking)
+}
+
+// leaseOver reports whether a young workflow's machine has been out of reach for long enough, by some time, to run its lease out.
+func (t *trial) leaseOver(j *job, note *record.Note, at float64) bool {
+	return j.Workflow() && union(j.cut, t.during(out, t.agentOf(note))).cover(min(at-shortLease, note.Launch+longLived), at)
+}

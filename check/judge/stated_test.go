@@ -132,3 +132,38 @@ func TestAJobWhoseMachineIsDeclaredDeadWaitsOnlyForRoom(t *testing.T) {
 		},
 	})
 }
+
+// freezeScript has a job's first script stand still from half a second after its start until 200, and die as it wakes.
+func (f *forge) freezeScript(id uint64) {
+	f.fault(record.Freeze, f.note(id).Start+0.5, 200, "a-agent-1")
+	f.note(id).Last = 200.1
+}
+
+func TestAWorkflowMayBeQueuedBesideAScriptThatIsFrozenPastItsLease(t *testing.T) {
+	onlyIf(t, reallyQueued, func(f *forge) {
+		f.freezeScript(flow)
+		f.see(140, flow, record.Waiting)
+	}, map[string]func(*forge){
+		"the script runs on":     func(f *forge) { f.Faults[0].Kind = record.Pause },
+		"it outlives the waking": func(f *forge) { f.note(flow).Last = 202 },
+		"within the lease":       func(f *forge) { f.see(125, flow, record.Waiting) },
+		"a job with no lease":    func(f *forge) { f.freezeScript(plain); f.see(190, plain, record.Pending) },
+	})
+}
+
+func TestAWindowNeedNotNameAScriptThatIsFrozenElsewherePastItsLimit(t *testing.T) {
+	book := func(f *forge, node string, at float64) {
+		f.upkeep(record.Book, at, at+1)
+		f.Calls[len(f.Calls)-1].Nodes = []string{node}
+	}
+	onlyIf(t, reported, func(f *forge) {
+		f.spread()
+		f.freezeScript(plain)
+		book(f, "a09", 170)
+	}, map[string]func(*forge){
+		"the script runs on":     func(f *forge) { f.Faults[0].Kind = record.Pause },
+		"it outlives the waking": func(f *forge) { f.note(plain).Last = 202 },
+		"within the limit":       func(f *forge) { book(f, "a09", 150) },
+		"its own node":           func(f *forge) { book(f, "a01", 170) },
+	})
+}

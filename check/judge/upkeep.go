@@ -66,7 +66,10 @@ func (t *trial) judgeUse(j *job, a *attempt, note *record.Note, call *record.Cal
 	outside := a.launch >= call.Until-slack || a.from >= call.Until || a.launch+j.Limit+grace <= call.From+slack
 	t.check(notInWindow, already || outside, "%v started on %v at %.2f, and %s is from %.2f", j, note.Nodes, a.launch, call.Name, call.From)
 	givenUp := a.givenUp() < call.Back
-	if already && !givenUp && note.Last > max(call.From+slack, call.Back) && note.Start < call.Until-slack {
+	// A script that is frozen past its limit or its lease has lost its other nodes.
+	overdue := !slices.Contains(call.Nodes, note.Nodes[0]) && t.standsToItsEnd(note, call.From) &&
+		(a.launch+j.Limit+grace <= call.From+slack || t.leaseOver(j, note, call.Back))
+	if already && !givenUp && !overdue && note.Last > max(call.From+slack, call.Back) && note.Start < call.Until-slack {
 		t.check(reported, slices.Contains(call.Overlapping, j.end.ID), "%v ran until %.2f, and %s is from %.2f", j, note.Last, call.Name, call.From)
 	}
 }
