@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -85,6 +86,11 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 	if known := must(s.client.List(s.ctx, client.Filter{IDs: lost}))(t); len(known) > 0 || s.submit(held).Id != heldID {
 		t.Errorf("later jobs are there, or an earlier key is not: %v", known)
 	}
+	s.heldAfterRestore(once...)
+	for _, id := range once {
+		sh.run(0, "settle", fmt.Sprint(id), "--as", "failed")
+	}
+	sh.run(0, "release", "--restored")
 	for _, job := range []*tuttiv1.Job{coupled, single} {
 		s.await(job.Summary.Id, "a second attempt", func(now *tuttiv1.Job) bool {
 			return now.Attempt == 2 && now.Summary.State == tuttiv1.State_STATE_RUNNING

@@ -165,12 +165,21 @@ func TestAScriptDoesNotRunAgainBesideItsAttemptUnderACopyOfItsAgent(t *testing.T
 	if got := s.await(job.Summary.Id, "the requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 }); !strings.Contains(got.Summary.Reason, "may be running") {
 		t.Fatalf("job = %v", got)
 	}
-	// A restore is the admin's word that the scripts are gone, wherever the site then runs.
+	// The site is restored onto other machines, and the script is missed.
 	sh.run(0, "down", "--dir", m.dir)
-	sh.run(0, "down")
 	sh.run(0, "restore", "site.zip", "--dir", "moved")
 	t.Cleanup(func() { sh.run(0, "down", "--dir", "moved") })
 	sh.run(0, "up", "--dir", "moved")
+	sh.run(0, "release", "--restored", "--dir", "moved")
+	s.eventually("a fence", func() bool { return strings.Contains(sh.run(0, "show", "1001", "--dir", "moved"), "may be running") })
+	sh.shows(s.read("attempts"), "^1$")
+
+	sh.run(0, "down")
+	sh.run(0, "down", "--dir", "moved")
+	sh.run(0, "restore", "site.zip", "--dir", "again", "--machines-are-off")
+	t.Cleanup(func() { sh.run(0, "down", "--dir", "again") })
+	sh.run(0, "up", "--dir", "again")
+	sh.run(0, "release", "--restored", "--dir", "again")
 	s.eventually("the second attempt", func() bool { return s.read("attempts") == "1\n2" })
 }
 

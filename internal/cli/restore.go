@@ -20,20 +20,22 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore FILE",
 		Short: "Take a stopped site back to a backup",
 		Long: `Restore gives every replica the jobs that were in a backup. What happened since is
-forgotten: jobs that were unfinished then run again, and new jobs get ids that are far
-above any that was given out. Stop the whole site first.
+forgotten: jobs that were unfinished are held until they are released, and new jobs get
+ids that are far above any that was given out. Stop the whole site first.
 
 In the site's own folder, users keep their credentials, and the old data is moved
 aside. In an empty folder, it makes a new site, which needs new credentials.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addDirFlag(cmd)
+	off := cmd.Flags().Bool("machines-are-off", false, "no job that was running in the backup still is, so none need wait for its fence")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		b, err := backup.Open(args[0])
 		if err != nil {
 			return badInput(err)
 		}
 		defer b.Close()
+		b.MachinesAreOff = *off
 		dir, err := flags.folder()
 		if err != nil {
 			return err
@@ -50,7 +52,8 @@ aside. In an empty folder, it makes a new site, which needs new credentials.`,
 		note, err := restore(cmd.Context(), dir, b)
 		if err == nil {
 			fmt.Fprintf(cmd.OutOrStdout(), "Restored %s to how it was at %s, %v ago.\n"+
-				"Later jobs are gone, and those that were unfinished will run again. New ids go on from %d.\n%s"+
+				"Later jobs are gone. New ids go on from %d.\n"+
+				"Unfinished jobs are held, since they may have finished since. `tutti release --restored` lets them run.\n%s"+
 				"`tutti up` starts the site. On separate machines, first replace every replica's folder with its new one.\n",
 				dir, b.Begun.Format(time.RFC3339), time.Since(b.Begun).Round(time.Second), b.NextID(), note)
 		}
@@ -65,6 +68,10 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 	for i := range b.Roster.Clusters {
 		b.Roster.Clusters[i].Addresses = nil
 	}
+	was, _, err := b.Site()
+	if err != nil {
+		return "", err
+	}
 	if text, err := os.ReadFile(dir.SiteFile()); err == nil {
 		b.SiteFile = string(text)
 	} else if !errors.Is(err, fs.ErrNotExist) {
@@ -74,6 +81,7 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 	if err != nil {
 		return "", fmt.Errorf("%s does not suit the backup: %w", dir.SiteFile(), err)
 	}
+	s.Succeed(was)
 	for _, c := range s.Clusters {
 		c.Added = false
 	}

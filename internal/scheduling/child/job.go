@@ -175,8 +175,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	}
 	c.note(j, "requeued: "+lossOf(status))
 	jobspec.DateRequeue(row.History, status)
-	restored := row.Restored
-	if !restored {
+	if !row.Restored {
 		j.noteLate(j.ending(status))
 	}
 	if !j.mayHaveRun(status) {
@@ -191,9 +190,6 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	// Its end has asked for no pass if its nodes were all drained.
 	c.planner.ReplanFor(&j.Entry)
 	c.lobby.Requeued(j.ID)
-	if restored && j.spec.NoRequeue {
-		c.lobby.Untold(j.ID, "it was under way in the backup that was restored")
-	}
 	if c.decide(j) == jobspec.RunsAgain && jobspec.CostsTry(status) {
 		c.lobby.LostTry(j.ID, lossOf(status), jobspec.RanFor(status))
 	}

@@ -146,6 +146,9 @@ func (c *Child) Start() {
 			run := c.fleet.Run(j.runID())
 			c.redateLaunch(j, run)
 			c.followJob(j, run)
+			if j.row.Restored && run.Status.GetStarted() == 0 {
+				c.fleet.Kill(j.runID(), wire.Outcome_OUTCOME_NODE_FAILURE) // It must not start now.
+			}
 		}
 	}
 	if !c.state.PartsWait {

@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // wantRestarts checks what each of a job's runs was told, and that clients are told the last.
@@ -62,7 +63,7 @@ func (r *rig) restoreJob(id uint64) {
 	r.Helper()
 	key, row := core.NumberKey(tableJobs, id), &rows.ChildJob{}
 	value, _ := proto.Marshal(r.host.Rows[key])
-	value, _, err := Restore(key, value, 0)
+	value, _, err := Restore(key, value, lobby.Restoration{})
 	if err != nil || proto.Unmarshal(value, row) != nil {
 		r.Fatal(value, err)
 	}
@@ -80,6 +81,13 @@ func TestARestoredJobMayHaveRunSinceItsBackup(t *testing.T) {
 	}
 	r.lead(r.site)
 	r.mendNode(5)
+	for _, id := range ids {
+		if row := r.findJob(id); row.Until != 0 || row.Ticket.GetHold() != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE {
+			t.Fatalf("it is not held: %v", row)
+		}
+		call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
+	}
+	r.until(10)
 	for _, id := range ids {
 		r.wantRestarts(id, 1)
 	}

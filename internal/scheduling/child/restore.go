@@ -13,40 +13,37 @@ import (
 // CounterKey names the row that numbers a cluster's jobs.
 const CounterKey = core.Key(tableState)
 
-// Restore returns what a row of a backup becomes, and whether it is kept. The next
-// skip job numbers are passed over. Any unfinished job may have run since, so an attempt
-// is counted for that.
+// Restore returns what a row of a backup becomes, and whether it is kept. Any unfinished job may
+// have run since, so it is held, and an attempt is counted for that.
 //
-// The parent's rows were copied at another moment, so all that is kept of a workflow is its place in the queue.
-// The parent takes that as the loss of every hold and piece, and begins each afresh.
-func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err error) {
+// No hold or run of a workflow is kept. The parent takes that as the loss of every piece.
+func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
 	switch {
 	case key == CounterKey:
 		state := &rows.ChildState{}
 		if err := proto.Unmarshal(value, state); err != nil {
 			return nil, false, err
 		}
-		state.Restored, state.Jobs = state.Jobs, state.Jobs+skip
-		// The parent has its whole lease to name the parts again.
-		state.LinkLost, state.PartsWait = 0, true
+		state.Restored, state.Jobs = state.Jobs, state.Jobs+r.Skip
+		state.LinkLost = 0
 		value, err = proto.Marshal(state)
 	case key.Table() == tableJobs:
 		row := &rows.ChildJob{}
 		if err := proto.Unmarshal(value, row); err != nil {
 			return nil, false, err
 		}
-		row.Restored = row.Until != 0
-		if !row.Restored {
-			row.Attempt++
+		begun := row.Attempt
+		if row.Restored = row.Until != 0; !row.Restored {
+			row.Attempt, begun = row.Attempt+1, 0
+		}
+		if !jobspec.Finished(row.State) {
+			row.Ticket = r.Ticket(row.Id, row.Ticket, begun)
 		}
 		value, err = proto.Marshal(row)
 	case key.Table() == tableHolds:
-		row, err := decodeHold(value)
-		if err != nil || row.Phase == ended {
-			return nil, false, err
-		}
-		value, err = proto.Marshal(&rows.ChildHold{Part: row.Part, Attempt: row.Attempt, Committed: row.Committed, Restored: true})
-		return value, true, err
+		return nil, false, nil
+	case lobby.Owns(key):
+		return lobby.Restore(key, value)
 	case fleet.Owns(key):
 		job, err := fleet.JobOf(key, value)
 		return value, job == 0 || core.GroupOf(job) != core.ParentGroup, err

@@ -7,12 +7,13 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/lobby"
 )
 
 func TestATaskThatIsMadeAfterARestoreMayHaveRun(t *testing.T) {
 	r := newRig(t)
 	value, _ := proto.Marshal(&rows.ChildState{Jobs: 900})
-	value, _, err := Restore(CounterKey, value, 5000)
+	value, _, err := Restore(CounterKey, value, lobby.Restoration{Skip: 5000})
 	if err != nil || proto.Unmarshal(value, r.state) != nil {
 		t.Fatal(value, err)
 	}

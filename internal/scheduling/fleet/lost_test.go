@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
@@ -163,22 +162,4 @@ func TestARestoredShareIsOnNoMachineInParticular(t *testing.T) {
 	if err = errors.Join(err, proto.Unmarshal(saved, s.row)); err != nil || !s.mayStart() || s.leftBehind() {
 		t.Errorf("it is %v: %v", s.row, err)
 	}
-}
-
-func TestKnownARestoredScriptOnAReplacedMachineHasNoFence(t *testing.T) {
-	w := newWorld(t, newCluster(1, 1, 1))
-	plot{limit: time.Hour}.begin(w, withActors(w))
-	w.pass(2 * time.Second)
-	for key, row := range w.env.disk {
-		w.env.disk[key], _ = Unplace(key, row)
-	}
-	w.restart(w.hosts[0])
-	w.hosts[0].agent.SetMachine(1)
-	w.failOver()
-	w.connectAll()
-	var wrong error
-	if w.pass(time.Second); w.status(job1).Ended != 0 && w.status(job1).Fence == 0 {
-		wrong = errors.New("it may run again at once")
-	}
-	knownbug.Expect(t, "a script that is missed before a restore", wrong)
 }

@@ -155,10 +155,10 @@ func JobOf(key core.Key, value []byte) (uint64, error) {
 	return 0, nil
 }
 
-// anyMachine is the machine of a share that has been restored.
+// anyMachine is the machine of a share of which an admin has said, in a restore, that it runs nowhere.
 const anyMachine = 1<<64 - 1
 
-// Unplace returns a row of a backup with no word of where its agent ran, since a restore may move the site.
+// Unplace returns a row of a backup with no word of where its agent ran, so that no other machine waits for its fence.
 func Unplace(key core.Key, value []byte) ([]byte, error) {
 	if key.Table() != shareTable {
 		return value, nil

@@ -61,5 +61,6 @@ func CostsTry(run *wire.RunStatus) bool { return run.GetCostsTry() && run.Detail
 
 // Held reports whether a job that waits for this cause does so until it is released.
 func Held(cause tuttiv1.Cause) bool {
-	return cause == tuttiv1.Cause_CAUSE_HELD || cause == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+	return cause == tuttiv1.Cause_CAUSE_HELD || cause == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES ||
+		cause == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE
 }

@@ -12,19 +12,16 @@ import (
 // untold reports whether a job is held because nobody knows how it ended.
 func untold(t *rows.Ticket) bool { return t.GetTries() == 0 && t.GetLastTry() != "" }
 
-// Waived reports whether a person has released a job since it was held for the end of an attempt.
+// Waived reports whether a person has released a job since it was held for the end of an attempt, or must before it runs again.
 func Waived(t *rows.Ticket, attempt uint32) bool {
-	return attempt < t.GetDoubted() || attempt == t.GetDoubted() && !untold(t)
+	return attempt < t.GetDoubted() || attempt == t.GetDoubted() && (!untold(t) || t.Restored != 0)
 }
-
-// Untold holds a waiting job that may have completed, for a reason that no word of an attempt can remove.
-func (l *Lobby) Untold(id uint64, why string) { l.holdInDoubt(id, 0, why) }
 
 // Follow holds a waiting job that is in doubt, and lets one go that no longer is. Other fates are for the host to carry out.
 func (l *Lobby) Follow(id uint64, v jobspec.Verdict) {
 	job, _ := l.host.Live(id)
 	switch t := job.Ticket; {
-	case untold(t) && t.Doubted == 0:
+	case t.GetRestored() != 0 || untold(t) && t.Doubted == 0:
 	case v.Fate == jobspec.InDoubt:
 		if t.GetDoubted() != v.Attempt || t.GetLastTry() != v.Why {
 			l.holdInDoubt(id, v.Attempt, v.Why)

@@ -187,8 +187,10 @@ func (l *Lobby) Start() {
 // Requeued is called when an attempt that had begun is over, and the job is back in
 // the queue. A hold that came too late for that attempt takes it out again.
 func (l *Lobby) Requeued(id uint64) {
-	if job, ok := l.changeable(id); ok && job.Ticket.GetHold() != 0 {
-		l.saveTries(id, job.Ticket)
+	if job, ok := l.changeable(id); ok && holdOn(job.Ticket) != 0 {
+		t := revised(job.Ticket)
+		t.Hold = holdOn(t)
+		l.saveTries(id, t)
 	}
 }
 

@@ -29,6 +29,8 @@ func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
 	if !Open(t) && !jobspec.Finished(s.State) {
 		s.Start = 0
 		s.Cause, s.Reason = why(t)
+	} else if t.GetRestored() != 0 && !jobspec.Finished(s.State) {
+		s.Cause = t.Restored
 	}
 }
 
@@ -43,6 +45,8 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 		return t.Hold, "it is held" + doubt
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:
 		return t.Hold, heldAfterTries(t)
+	case t.Hold == heldAfterRestore:
+		return t.Hold, "it is held after a restore, since it may have finished or been cancelled after the backup: release it to run it, or cancel it"
 	case t.Hold != 0:
 		return t.Hold, "an admin holds it" + doubt
 	case len(t.After) > maxNamed:
@@ -60,6 +64,6 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 func revised(t *rows.Ticket) *rows.Ticket {
 	return &rows.Ticket{
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(), HalfCancelledBy: t.GetHalfCancelledBy(),
-		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(),
+		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(),
 	}
 }

@@ -66,7 +66,7 @@ func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
 // change applies to an unfinished job what of c is news to it. Its array then needs filling.
 func (l *Lobby) change(id uint64, c *rows.Change) {
 	job, _ := l.host.Live(id)
-	was := job.Ticket.GetHold()
+	was := holdOn(job.Ticket)
 	if c.Hold != nil && was != *c.Hold && (was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || c.Admin) {
 		l.setHold(id, *c.Hold, c.By)
 	}
@@ -123,7 +123,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
 	t.Hold = hold
 	if hold == 0 {
-		t.Tries, t.TriesBefore, t.LastTry = 0, 0, ""
+		t.Tries, t.TriesBefore, t.LastTry, t.Restored = 0, 0, "", 0
 		l.host.Note(id, "released by "+by)
 	} else {
 		l.host.Note(id, "held by "+by)

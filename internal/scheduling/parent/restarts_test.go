@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // wantRestarts has a new leader agree the next attempt, and checks what its pieces and clients are told.
@@ -114,10 +115,11 @@ func TestARestoredWorkflowMayHaveRunSinceItsBackup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, key, row := backedUp(t), core.NumberKey(progressTable, first), &rows.ParentProgress{}
 			value, _ := proto.Marshal(r.env.Rows[key])
-			value, _, err := Restore(key, value, 0)
+			value, _, err := Restore(key, value, lobby.Restoration{})
 			if err != nil || proto.Unmarshal(value, row) != nil {
 				t.Fatal(value, err)
 			}
+			row.Ticket = nil // It has been released.
 			r.env.Put(key, row)
 			r.wantRestarts(1)
 		})

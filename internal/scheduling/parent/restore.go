@@ -13,30 +13,73 @@ import (
 // CounterKey names the row that numbers workflows.
 const CounterKey = core.Key(counterTable)
 
-// Restore returns what a row of a backup becomes, and whether it is kept. The next
-// skip workflow numbers are passed over.
-//
-// A workflow that had not had go may have run since, so an attempt is counted for that.
-func Restore(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, err error) {
+// Restore returns what a row of a backup becomes, and whether it is kept.
+func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
 	switch {
 	case key == CounterKey:
 		counter := &rows.ParentCounter{}
 		if err := proto.Unmarshal(value, counter); err != nil {
 			return nil, false, err
 		}
-		counter.Restored, counter.Last = counter.Last, counter.Last+skip
+		counter.Restored, counter.Last = counter.Last, counter.Last+r.Skip
 		value, err = proto.Marshal(counter)
 	case key.Table() == progressTable:
 		row := &rows.ParentProgress{}
 		if err := proto.Unmarshal(value, row); err != nil {
 			return nil, false, err
 		}
-		if row.Stage < rows.ParentProgress_STAGE_GO {
-			row.Attempt++
-		}
+		restoreProgress(row, r)
 		value, err = proto.Marshal(row)
+	case lobby.Owns(key):
+		return lobby.Restore(key, value)
 	}
 	return value, true, err
+}
+
+// restoreProgress holds a workflow. One that had not had go loses any promise, and may have run since, so an attempt is counted for that.
+func restoreProgress(row *rows.ParentProgress, r lobby.Restoration) {
+	if row.Stage >= rows.ParentProgress_STAGE_GO {
+		row.Ticket = r.Ticket(row.Job, row.Ticket, row.Attempt)
+		return
+	}
+	row.Ticket, row.Attempt, row.Accepted = r.Ticket(row.Job, row.Ticket, 0), row.Attempt+1, row.Accepted || row.Acknowledged != 0
+	row.Stage, row.State = rows.ParentProgress_STAGE_OPEN, tuttiv1.State_STATE_WAITING
+	row.Revision, row.Acknowledged, row.Start, row.ShownStart, row.Fallback = 0, 0, 0, 0, nil
+}
+
+// Sizes has the pieces of a backup's unfinished workflows, less their scripts.
+type Sizes map[uint64][]*tuttiv1.Piece
+
+// Charge is given the parent's rows in order, from a backup whose clusters' copies cannot say what a running
+// workflow had used. It returns each, with that charged from the workflow's start until the backup was taken.
+func (s Sizes) Charge(key core.Key, value []byte, taken core.Time) ([]byte, error) {
+	if key.Table() == submissionTable {
+		row := &rows.ParentSubmission{}
+		err := proto.Unmarshal(value, row)
+		for _, piece := range row.Spec.GetPieces() {
+			s[row.Job] = append(s[row.Job], &tuttiv1.Piece{Nodes: piece.Nodes})
+		}
+		return value, err
+	}
+	job, over, err := Underway(key, value)
+	if err != nil || job == 0 || over {
+		return value, err
+	}
+	row := &rows.ParentProgress{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return nil, err
+	}
+	row.PieceSeconds = append(row.PieceSeconds, make([]float64, len(s[job])-len(row.PieceSeconds))...)
+	ran := max(0, taken.Sub(core.Time(row.ShownStart)).Seconds())
+	for i, piece := range s[job] {
+		if row.Chosen != nil {
+			piece = row.Chosen[i]
+			row.Earlier = noteEarlier(row.Earlier, i, piece.Cluster, ran*float64(piece.Nodes))
+		}
+		row.PieceSeconds[i] += ran * float64(piece.Nodes)
+		row.NodeSeconds += ran * float64(piece.Nodes)
+	}
+	return proto.Marshal(row)
 }
 
 // SkipNumbers implements core.NumberSkipper.

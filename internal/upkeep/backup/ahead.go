@@ -5,29 +5,25 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/parent"
 )
 
-// An early is a job that no longer waits for another, though that one's copy shows it unfinished.
-// A restore would run that one again, beside it or after it. Only copies of different moments make one.
-type early struct{ job, awaited uint64 }
-
-// earlyJobs compares the schedulers' copies.
-func earlyJobs(s *site.Site, copies []copied) (map[early]bool, error) {
+// findEnded notes the jobs that are unfinished in their own scheduler's copy, though another no longer
+// waits for them. Only copies of different moments have any.
+func (b *Backup) findEnded() error {
 	asked, unmet := map[uint64][]*tuttiv1.Dependency{}, map[uint64][]*tuttiv1.Dependency{}
 	ran := map[uint64]bool{}
-	for group := range copies {
+	for group := range len(b.Roster.Clusters) + 1 {
 		read := child.WaitsOf
 		if group == core.ParentGroup {
 			read = parent.WaitsOf
-		} else if s.Group(group).Slurm != nil {
+		} else if b.Roster.Clusters[group-1].Nodes == "" { // A bridge has no jobs of its own.
 			continue
 		}
-		err := receive(copies[group].reader(), func(batch []*wire.RowChange) (err error) {
+		err := b.read(group, func(batch []*wire.RowChange) (err error) {
 			for i := 0; i < len(batch) && err == nil; i++ {
 				var row lobby.Waits
 				if row, err = read(core.Key(batch[i].Key), batch[i].Value); len(row.Asked) > 0 {
@@ -43,10 +39,10 @@ func earlyJobs(s *site.Site, copies []copied) (map[early]bool, error) {
 			return err
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	found := map[early]bool{}
+	b.ended = map[uint64]bool{}
 	for job, all := range asked {
 		waiting, live := unmet[job]
 		if !live && !ran[job] {
@@ -55,9 +51,9 @@ func earlyJobs(s *site.Site, copies []copied) (map[early]bool, error) {
 		for _, d := range all {
 			_, unfinished := unmet[d.Job]
 			if unfinished && !slices.ContainsFunc(waiting, func(w *tuttiv1.Dependency) bool { return w.Job == d.Job }) {
-				found[early{job, d.Job}] = true
+				b.ended[d.Job] = true
 			}
 		}
 	}
-	return found, nil
+	return nil
 }

@@ -2,9 +2,14 @@ package backup
 
 import (
 	"errors"
+	"io"
+	"math"
 	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
@@ -13,6 +18,9 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/replica"
+	"tutti/internal/replication/replica/store"
+	"tutti/internal/upkeep/folder"
 )
 
 const oneCluster = `name = "one"
@@ -33,37 +41,74 @@ func row(t *testing.T, table byte, id uint64, m proto.Message) *wire.RowChange {
 	return &wire.RowChange{Key: []byte(core.NumberKey(table, id)), Value: value}
 }
 
-// triesAt backs up a slow site whose two schedulers give the rows of each try, and counts the tries.
-func triesAt(t *testing.T, rowsAt func(try int) [2][]*wire.RowChange) (tries int, _ error) {
+// opened returns a backup of format 4, taken today, with the rows of the parent and of one cluster.
+func opened(t *testing.T, groups [2][]*wire.RowChange) (*Backup, *site.Site) {
 	t.Helper()
 	s, err := site.Parse("site.toml", []byte(oneCluster))
 	if err != nil {
 		t.Fatal(err)
 	}
-	copies := make([]copied, 2)
-	_, err = agreeing(s, copies, func() (bool, error) {
-		tries++
-		for group, changes := range rowsAt(tries) {
-			file, err := os.CreateTemp(t.TempDir(), "")
-			if err != nil {
-				t.Fatal(err)
-			}
-			t.Cleanup(func() { file.Close() })
-			if _, err := protodelim.MarshalTo(file, &rows.ReplicaBatch{Changes: changes}); errors.Join(err, End(file)) != nil {
-				t.Fatal(err)
-			}
-			copies[group] = copied{file: file, format: hushedFormat}
+	copies, path := make([]copied, 2), filepath.Join(t.TempDir(), "backup.zip")
+	for group, changes := range groups {
+		file, err := os.CreateTemp(t.TempDir(), "")
+		if err != nil {
+			t.Fatal(err)
 		}
-		return false, nil
-	})
-	return tries, err
+		defer file.Close()
+		if _, err := protodelim.MarshalTo(file, &rows.ReplicaBatch{Changes: changes}); errors.Join(err, End(file)) != nil {
+			t.Fatal(err)
+		}
+		copies[group].file = file
+	}
+	m := manifest{Format: 4, Begun: time.Now(), Roster: s.Roster()}
+	packErr := folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
+	b, err := Open(path)
+	if err = errors.Join(packErr, err); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { b.Close() })
+	return b, s
+}
+
+// restored reads one row of a replica that the backup has seeded.
+func restored(t *testing.T, b *Backup, s *site.Site, table byte, id uint64, row proto.Message) {
+	t.Helper()
+	config := replica.Config{Site: s, Addr: folder.Replicas(s, core.GroupOf(id))[0], FS: vfs.NewMem(), Dir: "data"}
+	seedErr := b.Seed(config)
+	data, err := store.Inspect(config.FS, config.Dir)
+	if err = errors.Join(seedErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer data.Close()
+	key := []byte(core.NumberKey(table, id))
+	if found, _, err := data.View().ReadRange(key, store.After(key), 1<<20); len(found) != 1 || proto.Unmarshal(found[0].Value, row) != nil {
+		t.Fatal(found, err)
+	}
+}
+
+func TestABackupOfSeveralMomentsChargesARunningWorkflowAndKeepsWhatItFollowedFromRunningBesideIt(t *testing.T) {
+	spec := &tuttiv1.JobSpec{After: afterOK(1001), Pieces: []*tuttiv1.Piece{{Nodes: 2}, {Nodes: 3}}}
+	b, s := opened(t, [2][]*wire.RowChange{{
+		row(t, 's', 1000, &rows.ParentSubmission{Job: 1000, Spec: spec}),
+		row(t, 'w', 1000, &rows.ParentProgress{
+			Job: 1000, Attempt: 1, Stage: rows.ParentProgress_STAGE_STARTED, State: tuttiv1.State_STATE_RUNNING, ShownStart: time.Now().Add(-time.Hour).UnixNano(),
+		}),
+	}, {row(t, 'j', 1001, &rows.ChildJob{Id: 1001, State: tuttiv1.State_STATE_PENDING})}})
+	workflow, job := &rows.ParentProgress{}, &rows.ChildJob{}
+	if restored(t, b, s, 'w', 1000, workflow); math.Round(workflow.NodeSeconds/3600) != 5 || math.Round(workflow.PieceSeconds[1]/3600) != 3 {
+		t.Errorf("the workflow is %v", workflow)
+	}
+	// Releasing all that the restore holds leaves it out.
+	if restored(t, b, s, 'j', 1001, job); job.Ticket.GetHold() != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+		t.Errorf("the job is %v", job)
+	}
 }
 
 func afterOK(id uint64) []*tuttiv1.Dependency {
 	return []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: id}}
 }
 
-func TestASlowSiteIsCopiedAgainIfAJobIsAheadOfOneThatItWaitedFor(t *testing.T) {
+func TestAJobHasEndedIfAnotherCopyNoLongerWaitsForIt(t *testing.T) {
 	job := func(id uint64, state tuttiv1.State, asked, unmet []*tuttiv1.Dependency) []*wire.RowChange {
 		return []*wire.RowChange{row(t, 'j', id, &rows.ChildJob{Id: id, State: state, Spec: &tuttiv1.JobSpec{After: asked}, Ticket: &rows.Ticket{After: unmet}})}
 	}
@@ -79,41 +124,24 @@ func TestASlowSiteIsCopiedAgainIfAJobIsAheadOfOneThatItWaitedFor(t *testing.T) {
 	const completed, running, cancelled = tuttiv1.State_STATE_COMPLETED, tuttiv1.State_STATE_RUNNING, tuttiv1.State_STATE_CANCELLED
 	agreed := [2][]*wire.RowChange{workflow(2000, afterOK(1001), afterOK(1001)), job(1001, running, nil, nil)}
 	for name, test := range map[string]struct {
-		first [2][]*wire.RowChange
-		tries int
+		rows  [2][]*wire.RowChange
+		ended int
 	}{
-		"one that waits":             {agreed, 1},
-		"after a job that has ended": {[2][]*wire.RowChange{workflow(2000, afterOK(1001), nil), job(1001, cancelled, nil, nil)}, 1},
-		"a workflow after a job":     {[2][]*wire.RowChange{workflow(2000, afterOK(1001), nil), job(1001, running, nil, nil)}, 2},
-		"a job after a workflow":     {[2][]*wire.RowChange{workflow(1000, nil, nil), job(2001, running, afterOK(1000), nil)}, 2},
+		"one that waits":             {agreed, 0},
+		"after a job that has ended": {[2][]*wire.RowChange{workflow(2000, afterOK(1001), nil), job(1001, cancelled, nil, nil)}, 0},
+		"a workflow after a job":     {[2][]*wire.RowChange{workflow(2000, afterOK(1001), nil), job(1001, running, nil, nil)}, 1},
+		"a job after a workflow":     {[2][]*wire.RowChange{workflow(1000, nil, nil), job(2001, running, afterOK(1000), nil)}, 1},
 		"a finished job after a workflow": {[2][]*wire.RowChange{workflow(1000, nil, nil), {
 			row(t, 'J', 2001, &rows.ChildJob{Id: 2001, State: completed, Spec: &tuttiv1.JobSpec{After: afterOK(1000)}, Run: &wire.RunStatus{}}),
-		}}, 2},
+		}}, 1},
 		"a finished workflow after a job": {[2][]*wire.RowChange{{
 			row(t, 'W', 2000, &tuttiv1.Job{Summary: &tuttiv1.Summary{Start: 1}, Spec: &tuttiv1.JobSpec{After: afterOK(1001)}}),
-		}, job(1001, running, nil, nil)}, 2},
-		"one that was cancelled as it waited": {[2][]*wire.RowChange{workflow(1000, nil, nil), job(2001, cancelled, afterOK(1000), afterOK(1000))}, 1},
-		"an array after an array":             {[2][]*wire.RowChange{array(1000, nil, nil), array(9001, afterOK(1000), nil)}, 2},
+		}, job(1001, running, nil, nil)}, 1},
+		"one that was cancelled as it waited": {[2][]*wire.RowChange{workflow(1000, nil, nil), job(2001, cancelled, afterOK(1000), afterOK(1000))}, 0},
+		"an array after an array":             {[2][]*wire.RowChange{array(1000, nil, nil), array(9001, afterOK(1000), nil)}, 1},
 	} {
-		tries, err := triesAt(t, func(try int) [2][]*wire.RowChange {
-			if try == 1 {
-				return test.first
-			}
-			return agreed
-		})
-		if err != nil || tries != test.tries {
-			t.Errorf("%s took %d tries: %v", name, tries, err)
+		if b, _ := opened(t, test.rows); len(b.ended) != test.ended {
+			t.Errorf("with %s, these have ended: %v", name, b.ended)
 		}
-	}
-
-	chain := func(try int) [2][]*wire.RowChange {
-		link := core.JobID(1, uint64(try))
-		return [2][]*wire.RowChange{workflow(2000, afterOK(link), nil), job(link, running, nil, nil)}
-	}
-	if _, err := triesAt(t, chain); err == nil {
-		t.Error("copies that never agreed were taken")
-	}
-	if tries, err := triesAt(t, func(int) [2][]*wire.RowChange { return chain(1) }); err != nil || tries != 2 {
-		t.Errorf("a site on which a job is truly early took %d tries: %v", tries, err)
 	}
 }

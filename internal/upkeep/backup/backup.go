@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -27,6 +26,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
+	"tutti/internal/replication/replica/store"
 	"tutti/internal/text/textfile"
 	"tutti/internal/upkeep/admin"
 	"tutti/internal/upkeep/folder"
@@ -39,20 +39,20 @@ const (
 	// silence is how long a replica may send nothing, before another is tried.
 	silence  = 5 * time.Second
 	retryGap = 100 * time.Millisecond
-	// mostTries bounds how often a slow site is copied.
-	mostTries = 10
 )
 
 // A manifest is all of a backup but the rows.
 type manifest struct {
-	// Format is that of the replicas which were copied, whichever program asked them.
+	// Format is that of the replicas which were copied.
 	Format int
 	// AtOnce says that no scheduler's rows have news that is later than another's. Before format 5 it means nothing.
 	AtOnce bool
 	// Authority is the fingerprint of the site's.
 	Authority string
 	// Begun is a time before any row was copied.
-	Begun       time.Time
+	Begun time.Time
+	// Uptime is that of the machine which took it, at that time. Formats 1 to 5 lack it.
+	Uptime      uptime
 	SiteFile    string
 	Roster      site.Roster
 	Revocations json.RawMessage
@@ -68,7 +68,10 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 		return 0, err
 	}
 	m := manifest{
-		Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
+		Format: store.Format, Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
+	}
+	if m.Uptime, err = readUptime(); err != nil {
+		return 0, err
 	}
 	copies := make([]copied, len(s.Clusters)+1)
 	for group := range copies {
@@ -79,37 +82,17 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 		defer c.file.Close()
 		os.Remove(c.file.Name())
 	}
-	if m.AtOnce, err = agreeing(s, copies, func() (bool, error) { return fetchAll(ctx, caller, s, copies) }); err != nil {
+	if m.AtOnce, err = fetchAll(ctx, caller, s, copies); err != nil {
 		return 0, err
 	}
 	for _, c := range copies {
-		count, m.Format = count+c.rows, max(m.Format, c.format)
+		count += c.rows
 	}
 	if inForce := copies[core.ParentGroup].siteFile; suits(inForce, s) {
 		m.SiteFile = string(inForce)
 	}
 	m.Revocations = caller.Revoked.Encode()
 	return count, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
-}
-
-// agreeing calls fetch until the copies are of one moment, or no job in them is early for want of that.
-func agreeing(s *site.Site, copies []copied, fetch func() (atOnce bool, _ error)) (atOnce bool, err error) {
-	var before map[early]bool
-	for range mostTries {
-		if atOnce, err = fetch(); err != nil || atOnce && copies[core.ParentGroup].format >= hushedFormat {
-			return atOnce, err
-		}
-		found, err := earlyJobs(s, copies)
-		// One that is early twice is so on the site itself, as after the loss of a group's disks.
-		fresh := maps.Clone(found)
-		maps.DeleteFunc(fresh, func(e early, _ bool) bool { return before[e] })
-		if err != nil || len(fresh) == 0 {
-			return atOnce, err
-		}
-		before = found
-	}
-	return false, fmt.Errorf("in %d tries, a job always ended between one scheduler's copy and another's, which has a job that waited for it: "+
-		"try again when the schedulers answer sooner", mostTries)
 }
 
 // fetchAll copies the schedulers side by side, and reports whether that was at one moment.
@@ -128,17 +111,27 @@ func fetchAll(ctx context.Context, caller admin.Caller, s *site.Site, copies []c
 
 // copied is one scheduler's rows, in a file that has no name.
 type copied struct {
-	file         *os.File
-	rows, format int
+	file *os.File
+	rows int
 	// leader is the place of the replica to try first.
 	leader int
-	// siteFile is the one that the parent's leader runs on, unless that is of an earlier format.
+	// siteFile is the one that the parent's leader runs on.
 	siteFile []byte
 }
 
 func (c *copied) reader() io.Reader { return io.NewSectionReader(c.file, 0, 1<<62) }
 
 var errGrown = errors.New("the site has grown beyond this folder's site.toml and roster.toml")
+
+var errOlder = errors.New("it runs an older release: take the backup with that release's tutti, or upgrade the site first")
+
+func checkFormat(ctx context.Context, caller admin.Caller, replica core.Addr) error {
+	format, err := caller.Format(ctx, replica)
+	if err == nil && format != store.Format {
+		return errOlder
+	}
+	return err
+}
 
 // fetch tries each replica in turn, until one leads and sends all its rows. It adds
 // that replica's revocations to the caller's.
@@ -149,12 +142,12 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 		from := replicas[c.leader]
 		err := c.fetchFrom(ctx, caller, s, from, moment)
 		if err == nil {
-			c.format, err = caller.Format(ctx, from)
+			err = checkFormat(ctx, caller, from)
 		}
 		if err == nil {
 			err = caller.Learn(ctx, from)
 		}
-		if err == nil && group == core.ParentGroup && c.format >= siteFileFormat {
+		if err == nil && group == core.ParentGroup {
 			c.siteFile, err = fetchSiteFile(ctx, caller, from)
 		}
 		if err == nil {
@@ -163,7 +156,8 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 		if try == 0 {
 			failing = time.Now()
 		}
-		if errors.Is(err, admin.ErrDenied) || errors.Is(err, errGrown) || errors.Is(err, errApart) || ctx.Err() != nil || time.Since(failing) > patience {
+		if errors.Is(err, admin.ErrDenied) || errors.Is(err, errGrown) || errors.Is(err, errOlder) ||
+			errors.Is(err, errApart) || ctx.Err() != nil || time.Since(failing) > patience {
 			return fmt.Errorf("cannot back up %s: %w", s.GroupName(group), err)
 		}
 		if c.leader = (c.leader + 1) % len(replicas); (try+1)%len(replicas) == 0 {

@@ -17,7 +17,7 @@ const (
 	MostHush = 800 * time.Millisecond
 )
 
-// hushedFormat is the first whose replicas know of hushes.
+// hushedFormat is the first whose backups can be of one moment.
 const hushedFormat = 5
 
 var errApart = errors.New("the schedulers' moments are too far apart")

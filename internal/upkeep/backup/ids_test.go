@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/pki"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/upkeep/folder"
 )
 
 var today = time.Date(2027, 3, 1, 0, 0, 0, 0, time.UTC)
@@ -54,5 +57,27 @@ func TestARestoreRefusesAClockThatIsPlainlyWrong(t *testing.T) {
 		if b := (&Backup{}); b.passMark(m, now) == nil {
 			t.Errorf("on %v, the numbers after %v went on from %d", now, m, b.next)
 		}
+	}
+}
+
+func TestARestoreWithNoOldDiskGivesNoIDsByAClockThatNothingVouchesFor(t *testing.T) {
+	dir := folder.Folder(t.TempDir())
+	if dir.ClockWarrant() != 0 {
+		t.Skip("this machine's kernel vouches for its clock")
+	}
+	b, s := opened(t, [2][]*wire.RowChange{})
+	now, err := readUptime()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for taken, refused := range map[uptime]bool{{"another boot", now.Since}: true, {now.Boot, now.Since - time.Hour}: true, now: false} {
+		b.Uptime = taken
+		if err := b.JumpPast(dir, s, &pki.Authority{}); (err != nil) != refused {
+			t.Errorf("at %v, a backup of %v gave %v", now, taken, err)
+		}
+	}
+	b.Uptime = uptime{}
+	if err := errors.Join(dir.ConfirmClock(), b.JumpPast(dir, s, &pki.Authority{})); err != nil {
+		t.Error(err)
 	}
 }

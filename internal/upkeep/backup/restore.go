@@ -19,6 +19,7 @@ import (
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/parent"
 )
 
@@ -31,6 +32,10 @@ type Backup struct {
 	next uint64
 	// underway has the workflows whose runs the clusters keep, so that they are charged for.
 	underway map[uint64]bool
+	// ended is a lobby.Restoration's.
+	ended map[uint64]bool
+	// MachinesAreOff is an admin's word that nothing which was running in the backup still is.
+	MachinesAreOff bool
 }
 
 // Open checks a backup that is to be restored now.
@@ -68,8 +73,13 @@ func (b *Backup) verify() error {
 			return errors.Join(b.noteCounter(group, batch), b.noteUnderway(group, batch))
 		})
 	}
+	if err == nil && !b.ofOneMoment() {
+		err = b.findEnded()
+	}
 	return err
 }
+
+func (m manifest) ofOneMoment() bool { return m.AtOnce && m.Format >= hushedFormat }
 
 // noteUnderway finds the workflows for which a cluster's rows are good as they are. One that is
 // over can only be released. One that is running needs its clusters' copies to be no older than the parent's.
@@ -79,25 +89,39 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 		if err != nil {
 			return err
 		}
-		if job != 0 && (over || b.AtOnce && b.Format >= hushedFormat) {
+		if job != 0 && (over || b.ofOneMoment()) {
 			b.underway[job] = true
 		}
 	}
 	return nil
 }
 
-func (b *Backup) restoreChild(key core.Key, value []byte, skip uint64) (_ []byte, keep bool, _ error) {
-	value, err := fleet.Unplace(key, value)
-	if err != nil {
-		return nil, false, err
+func (b *Backup) parentRestorer() func(core.Key, []byte, lobby.Restoration) ([]byte, bool, error) {
+	if b.ofOneMoment() {
+		return parent.Restore
+	}
+	sizes := parent.Sizes{}
+	return func(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
+		if value, err = sizes.Charge(key, value, core.Time(b.Begun.UnixNano())); err != nil {
+			return nil, false, err
+		}
+		return parent.Restore(key, value, r)
+	}
+}
+
+func (b *Backup) restoreChild(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
+	if b.MachinesAreOff {
+		if value, err = fleet.Unplace(key, value); err != nil {
+			return nil, false, err
+		}
 	}
 	if job, err := child.WorkflowOf(key, value); err != nil || b.underway[job] {
 		return value, true, err
 	}
-	return child.Restore(key, value, skip)
+	return child.Restore(key, value, r)
 }
 
-func (b *Backup) restoreBridge(key core.Key, value []byte, _ uint64) (_ []byte, keep bool, _ error) {
+func (b *Backup) restoreBridge(key core.Key, value []byte, _ lobby.Restoration) (_ []byte, keep bool, _ error) {
 	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), b.next, b.underway)
 }
 
@@ -136,6 +160,7 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 		return errors.New("the backup has nodes, clusters or edits that this folder's site.toml and roster.toml lack: " +
 			"put in later ones, or move both away to take the backup's")
 	}
+	s.Succeed(was)
 	_, err = authority.Revoked.MergeEncoded(b.Revocations)
 	return err
 }
@@ -144,7 +169,7 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 func (b *Backup) Seed(config replica.Config) error {
 	group, counter, restore := config.Addr.Group, child.CounterKey, b.restoreChild
 	if group == core.ParentGroup {
-		counter, restore = parent.CounterKey, parent.Restore
+		counter, restore = parent.CounterKey, b.parentRestorer()
 	} else if config.Site.Group(group).Slurm != nil {
 		counter, restore = bridge.StateKey, b.restoreBridge
 	}
@@ -152,7 +177,7 @@ func (b *Backup) Seed(config replica.Config) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
 			for _, row := range batch {
-				value, keep, err := restore(core.Key(row.Key), row.Value, b.next-b.last[group])
+				value, keep, err := restore(core.Key(row.Key), row.Value, lobby.Restoration{Skip: b.next - b.last[group], Ended: b.ended})
 				if err != nil {
 					return fmt.Errorf("row %q: %w", row.Key, err)
 				} else if keep {

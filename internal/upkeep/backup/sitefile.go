@@ -12,9 +12,7 @@ import (
 	"tutti/internal/upkeep/admin"
 )
 
-// siteFileFormat is the first whose replicas give their site file. The caller's copy may have missed an edit.
-const siteFileFormat = 5
-
+// fetchSiteFile returns the one in force. The caller's copy may have missed an edit.
 func fetchSiteFile(ctx context.Context, caller admin.Caller, from core.Addr) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()

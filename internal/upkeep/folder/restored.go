@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -101,10 +102,25 @@ func (f Folder) LeastDescent(s *site.Site, credential *pki.Credential) *wire.Des
 func (f Folder) HighestNumber(s *site.Site) (highest uint64) {
 	for group := range len(s.Clusters) + 1 {
 		for _, addr := range Replicas(s, group) {
-			config := replica.Config{Site: s, Addr: addr, FS: vfs.Default, Dir: f.Process(s, addr).Data(), Counter: Counter(s, group)}
-			number, _ := replica.HighestNumber(config) // A restore is for when disks are lost.
+			number, _ := f.numberOn(s, addr) // A restore is for when disks are lost.
 			highest = max(highest, number)
 		}
 	}
 	return highest
+}
+
+// HasOldDisks reports whether every replica has run from this folder, and has left data that can be read.
+func (f Folder) HasOldDisks(s *site.Site) bool {
+	for _, addr := range Addrs(s) {
+		if p := f.Process(s, addr); addr.Replica != 0 {
+			if _, err := f.numberOn(s, addr); err != nil || !exists(filepath.Join(string(p), lockFile)) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (f Folder) numberOn(s *site.Site, addr core.Addr) (uint64, error) {
+	return replica.HighestNumber(replica.Config{Site: s, Addr: addr, FS: vfs.Default, Dir: f.Process(s, addr).Data(), Counter: Counter(s, addr.Group)})
 }

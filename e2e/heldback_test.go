@@ -1,0 +1,90 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+)
+
+func (s *site) heldAfterRestore(ids ...uint64) {
+	s.Helper()
+	for _, id := range ids {
+		s.await(id, "its hold", func(job *tuttiv1.Job) bool {
+			return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && job.Summary.State < tuttiv1.State_STATE_PROMISED
+		})
+	}
+}
+
+func TestARestoreRunsNothingAgainUnasked(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	const script = "echo $TUTTI_JOB_ID >>runs; until [ -e done ]; do sleep 0.1; done"
+	var ids []uint64
+	for _, scripts := range [][]string{{script}, {script, script}} {
+		for _, once := range []bool{false, true} {
+			spec := s.spec(1, time.Hour, scripts...)
+			spec.NoRequeue = once
+			s.running(spec)
+		}
+	}
+	array := s.spec(1, time.Minute, script)
+	array.Array = &tuttiv1.Array{Indices: "1-3", Throttle: 1}
+	s.submit(array)
+	s.submit(s.spec(1, time.Minute, script))
+	s.await(s.submit(s.spec(4, time.Minute, script, script)).Id, "a promise", inState(tuttiv1.State_STATE_PROMISED))
+	others := simulated(4, time.Second, "ash")
+	others.User = "ann"
+	anns := s.submit(others).Id
+	for _, job := range must(s.client.List(s.ctx, client.Filter{}))(t) {
+		ids = append(ids, job.Id)
+	}
+	sh.run(0, "credential", "ann")
+	sh.run(0, "backup", "site.zip")
+	s.touch("done")
+	s.allComplete(ids)
+
+	sh.run(0, "down")
+	check(t, os.Remove(s.work+"/runs"))
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	s.heldAfterRestore(ids...)
+	sh.shows(sh.run(0, "show", fmt.Sprint(ids[0])), "held after a restore")
+	sh.run(0, "release", "--restored", "--credential", "ann.pem")
+	s.finish(anns, tuttiv1.State_STATE_COMPLETED)
+	s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED)
+	if runs, err := os.ReadFile(s.work + "/runs"); err == nil {
+		t.Fatalf("these ran again:\n%s", runs)
+	}
+	sh.run(0, "settle", fmt.Sprint(ids[0]), "--as", "completed")
+	sh.run(0, "release", "--restored")
+	s.allComplete(ids)
+}
+
+func TestNoLowerJobPassesAWorkflowThatWasRunningWhenAllAreReleased(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	spec := s.spec(4, time.Hour, "sleep 600", "sleep 600")
+	spec.Priority = 10
+	workflow := s.running(spec).Summary.Id
+	lower := []uint64{s.submit(simulated(4, 24*time.Hour, "ash")).Id, s.submit(simulated(4, 24*time.Hour, "birch")).Id}
+	sh.run(0, "backup", "site.zip")
+	for _, settled := range []bool{false, true} {
+		sh.run(0, "down")
+		sh.run(0, "restore", "site.zip")
+		sh.run(0, "up")
+		if settled {
+			s.heldAfterRestore(workflow)
+		}
+		sh.run(0, "release", "--restored")
+		s.await(workflow, "its second run", func(job *tuttiv1.Job) bool {
+			for _, id := range lower {
+				if passing := must(s.client.Peek(s.ctx, id))(t); passing.Summary.State != tuttiv1.State_STATE_PENDING {
+					t.Fatalf("%v\nhas passed %v", passing, job)
+				}
+			}
+			return job.Attempt > 1 && job.Summary.State == tuttiv1.State_STATE_RUNNING
+		})
+	}
+}

@@ -1,0 +1,69 @@
+package lobby
+
+import (
+	"cmp"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+)
+
+// Any job that is unfinished in a backup may have finished, or been cancelled, since. So a restore holds them all.
+
+const heldAfterRestore = tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE
+
+// A Restoration is what a scheduler's rows need to know as they come back from a backup.
+type Restoration struct {
+	// Skip is how many job numbers to pass over.
+	Skip uint64
+	// Ended has the jobs and arrays that are unfinished in their own scheduler's copy, though another's shows that they had ended.
+	Ended map[uint64]bool
+}
+
+// Ticket returns what an unfinished job's ticket, which may be nil, becomes. Begun is the attempt that was under way, or 0.
+func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32) *rows.Ticket {
+	t := revised(was)
+	if t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+		t.Restored = t.Hold // No late word lifts it now.
+		return t
+	}
+	t.Restored, t.LastTry = heldAfterRestore, "the site was restored from a backup, and it may have finished or been cancelled since"
+	if r.Ended[id] || r.Ended[t.Array] {
+		t.Restored, t.LastTry = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES, "it ended while the backup that was restored was being taken"
+	}
+	t.Tries, t.Doubted = 0, max(t.Doubted, begun)
+	if begun == 0 {
+		t.Hold = cmp.Or(t.Hold, t.Restored)
+		if t.Array != 0 {
+			t.Outside = cmp.Or(t.Outside, tuttiv1.Cause_CAUSE_THROTTLE)
+		}
+	}
+	return t
+}
+
+// Restore returns what one of the lobby's rows becomes, and whether it is kept. No work that it has yet to do lets a job in.
+func Restore(key core.Key, value []byte) (_ []byte, keep bool, _ error) {
+	if key.Table() != arrayTable {
+		return nil, false, nil
+	}
+	row := &rows.LobbyArray{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return nil, false, err
+	}
+	for _, chore := range row.Chores {
+		switch c := chore.Change; {
+		case c == nil || c.GetHold() != 0:
+		case chore.Kind == rows.Chore_KIND_CREATE:
+			c.Hold = heldAfterRestore.Enum()
+		default:
+			c.Hold = nil
+		}
+	}
+	value, err := proto.Marshal(row)
+	return value, true, err
+}
+
+// holdOn returns the hold that a job has, or will have once its attempt is over.
+func holdOn(t *rows.Ticket) tuttiv1.Cause { return cmp.Or(t.GetHold(), t.GetRestored()) }
