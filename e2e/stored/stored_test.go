@@ -84,7 +84,11 @@ func resume(ctx context.Context, t *testing.T, path string) (said record, _ *cli
 	config, text, err := dir.ReadSite("")
 	check(errors.Join(err, dir.Number(config)))
 	defer must(dir.CreateFrom(config, text, func(replica.Config) error { return nil })).Close()
-	s := must(launch.Up(ctx, launch.Options{Dir: string(dir), Test: true, WallOffset: time.Until(said.Written)}))
+	return said, start(ctx, t, dir, time.Until(said.Written))
+}
+
+func start(ctx context.Context, t *testing.T, dir folder.Folder, wallOffset time.Duration) *client.Client {
+	s := must(launch.Up(ctx, launch.Options{Dir: string(dir), Test: true, WallOffset: wallOffset}))
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(s.Down())
@@ -92,7 +96,7 @@ func resume(ctx context.Context, t *testing.T, path string) (said record, _ *cli
 	})
 	c := must(client.Open(dir.Credential()))
 	t.Cleanup(c.Close)
-	return said, c
+	return c
 }
 
 // checkJob compares a job with its record. One that was running or unknown lost its agents
@@ -225,4 +229,54 @@ func holdsValue(got, want any) bool {
 		return len(items) >= len(want) && slices.EqualFunc(items[:len(want)], want, holdsValue)
 	}
 	return got == want
+}
+
+func TestTheLastReleasesBackupIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	archive := must(zip.OpenReader("testdata/format-5-release.zip"))
+	defer archive.Close()
+	var said record
+	check(json.Unmarshal(must(fs.ReadFile(archive, recordFile)), &said))
+	file, dir := filepath.Join(t.TempDir(), backupFile), folder.Folder(t.TempDir())
+	check(os.WriteFile(file, must(fs.ReadFile(archive, backupFile)), 0o600))
+	if time.Now().Before(said.Written) {
+		t.Skip("this machine's clock is behind the backup's date")
+	}
+	if cli.Main([]string{"restore", file, "--dir", string(dir), "--machines-are-off"}, nil, t.Output(), t.Output()) != 0 {
+		t.FailNow()
+	}
+	c := start(ctx, t, dir, 0)
+	var jobs []*tuttiv1.Job
+	for _, text := range said.Jobs {
+		job := &tuttiv1.Job{}
+		check(protojson.Unmarshal(text, job))
+		jobs = append(jobs, job)
+		if jobspec.Finished(job.Summary.State) {
+			checkJob(ctx, t, c, job)
+		} else if got := await(ctx, t, c, job, func(s *tuttiv1.Summary) bool { return strings.Contains(s.Reason, "restore") }); !holds(got.Spec, job.Spec) {
+			t.Errorf("want %v\ngot %v", job, got)
+		}
+	}
+	checkListings(ctx, t, c, jobs)
+	if cli.Main([]string{"release", "--restored", "--dir", string(dir)}, nil, t.Output(), t.Output()) != 0 {
+		t.FailNow()
+	}
+	for _, job := range jobs {
+		if was := job.Summary.State; (was == tuttiv1.State_STATE_RUNNING || was == tuttiv1.State_STATE_PROMISED && job.Spec.Begin > float64(time.Now().Unix()+day)) && job.Spec.Comment != heldLate {
+			await(ctx, t, c, job, func(s *tuttiv1.Summary) bool { return s.State == was })
+		}
+	}
+	checkNewIDs(ctx, t, c, jobs)
+}
+
+func await(ctx context.Context, t *testing.T, c *client.Client, stored *tuttiv1.Job, wanted func(*tuttiv1.Summary) bool) *tuttiv1.Job {
+	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		if got := must(c.Peek(ctx, stored.Summary.Id)); wanted(got.Summary) {
+			return got
+		} else if time.Now().After(deadline) {
+			t.Fatalf("%v\nhas become %v", stored, got)
+		}
+	}
 }

@@ -31,7 +31,8 @@ func newReleaseCommand() *cobra.Command {
 		Short: "Let held jobs start",
 		Long: `Let held jobs start. They go back to their places in the queue. Releasing a job
 that is not held changes nothing.`,
-		Example: `  tutti release 17000 18001`,
+		Example: `  tutti release 17000 18001
+  tutti release --restored`,
 	})
 }
 
@@ -42,9 +43,13 @@ func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
 		// if the machine is alive, so it is for throttles that guard nothing: see journal/two-contracts.md.
 		cmd.Flags().BoolVar(&freeTurn, "free-turn", false, "let an array's next task start, though this one may be running on a silent machine")
 	}
-	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+	run := func(ctx context.Context, v *userVerb, args []string) error {
 		return v.changeJobs(ctx, args, describeJob, &tuttiv1.ChangeRequest{Held: &held, FreeTurn: freeTurn})
-	})
+	}
+	if !held {
+		run = orRestored(cmd, run)
+	}
+	return asUserVerb(cmd, usualTimeout, run)
 }
 
 func newLimitCommand() *cobra.Command {

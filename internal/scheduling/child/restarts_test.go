@@ -87,7 +87,7 @@ func TestARestoredJobMayHaveRunSinceItsBackup(t *testing.T) {
 		}
 		call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
 	}
-	r.until(10)
+	r.until(20)
 	for _, id := range ids {
 		r.wantRestarts(id, 1)
 	}
@@ -98,6 +98,7 @@ func TestARestoreCountsAsOneRestartOnly(t *testing.T) {
 	id := r.launchOnFailedNode(spec("u", 16, 100, 100))
 	r.restoreJob(id)
 	r.lead(r.site)
+	call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
 	r.until(5)
 	// The node is mended for just long enough to be given another start.
 	r.agent.SetDown([]string{"a03"}, false)
