@@ -107,7 +107,7 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 		case slices.Contains([]uint64{single.Summary.Id, promised.Id, heldID}, job.Id):
 			must(s.client.Cancel(s.ctx, job.Id))(t)
 		case slices.Contains(once, job.Id):
-			s.settleAsFailed(job.Id)
+			s.finish(job.Id, tuttiv1.State_STATE_FAILED)
 		default:
 			rest = append(rest, job.Id)
 		}

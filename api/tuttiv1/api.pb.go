@@ -122,33 +122,37 @@ const (
 	// It was held after too many tries that came to nothing, or after one that may have
 	// completed. Its owner may release it.
 	Cause_CAUSE_HELD_AFTER_TRIES Cause = 9
+	// It came back from a backup, and may have finished or been cancelled since. Its owner may release it.
+	Cause_CAUSE_HELD_AFTER_RESTORE Cause = 10
 )
 
 // Enum value maps for Cause.
 var (
 	Cause_name = map[int32]string{
-		0: "CAUSE_UNSPECIFIED",
-		1: "CAUSE_PRIORITY",
-		2: "CAUSE_RESOURCES",
-		3: "CAUSE_BEGIN",
-		4: "CAUSE_DEPENDENCY",
-		5: "CAUSE_HELD",
-		6: "CAUSE_HELD_BY_ADMIN",
-		7: "CAUSE_THROTTLE",
-		8: "CAUSE_UNAVAILABLE",
-		9: "CAUSE_HELD_AFTER_TRIES",
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "CAUSE_PRIORITY",
+		2:  "CAUSE_RESOURCES",
+		3:  "CAUSE_BEGIN",
+		4:  "CAUSE_DEPENDENCY",
+		5:  "CAUSE_HELD",
+		6:  "CAUSE_HELD_BY_ADMIN",
+		7:  "CAUSE_THROTTLE",
+		8:  "CAUSE_UNAVAILABLE",
+		9:  "CAUSE_HELD_AFTER_TRIES",
+		10: "CAUSE_HELD_AFTER_RESTORE",
 	}
 	Cause_value = map[string]int32{
-		"CAUSE_UNSPECIFIED":      0,
-		"CAUSE_PRIORITY":         1,
-		"CAUSE_RESOURCES":        2,
-		"CAUSE_BEGIN":            3,
-		"CAUSE_DEPENDENCY":       4,
-		"CAUSE_HELD":             5,
-		"CAUSE_HELD_BY_ADMIN":    6,
-		"CAUSE_THROTTLE":         7,
-		"CAUSE_UNAVAILABLE":      8,
-		"CAUSE_HELD_AFTER_TRIES": 9,
+		"CAUSE_UNSPECIFIED":        0,
+		"CAUSE_PRIORITY":           1,
+		"CAUSE_RESOURCES":          2,
+		"CAUSE_BEGIN":              3,
+		"CAUSE_DEPENDENCY":         4,
+		"CAUSE_HELD":               5,
+		"CAUSE_HELD_BY_ADMIN":      6,
+		"CAUSE_THROTTLE":           7,
+		"CAUSE_UNAVAILABLE":        8,
+		"CAUSE_HELD_AFTER_TRIES":   9,
+		"CAUSE_HELD_AFTER_RESTORE": 10,
 	}
 )
 
@@ -5202,7 +5206,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fSTATE_FAILED\x10\x06\x12\x11\n" +
 	"\rSTATE_TIMEOUT\x10\a\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\b\x12\x1a\n" +
-	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\xde\x01\n" +
+	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\xfc\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_PRIORITY\x10\x01\x12\x13\n" +
@@ -5214,7 +5218,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x13CAUSE_HELD_BY_ADMIN\x10\x06\x12\x12\n" +
 	"\x0eCAUSE_THROTTLE\x10\a\x12\x15\n" +
 	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
-	"\x16CAUSE_HELD_AFTER_TRIES\x10\t2\xd8\a\n" +
+	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
+	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
+	"2\xd8\a\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +

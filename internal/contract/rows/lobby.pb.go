@@ -101,7 +101,9 @@ type Ticket struct {
 	// Tries is 0 while the job may have completed. TriesBefore has what it was.
 	TriesBefore uint32 `protobuf:"varint,72,opt,name=tries_before,json=triesBefore,proto3" json:"tries_before,omitempty"`
 	// Doubted is the attempt whose end the job was last held for. It outlasts a release.
-	Doubted       uint32 `protobuf:"varint,73,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted uint32 `protobuf:"varint,73,opt,name=doubted,proto3" json:"doubted,omitempty"`
+	// Restored is the hold that a restore puts on the job, until it is released. One that was under way gets that as it is requeued.
+	Restored      tuttiv1.Cause `protobuf:"varint,120,opt,name=restored,proto3,enum=tutti.v1.Cause" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +206,13 @@ func (x *Ticket) GetDoubted() uint32 {
 		return x.Doubted
 	}
 	return 0
+}
+
+func (x *Ticket) GetRestored() tuttiv1.Cause {
+	if x != nil {
+		return x.Restored
+	}
+	return tuttiv1.Cause(0)
 }
 
 // LobbyArray is what changes about an array. Its spec has a row of its own.
@@ -677,7 +686,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xca\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xf7\x02\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -688,7 +697,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05tries\x18F \x01(\rR\x05tries\x12\x19\n" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
 	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
-	"\adoubted\x18I \x01(\rR\adoubted\"\x96\x02\n" +
+	"\adoubted\x18I \x01(\rR\adoubted\x12+\n" +
+	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"\x96\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -768,19 +778,20 @@ var file_tutti_rows_lobby_proto_depIdxs = []int32{
 	8,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
 	9,  // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
 	8,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	9,  // 3: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	7,  // 4: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
-	3,  // 5: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
-	0,  // 6: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
-	4,  // 7: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	8,  // 8: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	10, // 9: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	11, // 10: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	8,  // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
+	9,  // 4: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	7,  // 5: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	3,  // 6: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
+	0,  // 7: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
+	4,  // 8: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	8,  // 9: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	10, // 10: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	11, // 11: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }
