@@ -161,6 +161,7 @@ func (f *forge) restore() *forge {
 	for id, nodes := range map[uint64][]string{plain: nil, next: {"a01"}, flow: {"a02", "b01"}, task0: {"a03"}, task1: {"a04"}} {
 		end, detail := *f.end(id), *f.end(id).Detail
 		if end.Detail = &detail; nodes != nil {
+			after.call(record.Release, 609, "").ID = id
 			after.run(id, 2, 610, nodes...)
 			end.Ended = 612
 		}

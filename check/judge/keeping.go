@@ -12,7 +12,7 @@ var (
 	backedUp  = newRule(keeping, "a restore has each job that was acknowledged before the backup, and none from after it")
 	asItWas   = newRule(keeping, "a job that had finished is as it was, and does not run again")
 	runsAgain = newRule(keeping, "a job that had not finished runs again once it is released")
-	heldAgain = newRule(keeping, "a job that was held, or was running with no_requeue, waits for its release")
+	heldAgain = newRule(keeping, "no job runs after a restore until it is released")
 	freshIDs  = newRule(keeping, "ids after a restore are above all that were given out")
 )
 
@@ -87,12 +87,9 @@ func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 		t.check(asItWas, same && len(s.scripts) == 0, "%v was %s, and is %s after %d more scripts", j, j.end.State, s.end.State, len(s.scripts))
 		return
 	}
-	running, decided := j.stage(backup)
-	if (j.Held || j.Tasks == 0 && j.granted(record.Hold) < backup.from) && j.firstSent(record.Release) > backup.to || j.NoRequeue && running {
-		released := cmp.Or(s.asked[record.Release], never)
-		t.check(heldAgain, !slices.ContainsFunc(s.scripts, func(script record.Note) bool { return script.Start < released }), "%v ran", j)
-	}
-	agrees := decided || s.asked[record.Cancel] != 0 || j.After != "" && s.end.State == record.Cancelled ||
+	released := cmp.Or(s.asked[record.Release], never)
+	t.check(heldAgain, !slices.ContainsFunc(s.scripts, func(script record.Note) bool { return script.Start < released }), "%v ran", j)
+	agrees := j.decidedBy(backup) || s.asked[record.Cancel] != 0 || j.After != "" && s.end.State == record.Cancelled ||
 		s.end.Ended > backup.to && s.end.State != record.Cancelled && (len(s.scripts) >= j.scripted() || len(s.scripts) > 0 && s.end.State == record.Failed)
 	t.check(runsAgain, agrees && record.Finished(s.end.State), "%v is %s after %d more scripts: %s", j, s.end.State, len(s.scripts), s.end.Reason)
 }
@@ -118,16 +115,15 @@ func (t *trial) unheardIdle(j *job, backup span) (seconds float64) {
 	return seconds
 }
 
-// stage says whether a job surely ran all through a backup, and whether it may have had its end decided.
-func (j *job) stage(backup span) (running, decided bool) {
-	decided = j.end.Ended < backup.to+slack || j.firstSent(record.Cancel) < backup.to
+// decidedBy reports whether a job may have had its end decided by the end of a backup.
+func (j *job) decidedBy(backup span) bool {
+	decided := j.end.Ended < backup.to+slack || j.firstSent(record.Cancel) < backup.to
 	if len(j.attempts) > 0 {
 		last := j.attempts[len(j.attempts)-1]
-		running = last.from < backup.from
 		decided = decided || last.launch+j.Limit < backup.to+slack || last.scriptsOverBy(backup.to) ||
 			slices.ContainsFunc(last.scripts, func(script *record.Note) bool {
 				return script.Last < backup.to+blur && (script.Exit == nil || *script.Exit != 0) || script.Term != 0 && script.Term < backup.to+blur
 			})
 	}
-	return running, decided
+	return decided
 }

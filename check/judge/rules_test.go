@@ -309,14 +309,13 @@ var forgeries = []struct {
 	{runsAgain, func(f *forge) { f.restore().erase(next, 0) }},
 	{runsAgain, func(f *forge) { f.restore().erase(flow, 1) }},
 	{runsAgain, func(f *forge) { f.restore().end(task0).State = record.Pending }},
-	{heldAgain, func(f *forge) { f.restore(); f.ask("next").NoRequeue = true }},
 	{runsAgain, func(f *forge) {
 		after := f.restore()
 		after.erase(flow, 0)
 		f.ask("flow").NoRequeue, after.end(flow).State = true, record.Failed
 	}},
-	{heldAgain, func(f *forge) { f.restore(); f.ask("flow").Held = true }},
-	{heldAgain, func(f *forge) { f.restore().call(record.Release, 611, "").ID, f.ask("flow").Held = flow, true }},
+	{heldAgain, func(f *forge) { f.restore().Calls[1].Op = record.Get }},
+	{heldAgain, func(f *forge) { f.restore().note(flow).Start = 608 }},
 	{freshIDs, func(f *forge) { f.restore().submit("new", task1, "a") }},
 }
 
