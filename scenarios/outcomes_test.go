@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
@@ -44,35 +43,17 @@ func TestWithRoomAJobRunsAgainSoonAfterItsMachineIsDeclaredDead(t *testing.T) {
 }
 
 // The job's reserved start is at its fence, so its other nodes are fairly lent until then.
-func TestAJobRunsAgainSoonAfterItsMachineIsDeclaredDeadThoughItsNodesWereLent(t *testing.T) {
+func TestAJobWhoseMachineIsDeclaredDeadTakesItsLentNodesAsTheyComeBack(t *testing.T) {
 	s := machines(t)
-	s.send(0, job("j", "ann", hour, on("a", 3)))
+	s.send(0, ranked(1, job("j", "ann", hour, on("a", 3))))
 	s.RunUntil(minute)
 	node := s.nodeOf("j", 1)
 	s.silence(trace.Die, node, 0)
 	s.send(4*minute, job("short", "bob", 3*minute, on("a", 2)))
 	s.RunUntil(5 * minute)
 	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
-	runs := s.finish(10*minute).attempt("j", 2)
-	var wrong error
-	if late := runs[0].Start - 5*minute; late > stopping {
-		wrong = fmt.Errorf("it ran again %.0f s after the machine was declared dead", late)
-	}
-	knownbug.Expect(t, "a job waits for backfill after its machine is declared dead", wrong)
-}
-
-func TestAJobThatCompletedOnAMachineThatIsNeverHeardAgainDoesNotRunAgain(t *testing.T) {
-	s := machines(t)
-	s.send(0, job("j", "ann", minute, on("a", 1)))
-	s.RunUntil(30)
-	s.silence(trace.Isolate, s.nodeOf("j", 0), hour)
-	var wrong error
-	if runs := s.finish(15 * minute).runs("j"); runs[0].Outcome != "completed" {
-		t.Fatalf("the first attempt did not complete: %v", runs[0])
-	} else if len(runs) > 1 {
-		wrong = fmt.Errorf("it ran again at %.0f", runs[1].Start)
-	}
-	knownbug.Expect(t, "a job that completes unheard runs again", wrong)
+	s.send(s.Now(), job("next", "bob", 3*minute, on("a", 1)))
+	s.finish(10*minute).wantRerun("j", 7*minute, 7*minute+5)
 }
 
 func TestACompletionStandsBehindFalseStartsThatAreHeardOfInAnyOrder(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
@@ -14,11 +13,9 @@ func TestAWorkflowThatLosesAMachineKeepsItsNodesFromLowerJobs(t *testing.T) {
 		runtime, limit float64
 		exit           int32
 		leader         string
-		// onA is set if a's pieces end in a way that keeps their nodes too.
-		onA bool
 	}{
-		"long before its end":         {runtime: hour, limit: 2 * hour, onA: true},
-		"and fails":                   {runtime: 40, limit: 2 * hour, exit: 1, onA: true},
+		"long before its end":         {runtime: hour, limit: 2 * hour},
+		"and fails":                   {runtime: 40, limit: 2 * hour, exit: 1},
 		"and the others complete":     {runtime: 40, limit: 2 * hour},
 		"the same, with a new leader": {runtime: 40, limit: 2 * hour, leader: "a"},
 		"the same, with a new parent": {runtime: 40, limit: 2 * hour, leader: parent},
@@ -38,9 +35,7 @@ func TestAWorkflowThatLosesAMachineKeepsItsNodesFromLowerJobs(t *testing.T) {
 				s.send(60, fault(trace.Kill, test.leader, trace.Leader, 1))
 			}
 			s.wantAt(5*minute, "w", waiting)
-			if test.onA {
-				s.wantAt(s.Now(), "low-a", pending)
-			}
+			s.wantAt(s.Now(), "low-a", pending)
 			s.wantAt(s.Now(), "low-b", pending)
 		})
 	}
@@ -86,16 +81,20 @@ func TestAWorkflowThatMayNotBeRequeuedKeepsNoNodesInASilence(t *testing.T) {
 	s.wantAt(45, "low", running)
 }
 
-func TestKnownAFailedPieceIdlesItsNodesWhileAPartnerIsSilent(t *testing.T) {
-	s := machines(t)
-	w := ranked(10, job("w", "ann", 40, on("a", 4), on("b", 4)))
-	w.Exit = 1
-	s.send(0, w)
-	s.send(10, job("low", "bob", hour, on("a", 1)))
-	s.At(30, func() { s.silence(trace.Isolate, "b4", 30) })
-	s.wantAt(70, "w", tuttiv1.State_STATE_FAILED)
-	start := s.shownStart("low", running)
-	knownbug.Expect(t, "a failed piece keeps its nodes idle", errorIf(start > 45, "the lower job started at %.0f, on nodes that were free at 40", start))
+// That is the price of keeping its place if the machine is dead.
+func TestAPieceThatEndsWhileAPartnerIsSilentIdlesItsNodesOnlyUntilThatIsHeard(t *testing.T) {
+	for exit, state := range []tuttiv1.State{completed, tuttiv1.State_STATE_FAILED} {
+		t.Run(state.String(), func(t *testing.T) {
+			s := machines(t)
+			w := ranked(10, job("w", "ann", 40, on("a", 4), on("b", 4)))
+			w.Exit = int32(exit)
+			s.send(0, w)
+			s.send(10, job("low", "bob", hour, on("a", 1)))
+			s.At(30, func() { s.silence(trace.Isolate, "b4", 30) })
+			s.wantAt(70, "w", state)
+			s.finish(80).wantStart("low", 60, 65)
+		})
+	}
 }
 
 func TestAFailedWorkflowThatCannotBeRequeuedKeepsNoNodes(t *testing.T) {

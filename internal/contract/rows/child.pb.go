@@ -847,7 +847,9 @@ type ChildHold struct {
 	Fallback      *ChildHold_Claim `protobuf:"bytes,50,opt,name=fallback,proto3" json:"fallback,omitempty"`
 	FallbackUntil int64            `protobuf:"varint,51,opt,name=fallback_until,json=fallbackUntil,proto3" json:"fallback_until,omitempty"`
 	// Restored marks an attempt that was under way in a backup. Only its part's place in the queue is left.
-	Restored      bool       `protobuf:"varint,52,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored bool `protobuf:"varint,52,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Waived is the node-seconds that its pieces stood by for no script, and that its owner has had back.
+	Waived        float64    `protobuf:"fixed64,120,opt,name=waived,proto3" json:"waived,omitempty"`
 	Hope          *wire.Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -979,6 +981,13 @@ func (x *ChildHold) GetRestored() bool {
 		return x.Restored
 	}
 	return false
+}
+
+func (x *ChildHold) GetWaived() float64 {
+	if x != nil {
+		return x.Waived
+	}
+	return 0
 }
 
 func (x *ChildHold) GetHope() *wire.Hope {
@@ -1206,7 +1215,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xc7\x06\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xdf\x06\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1222,7 +1231,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05phase\x18\v \x01(\x0e2\x1b.tutti.rows.ChildHold.PhaseR\x05phase\x127\n" +
 	"\bfallback\x182 \x01(\v2\x1b.tutti.rows.ChildHold.ClaimR\bfallback\x12%\n" +
 	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x12\x1a\n" +
-	"\brestored\x184 \x01(\bR\brestored\x12$\n" +
+	"\brestored\x184 \x01(\bR\brestored\x12\x16\n" +
+	"\x06waived\x18x \x01(\x01R\x06waived\x12$\n" +
 	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x1a\x80\x01\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +

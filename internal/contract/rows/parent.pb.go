@@ -658,7 +658,9 @@ type ParentLoss struct {
 	// Superseded is only in rows of format 5, in place of a follower that is known to have begun.
 	Superseded bool `protobuf:"varint,91,opt,name=superseded,proto3" json:"superseded,omitempty"`
 	// Followers are the later attempts that may have undone this one's work.
-	Followers     []uint32 `protobuf:"varint,92,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	Followers []uint32 `protobuf:"varint,92,rep,packed,name=followers,proto3" json:"followers,omitempty"`
+	// ChargedUntil is the time after which no piece counts, or zero.
+	ChargedUntil  int64 `protobuf:"varint,93,opt,name=charged_until,json=chargedUntil,proto3" json:"charged_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +751,86 @@ func (x *ParentLoss) GetFollowers() []uint32 {
 	return nil
 }
 
+func (x *ParentLoss) GetChargedUntil() int64 {
+	if x != nil {
+		return x.ChargedUntil
+	}
+	return 0
+}
+
+// ParentStandby is what the other pieces of a hetjob's past attempt must be told of its script. It is
+// archived, since a cluster may ask at any time. An attempt that finished with its script heard has none.
+type ParentStandby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Groups has each piece's cluster.
+	Groups []int32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// These are as in a Standby.
+	ScriptEnded  int64 `protobuf:"varint,2,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
+	ChargedUntil int64 `protobuf:"varint,3,opt,name=charged_until,json=chargedUntil,proto3" json:"charged_until,omitempty"`
+	// Heard says that they will not change.
+	Heard         bool `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentStandby) Reset() {
+	*x = ParentStandby{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentStandby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentStandby) ProtoMessage() {}
+
+func (x *ParentStandby) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentStandby.ProtoReflect.Descriptor instead.
+func (*ParentStandby) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ParentStandby) GetGroups() []int32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ParentStandby) GetScriptEnded() int64 {
+	if x != nil {
+		return x.ScriptEnded
+	}
+	return 0
+}
+
+func (x *ParentStandby) GetChargedUntil() int64 {
+	if x != nil {
+		return x.ChargedUntil
+	}
+	return 0
+}
+
+func (x *ParentStandby) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
+}
+
 // Culprit is the piece whose end stopped the attempt.
 type ParentProgress_Culprit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -762,7 +844,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	mi := &file_tutti_rows_parent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +856,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	mi := &file_tutti_rows_parent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +958,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18) \x01(\x05R\bexitCode\"\x9b\x02\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\"\xc0\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -888,8 +970,14 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"superseded\x18[ \x01(\bR\n" +
 	"superseded\x12\x1c\n" +
-	"\tfollowers\x18\\ \x03(\rR\tfollowersB\x0f\n" +
-	"\r_false_startsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\tfollowers\x18\\ \x03(\rR\tfollowers\x12#\n" +
+	"\rcharged_until\x18] \x01(\x03R\fchargedUntilB\x0f\n" +
+	"\r_false_starts\"\x85\x01\n" +
+	"\rParentStandby\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\x05R\x06groups\x12!\n" +
+	"\fscript_ended\x18\x02 \x01(\x03R\vscriptEnded\x12#\n" +
+	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\x12\x14\n" +
+	"\x05heard\x18\x04 \x01(\bR\x05heardB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once
@@ -904,7 +992,7 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
@@ -912,35 +1000,36 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*ParentProgress)(nil),         // 3: tutti.rows.ParentProgress
 	(*ParentDying)(nil),            // 4: tutti.rows.ParentDying
 	(*ParentLoss)(nil),             // 5: tutti.rows.ParentLoss
-	(*ParentProgress_Culprit)(nil), // 6: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 7: tutti.v1.JobSpec
-	(*wire.NodeList)(nil),          // 8: tutti.wire.NodeList
-	(tuttiv1.State)(0),             // 9: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 10: tutti.v1.Event
-	(*Ticket)(nil),                 // 11: tutti.rows.Ticket
-	(*wire.Fallback)(nil),          // 12: tutti.wire.Fallback
-	(*wire.Signals)(nil),           // 13: tutti.wire.Signals
-	(*tuttiv1.Piece)(nil),          // 14: tutti.v1.Piece
-	(*tuttiv1.ClusterUse)(nil),     // 15: tutti.v1.ClusterUse
-	(*wire.RunStatus)(nil),         // 16: tutti.wire.RunStatus
+	(*ParentStandby)(nil),          // 6: tutti.rows.ParentStandby
+	(*ParentProgress_Culprit)(nil), // 7: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 8: tutti.v1.JobSpec
+	(*wire.NodeList)(nil),          // 9: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 10: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 11: tutti.v1.Event
+	(*Ticket)(nil),                 // 12: tutti.rows.Ticket
+	(*wire.Fallback)(nil),          // 13: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 14: tutti.wire.Signals
+	(*tuttiv1.Piece)(nil),          // 15: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 16: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 17: tutti.wire.RunStatus
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	7,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	8,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0,  // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	8,  // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
-	6,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	9,  // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	10, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	11, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	12, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
-	13, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	14, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
-	15, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	11, // 11: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	9,  // 12: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	16, // 13: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	14, // 14: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	9,  // 15: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	9,  // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	7,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	10, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	11, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	12, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	13, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	14, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	15, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	16, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	12, // 11: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	10, // 12: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	17, // 13: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	15, // 14: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	10, // 15: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
 	16, // [16:16] is the sub-list for method output_type
 	16, // [16:16] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -962,7 +1051,7 @@ func file_tutti_rows_parent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

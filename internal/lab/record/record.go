@@ -127,7 +127,7 @@ type Submit struct {
 	trace.Gates
 }
 
-// Update is a hold, a release or a change of priority, and its answer.
+// Update is a hold, a release, a settling or a change of priority, and its answer.
 type Update struct {
 	ID       string  `json:"id"`
 	Due      float64 `json:"due"`
@@ -136,6 +136,7 @@ type Update struct {
 	Answer   string  `json:"answer"`
 	Held     *bool   `json:"held,omitempty"`
 	Priority *int32  `json:"priority,omitempty"`
+	Settle   string  `json:"settle,omitempty"`
 	// Halt is set on one that stands for a scheduler's hold, or for its lifting. No record has such a line.
 	Halt bool `json:"-"`
 	// WholeArray is set if the request named the task's array.

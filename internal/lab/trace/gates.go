@@ -72,8 +72,11 @@ func (l *Line) Submission(zero core.Time, number func(id string) uint64) *tuttiv
 	return spec
 }
 
-// Change returns the request for an update line. Without held, it sets the priority.
+// Change returns the request for an update line. Without held or settle, it sets the priority.
 func (l *Line) Change(number uint64) *tuttiv1.UpdateRequest {
+	if state, ok := jobspec.StateNamed(l.Settle); ok {
+		return &tuttiv1.UpdateRequest{Id: number, Settle: state}
+	}
 	if l.Held != nil {
 		return &tuttiv1.UpdateRequest{Id: number, Held: l.Held}
 	}
@@ -107,6 +110,8 @@ func checkSubject(l, subject *Line) error {
 		return fmt.Errorf(`%q is an array, so its status needs a "task"`, subject.ID)
 	case l.Update != "" && l.Held != nil && l.Priority != 0:
 		return errors.New(`an update has "held" or "priority", not both`)
+	case l.Settle != "" && (l.Update == "" || l.Held != nil || l.Priority != 0 || l.Settle != "completed" && l.Settle != "failed"):
+		return errors.New(`"settle" is "completed" or "failed", in an update with no other change`)
 	}
 	return nil
 }

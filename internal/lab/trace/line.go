@@ -89,6 +89,8 @@ type Line struct {
 	Status string `json:"status,omitempty"`
 	Queue  string `json:"queue,omitempty"`
 	Update string `json:"update,omitempty"`
+	// Settle is "completed" or "failed", in an update that ends a job which is in doubt.
+	Settle string `json:"settle,omitempty"`
 	// Task narrows a cancel, status or update to one task of an array.
 	Task *int `json:"task,omitempty"`
 

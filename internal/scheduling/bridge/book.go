@@ -206,8 +206,11 @@ func (b *book) Release(m *wire.Release) (found bool) {
 	return h != nil
 }
 
-// Refund does nothing, since Slurm keeps its own fair-share.
-func (b *book) Refund(*wire.Refund) {}
+// Standby does nothing, since a bridge takes no hetjob.
+func (b *book) Standby(*wire.Standby) {}
+
+// Partners does nothing, since Slurm keeps its own queue.
+func (b *book) Partners(*wire.Partners) {}
 
 func (b *book) Forget(m *wire.Forget) {
 	if h := b.find(m.Job, m.Attempt); h != nil && h.row.Phase == ended {

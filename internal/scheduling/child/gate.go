@@ -9,7 +9,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -257,19 +256,11 @@ func (b *book) Extend(m *wire.Extend) {
 
 func (b *book) Forget(m *wire.Forget) {
 	if h := b.find(m.Job, m.Attempt); h != nil && h.Row.Phase == ended && h.Row.Fallback == nil {
-		part := h.Row.Part
-		for i, run := range h.runs {
-			if excess := jobspec.Excess(part.Pieces[i].Nodes, run.Status, core.Time(m.ChargedUntil)); excess > 0 {
-				b.occupancy.refund(b.planner.Tree.Member(part.Account, part.User), excess)
-			}
+		b.waive(h, core.Time(m.ChargedUntil))
+		for _, run := range h.runs {
+			b.fleet.ScriptEnded(run.ID, b.env.Now())
 			b.fleet.Forget(run.ID)
 		}
 		b.delete(h)
-	}
-}
-
-func (b *book) Refund(m *wire.Refund) {
-	if b.find(m.Job, m.Attempt) == nil {
-		b.occupancy.refund(b.planner.Tree.Member(m.Account, m.User), m.NodeSeconds)
 	}
 }

@@ -1,12 +1,11 @@
 package child
 
 import (
-	"errors"
+	"math"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -96,15 +95,6 @@ func TestAHetjobKeepsItsPlaceUntilTheParentsVerdict(t *testing.T) {
 	r.want(lower, "running", 20)
 }
 
-func TestKnownACompletedPieceKeepsNoPlaceForItsWorkflow(t *testing.T) {
-	r, lower := exitsWithZero(t, false)
-	var wrong error
-	if !r.jobs.get(lower).queued() {
-		wrong = errors.New("a lower job has its nodes, though a partner may have lost one")
-	}
-	knownbug.Expect(t, "a piece that has completed", wrong)
-}
-
 func TestFairShareGivesBackWhatAPieceUsedAfterItsHetjobsEnd(t *testing.T) {
 	r := newRig(t)
 	r.book(r.partOf(1000, "w", 4, time.Minute), 1, 10)
@@ -122,22 +112,23 @@ func TestFairShareGivesBackWhatAPieceUsedAfterItsHetjobsEnd(t *testing.T) {
 	}
 }
 
-func TestARefundCountsOnlyForAnAttemptThatHasBeenForgotten(t *testing.T) {
+func TestFairShareFollowsEachWordOfAHetjobsScriptOnce(t *testing.T) {
 	r := newRig(t)
-	part := r.partOf(1000, "w", 4, time.Minute)
-	r.book(part, 1, 10)
+	r.book(r.partOf(1000, "w", 4, time.Minute), 1, 10)
 	r.until(9)
 	r.tell(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: 1000, Attempt: 1, Revision: 1}}})
 	r.until(40) // Its lease has run out.
-	refund := func() float64 {
-		m := &wire.Refund{Job: 1000, Attempt: 1, Account: part.Account, User: "w", NodeSeconds: 50}
-		r.tell(&wire.ToChild{Body: &wire.ToChild_Refund{Refund: m}})
+	wantUntil := func(until float64) {
+		t.Helper()
 		r.lead(r.site)
-		return call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "w"}).Standings[0].Usage
+		if usage := call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "w"}).Standings[0].Usage; math.Abs(usage-4*(until-10)) > 0.1 {
+			t.Errorf("four nodes from 10 s to %v s count as %v", until, usage)
+		}
 	}
-	kept := refund()
-	r.tell(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: 1000, Attempt: 1}}})
-	if after := refund(); kept < 4*19 || kept-after < 49.9 || kept-after > 50.1 {
-		t.Errorf("its owner's usage is %v, and then %v", kept, after)
+	for _, until := range []float64{12, 12, 17} {
+		r.tell(&wire.ToChild{Body: &wire.ToChild_Standby{Standby: &wire.Standby{Job: 1000, Attempt: 1, ChargedUntil: at(until)}}})
+		wantUntil(until)
 	}
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: 1000, Attempt: 1, ChargedUntil: at(17)}}})
+	wantUntil(17)
 }

@@ -49,6 +49,8 @@ type hold struct {
 	placeSettled bool
 	// presumed is set if, until then, it waits in case a machine has been lost.
 	presumed bool
+	// partnersInDoubt is the parent's word in this session.
+	partnersInDoubt bool
 }
 
 // decodeHold reads a row of any format.

@@ -235,19 +235,10 @@ func TestACompletedJobsDependentsWaitForANodeThatMayStillHaveItsTasks(t *testing
 	scripts.clock = r.agentHost
 	s := spec("u", 16, 3600, 0)
 	s.Runtime, s.Pieces[0].Script = nil, &tuttiv1.Script{Text: "true", Dir: "/"}
-	answer := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: s})
-	r.host.Settle(r.Child)
-	for _, sent := range r.host.Drain() {
-		if start := sent.Message.GetToAgent().GetStart(); sent.To == secondPeer && start != nil {
-			r.tellAs(secondPeer, &wire.ShareState{Share: start.Share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: int64(r.host.Time)})
-		} else if sent.To == agentPeer {
-			r.agent.Receive(core.Peer{Group: 1}, sent.Message)
-		}
-	}
+	id, _ := r.startOnBoth(s)
 	r.until(2)
 	r.tellAs(secondPeer) // It outlives the script, and dies before it has obeyed the order to stop.
 	r.Disconnected(secondPeer)
-	id := answer.Response.(*tuttiv1.SubmitResponse).Job.Id
 	next := spec("u", 1, 3600, 3600)
 	next.After = []*tuttiv1.Dependency{{Job: id, Kind: tuttiv1.Dependency_KIND_AFTER_OK}}
 	dependent := r.submit(next)
@@ -386,4 +377,19 @@ func TestAChargeThatIsCorrectedLateIsInTheNextBill(t *testing.T) {
 			t.Errorf("of %g node-seconds, the first bill had %g and now has %g, and the second has %g", all, first, again, second)
 		}
 	}
+}
+
+// startOnBoth submits a job that needs both agents, and has the second say that it runs. It returns what that said.
+func (r *rig) startOnBoth(s *tuttiv1.JobSpec) (id uint64, second *wire.ShareState) {
+	answer := coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: s})
+	r.host.Settle(r.Child)
+	for _, sent := range r.host.Drain() {
+		if start := sent.Message.GetToAgent().GetStart(); sent.To == secondPeer && start != nil {
+			second = &wire.ShareState{Share: start.Share, Phase: wire.ShareState_PHASE_RUNNING, Ran: true, Started: int64(r.host.Time)}
+			r.tellAs(secondPeer, second)
+		} else if sent.To == agentPeer {
+			r.agent.Receive(core.Peer{Group: 1}, sent.Message)
+		}
+	}
+	return answer.Response.(*tuttiv1.SubmitResponse).Job.Id, second
 }

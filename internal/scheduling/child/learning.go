@@ -114,9 +114,12 @@ func (c *Child) rehearsalOf(front []*planner.Entry) *forecast.Rehearsal {
 	f, now := &c.forecaster, c.env.Now()
 	running, queued := make([]forecast.Running, 0, len(c.occupancy.runs)), make([]forecast.Queued, len(front))
 	for _, o := range c.occupancy.inOrder() {
-		// A run on a silent node keeps the nodes for as long as the plan says.
-		if run := o.shape(0); o.until == o.due && run.Limit > 0 {
-			run.Lasted = max(0, run.Limit-float32(o.due.Sub(now.Add(core.KillGrace)).Seconds()))
+		// A run that has ended keeps its nodes for as long as the plan says.
+		if o.run.Status.Ended != 0 {
+			continue
+		}
+		if run := o.shape(0); run.Limit > 0 {
+			run.Lasted = max(0, run.Limit-float32(o.until.Sub(now.Add(core.KillGrace)).Seconds()))
 			running = append(running, forecast.Running{Run: run, Habits: f.habits[o.owner], Take: slices.Clone(o.take), Until: int64(o.until)})
 		}
 	}

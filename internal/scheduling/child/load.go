@@ -139,6 +139,9 @@ func (c *Child) Start() {
 		c.restoreUsage(row, now)
 	}
 	c.redateJobs(setback)
+	for _, run := range c.fleet.Remains() {
+		c.occupancy.followRemains(run)
+	}
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
 		if j := c.loaded.launched[id]; j.row.Fence != 0 {
 			c.occupancy.jobs++

@@ -36,12 +36,7 @@ func (l listener) RunCorrected(run *fleet.Run, was *wire.RunStatus) {
 // chargeMore adds to an owner's usage what a correction adds to a run's, and returns that. It may be negative.
 func (c *Child) chargeMore(account, user string, nodes int32, was, is *wire.RunStatus) float64 {
 	more := jobspec.Used(nodes, is) - jobspec.Used(nodes, was)
-	if more > 0 {
-		c.occupancy.spend(c.planner.Tree.Member(account, user), more)
-		c.planner.Replan()
-	} else if more < 0 {
-		c.occupancy.refund(c.planner.Tree.Member(account, user), -more)
-	}
+	c.occupancy.correct(c.planner.Tree.Member(account, user), more)
 	return more
 }
 

@@ -23,6 +23,8 @@ type occupancy struct {
 	forecaster *forecaster
 
 	runs map[fleet.RunID]*occupant
+	// remains counts those that have ended, and keep nodes for a script that may be alive.
+	remains int
 	// jobs counts the ordinary jobs that have runs, or have finished and are fenced.
 	jobs int
 	busy []int32
@@ -38,15 +40,14 @@ type occupant struct {
 	owner *planner.Member
 	nodes int32
 	cost  int64
-	// changed is told of every change to the run.
+	// changed is told of every change to the run. It is nil for the remains of one that has ended.
 	changed func()
 	askers  askers
 
-	// take is what base has reserved until the given time. That is due, unless a silent
-	// agent's script keeps the nodes for longer.
-	take       []int32
-	due, until core.Time
-	// planned is what due was before any overtime.
+	// take is what base has reserved until the given time.
+	take  []int32
+	until core.Time
+	// planned is what until was before any overtime.
 	planned core.Time
 	overdue timers.Timer
 	// behind has the starts from before its span was first made longer, or is nil.
@@ -58,13 +59,17 @@ type listener struct{ *Child }
 // RunChanged implements fleet.Listener.
 func (l listener) RunChanged(run *fleet.Run) {
 	o := l.occupancy.runs[run.ID]
-	if o == nil {
+	switch {
+	case o == nil:
 		return
-	}
-	if run.Status.GetEnded() != 0 {
+	case o.changed == nil:
+		l.occupancy.followRemains(run)
+		return
+	case run.Status.GetEnded() != 0:
 		l.occupancy.vacate(o)
-	} else if !slices.Equal(run.Take, o.take) || max(o.due, run.KeptUntil()) != o.until {
-		l.occupancy.reserve(o, o.due)
+		l.occupancy.followRemains(run)
+	case !slices.Equal(run.Take, o.take):
+		l.occupancy.reserve(o, o.until)
 	}
 	o.changed()
 	l.noteNews(o)
@@ -93,21 +98,21 @@ func (y *occupancy) allowOvertime(run *fleet.Run, wanted time.Duration) time.Dur
 	o := y.runs[run.ID]
 	from, latest := max(o.until, y.env.Now()), o.planned.Add(wanted)
 	until := min(latest, core.Time(y.planner.MayStay(o.take, int64(from), int64(latest))))
-	if until > o.due {
+	if until > o.until {
 		y.reserve(o, until)
 	}
 	return until.Sub(o.planned)
 }
 
 // reserve replaces the run's span in base with its present nodes.
-func (y *occupancy) reserve(o *occupant, due core.Time) {
+func (y *occupancy) reserve(o *occupant, until core.Time) {
 	if o.take != nil {
-		if o.behind == nil && max(due, o.run.KeptUntil()) > o.until {
+		if o.behind == nil && until > o.until {
 			o.behind = y.planner.BeginOverstay()
 		}
 		y.unreserve(o)
 	}
-	o.take, o.due, o.until = append(o.take[:0], o.run.Take...), due, max(due, o.run.KeptUntil())
+	o.take, o.until = append(o.take[:0], o.run.Take...), until
 	y.planner.Occupy(o.take, int64(o.until))
 	y.count(o, 1)
 	y.watchOverdue(o, o.until, firstOverstay)
@@ -132,11 +137,7 @@ func (y *occupancy) unreserve(o *occupant) {
 
 // vacate removes an ended run, and charges its owner for what it really used.
 func (y *occupancy) vacate(o *occupant) {
-	y.unreserve(o)
-	y.planner.RunEnded()
-	y.planner.EndOverstay(o.behind, o.planned)
-	y.timers.Stop(&o.overdue)
-	delete(y.runs, o.run.ID)
+	y.remove(o)
 	y.forecaster.ended(o, len(y.runs))
 	o.owner.AddRunning(-o.cost)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
@@ -150,12 +151,38 @@ func (y *occupancy) spend(owner *planner.Member, nodeSeconds float64) {
 	y.saveUsage(owner)
 }
 
-// refund takes back a charge, as far as it has not decayed.
-func (y *occupancy) refund(owner *planner.Member, nodeSeconds float64) {
+// correct adds to a charge, or takes some back, as far as that has not decayed.
+func (y *occupancy) correct(owner *planner.Member, nodeSeconds float64) {
+	if nodeSeconds == 0 {
+		return
+	}
 	y.planner.Tree.Decay(y.env.Now())
 	past, _ := y.planner.Tree.Past(owner)
-	y.spend(owner, -min(nodeSeconds, past))
+	y.spend(owner, max(nodeSeconds, -past))
 	y.planner.Replan()
+}
+
+// followRemains counts in the plan the nodes that an ended run still keeps, and nothing against its owner.
+func (y *occupancy) followRemains(run *fleet.Run) {
+	if o := y.runs[run.ID]; o != nil {
+		y.remove(o)
+		y.remains--
+		y.planner.Replan()
+	}
+	if until := run.KeptUntil(); until != 0 {
+		o := &occupant{run: run}
+		y.runs[run.ID] = o
+		y.remains++
+		y.reserve(o, until)
+	}
+}
+
+func (y *occupancy) remove(o *occupant) {
+	y.unreserve(o)
+	y.planner.RunEnded()
+	y.planner.EndOverstay(o.behind, o.planned)
+	y.timers.Stop(&o.overdue)
+	delete(y.runs, o.run.ID)
 }
 
 func (y *occupancy) count(o *occupant, sign int32) {
@@ -192,7 +219,7 @@ func (y *occupancy) recount(lots int) {
 	y.busy, y.endSum = make([]int32, lots), 0
 	for _, o := range y.inOrder() {
 		o.take = nil
-		y.reserve(o, o.due)
+		y.reserve(o, o.until)
 	}
 }
 

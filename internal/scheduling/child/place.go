@@ -14,25 +14,20 @@ import (
 
 // Only the parent requeues a workflow, once its attempt has ended everywhere. The nodes come free sooner, so
 // the cluster queues the part by itself: from an end that may lead to a requeue until the parent's verdict, and
-// after any other end for as long as one of its machines here may have been lost.
+// after any other end for as long as one of its machines, on any cluster, may have been lost.
 
 // keepPlace follows a change to a hold's runs.
 func (b *book) keepPlace(h *hold) {
 	if h.anyRun(func(s *wire.RunStatus) bool { return h.mayRetry(s.GetOutcome()) }) {
 		b.settlePlace(h, wire.Outcome_OUTCOME_NODE_FAILURE)
 	}
-	if inDoubt := h.yieldsInDoubt(); !h.placeSettled && inDoubt != h.presumed {
-		if h.presumed = inDoubt; inDoubt {
-			b.planner.Presume(&h.Hold)
-			b.link.Requeued()
-		} else {
-			b.planner.Unpresume(h.id.Job)
-		}
-	}
+	b.presume(h)
 	if h.placeSettled || h.presumed {
 		busy := make([]int32, len(h.runs))
 		for i, run := range h.runs {
-			busy[i] = planner.Total(run.Take)
+			if run.Status.Ended == 0 {
+				busy[i] = planner.Total(run.Take)
+			}
 		}
 		b.planner.Lingers(&h.Hold, busy)
 	} else {
@@ -47,7 +42,7 @@ func (h *hold) yieldsInDoubt() bool {
 	})
 	// A machine that dies just before the limit is missed only after it.
 	unheard := h.anyRun(func(s *wire.RunStatus) bool { return s.GetSilence() != nil || timedOut && s.GetEnded() == 0 })
-	return unheard && !h.Row.Part.Booked && !h.Row.Part.NoRequeue && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
+	return (unheard || h.partnersInDoubt) && !h.Row.Part.Booked && !h.Row.Part.NoRequeue && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
 }
 
 func (h *hold) mayRetry(outcome wire.Outcome) bool {
@@ -77,10 +72,37 @@ func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
 	h.placeSettled = h.placeSettled || outcome != wire.Outcome_OUTCOME_TIMEOUT
 }
 
+// Partners takes the parent's word of the attempt's other clusters.
+func (b *book) Partners(m *wire.Partners) {
+	if h := b.find(m.Job, m.Attempt); h != nil {
+		h.partnersInDoubt = m.InDoubt
+		b.presume(h)
+	}
+}
+
+// presume queues the part while the attempt gives up nodes in doubt, and takes it out again after that.
+func (b *book) presume(h *hold) {
+	inDoubt := h.yieldsInDoubt()
+	if h.placeSettled || inDoubt == h.presumed {
+		return
+	}
+	h.presumed = inDoubt
+	if inDoubt {
+		b.planner.Presume(&h.Hold)
+		b.link.Requeued()
+	} else {
+		b.planner.Unpresume(h.id.Job)
+	}
+}
+
 // presumeAfresh begins a session, which would otherwise drop the parts that wait for a doubt to end.
+// The parent repeats in time any doubt that is its own.
 func (b *book) presumeAfresh() {
 	for _, id := range slices.SortedFunc(maps.Keys(b.holds), uplink.Attempt.Compare) {
-		if h := b.holds[id]; h.presumed && !h.placeSettled {
+		h := b.holds[id]
+		h.partnersInDoubt = false
+		h.presumed = h.presumed && h.yieldsInDoubt()
+		if h.presumed && !h.placeSettled {
 			b.planner.Presume(&h.Hold)
 		}
 	}

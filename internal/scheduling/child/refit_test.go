@@ -2,7 +2,6 @@ package child
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -68,22 +67,6 @@ func TestNodesWithAWindowTakeNoJobWhileNothingBoundsAGuessedTime(t *testing.T) {
 	if !r.jobs.get(id).queued() {
 		t.Error("it has started, though the window may have begun")
 	}
-}
-
-// The second agent's nodes are healthy, and the job's limit has passed by the hold's start.
-func TestKnownAStartIsLostToNodesThatASilentScriptKeeps(t *testing.T) {
-	r := withTwoAgents(t, halved, endless{})
-	job := spec("u", 16, 1, 1)
-	job.Runtime, job.Pieces[0].Script = nil, &tuttiv1.Script{Text: "true"}
-	r.submit(job)
-	r.book(r.partOf(1000, "v", 8, time.Minute), 1, 13)
-	r.Disconnected(agentPeer)
-	r.until(18)
-	var wrong error
-	if reason := r.Child.book.find(1000, 1).Row.Reason; strings.Contains(reason, "not free") {
-		wrong = errors.New(reason)
-	}
-	knownbug.Expect(t, "nodes that a silent script keeps", wrong)
 }
 
 func TestANewLeaderDefersAJobWhoseNodesAreGone(t *testing.T) {

@@ -149,7 +149,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 	status := &tuttiv1.StatusResponse{
 		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(), NoCgroup: c.fleet.NoCgroup(),
 		Queued:   int32(c.jobs.count - c.occupancy.jobs + c.planner.Waiting()),
-		Running:  int32(len(c.occupancy.runs)),
+		Running:  int32(len(c.occupancy.runs) - c.occupancy.remains),
 		Held:     int32(len(c.planner.Placed())),
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}

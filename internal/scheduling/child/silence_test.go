@@ -73,18 +73,6 @@ func (endless) Check(_ *wire.StartShare, done func(string)) { done("") }
 func (endless) Introduce(*wire.Roster)                      {}
 func (endless) News() []*wire.ShareState                    { return nil }
 
-func TestNodesThatASilentAgentsScriptKeepsAreNotOfferedAtItsLimit(t *testing.T) {
-	r := withTwoAgents(t, halved, endless{})
-	job := spec("u", 16, 10, 10)
-	job.Runtime, job.Pieces[0].Script = nil, &tuttiv1.Script{Text: "true"}
-	r.submit(job)
-	r.Disconnected(agentPeer)
-	r.settle()
-	if q := r.quote(r.partOf(1000, "v", 8, time.Minute)); q.Estimate < at(30) {
-		t.Errorf("the nodes are offered from %g s", core.Time(q.Estimate).Sub(zero).Seconds())
-	}
-}
-
 func TestANewLeaderListsNodesThatItStillAwaitsAsUnknown(t *testing.T) {
 	r := newRig(t)
 	r.leadAlone(r.site)

@@ -46,6 +46,10 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 	} else if s.row.GivenUp != 0 {
 		s.row.Grace = 0 // It outlasted the script for its silence, and no grace is known of.
 	}
+	if end.HeldUp != 0 {
+		// Its watchdog saw the exit only on waking.
+		lasted = min(lasted, time.Duration(r.row.Task.Limit+s.row.Grace))
+	}
 	script := r.row.Scripted && s.row.Lead
 	if r.row.Scripted && !script {
 		r.row.Graces += float64(len(s.row.Nodes)) * time.Duration(s.row.Grace).Seconds()
@@ -68,8 +72,8 @@ func (r *Run) used() float64 {
 	switch {
 	case row.Scripted && (r.Status.ScriptUnstarted || !jobspec.Began(r.Status)):
 		return 0
-	case row.Nodes > 0 && row.Own != nil && r.Status.ScriptEnded != 0 && !r.servesHetjob():
-		// Its other nodes may have been charged, and freed, before the script's end was heard of.
+	case row.Nodes > 0 && !r.servesHetjob():
+		// Its other nodes may have been charged, and freed, before the script's end was heard of, or its machine given up.
 		return min(row.NodeSeconds, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()+row.Graces)
 	}
 	return row.NodeSeconds

@@ -222,3 +222,20 @@ func TestAScriptThatExitsAfterItsMachinesWereGivenUpMayHaveCompleted(t *testing.
 		t.Errorf("it is %v", got)
 	}
 }
+
+func TestAnExitWithZeroIsToldThoughANodeIsKnownToHaveFailedAtThatMoment(t *testing.T) {
+	for _, failure := range []time.Duration{-time.Second, 100 * time.Millisecond} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		actors := withActors(w)
+		plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
+		w.cut(w.hosts[0])
+		w.pass(3*time.Second + failure)
+		actors[1].stop(nodeFailure, "", false)
+		w.pass(2 * time.Second)
+		w.connect(w.hosts[0])
+		w.pass(time.Second)
+		if got := w.status(job1); got.Ended == 0 || !jobspec.ExitedWithZero(got) {
+			t.Errorf("with a failure %v after the exit, it is %v", failure, got)
+		}
+	}
+}

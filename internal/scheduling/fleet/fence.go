@@ -64,11 +64,12 @@ func (s *share) mayStandBy() bool {
 
 // surelyAfter returns a time by which an agent will have seen d pass since t, and acted on it.
 func (f *Fleet) surelyAfter(t core.Time, d time.Duration) core.Time {
-	// The slack covers a slow clock on the agent, and the time that a signal takes.
-	slack := time.Second + d/100
 	// However site time has jumped, what came before that had happened just after it.
-	return max(t, f.env.SteadySince().Add(core.ArmAhead)).Add(d + slack)
+	return max(t, f.env.SteadySince().Add(core.ArmAhead)).Add(d + slackFor(d))
 }
+
+// slackFor covers a slow clock on the agent, and the time that a signal takes.
+func slackFor(d time.Duration) time.Duration { return time.Second + d/100 }
 
 // renewable reports whether the share should go on, and may need a renewal for that.
 func (s *share) renewable() bool {

@@ -118,7 +118,7 @@ func TestALateWordOfAScriptCountsIfItHadAllItsNodes(t *testing.T) {
 		w.after(endsAfter, func() { script.end(w, wire.Outcome_OUTCOME_COMPLETED) })
 		w.pass(4 * time.Minute)
 		w.wantEnded(job1, wire.Outcome_OUTCOME_NODE_FAILURE)
-		w.wantNodes(2, 2)
+		w.wantNodes(0, 2)
 		w.failOver()
 		w.connectAll()
 		w.pass(time.Second)

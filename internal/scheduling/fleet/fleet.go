@@ -36,7 +36,7 @@ type Listener interface {
 	// called only at the end of Receive, Disconnected, Drain, CatchUp and Advance, and may call Launch,
 	// Arm, Go, Extend, Kill and Forget.
 	RunChanged(r *Run)
-	// RunCorrected takes its place once the run's end has been told. was is the status before.
+	// RunCorrected follows it if Status has changed since the run's end was told. was is the status before.
 	RunCorrected(r *Run, was *wire.RunStatus)
 	// NodesDrained follows those calls if the fleet has drained nodes of its own accord.
 	NodesDrained()
@@ -253,11 +253,11 @@ func (f *Fleet) tell(r *Run) {
 	if r.Status.Ended != 0 {
 		r.toldEnd = r.Status
 	}
-	switch {
-	case was == nil:
-		f.listener.RunChanged(r)
-	case was != r.Status:
-		f.listener.RunCorrected(r, was)
+	f.listener.RunChanged(r)
+	if was != nil {
+		if was != r.Status {
+			f.listener.RunCorrected(r, was)
+		}
 		f.dropIfDone(r)
 	}
 }

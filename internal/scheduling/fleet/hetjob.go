@@ -1,25 +1,30 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // A hetjob's script runs in piece 0, and may use the nodes of the others until it is gone. They hear of that
 // from the parent, or on the script's own cluster from its run.
 
-// scriptPatience is how long a stopped piece waits for that word. It covers the script's grace, and is
-// short enough that a piece whose lease has run out is still released within 30 s of its start.
+// scriptPatience is how long a stopped piece waits for that word before it ends. It covers the script's grace.
+// Its nodes are kept for longer, until the script has surely stopped.
 const scriptPatience = core.KillGrace + 2*time.Second
 
-// ScriptEnded tells one of a hetjob's other pieces when the script was gone.
+// ScriptEnded tells one of a hetjob's other pieces when the script was gone, or surely will be.
 func (f *Fleet) ScriptEnded(id RunID, at core.Time) {
-	if r := f.runs[id]; r != nil && r.servesHetjob() && r.Status.Ended == 0 && r.row.ScriptEnded == 0 && at != 0 {
+	r := f.runs[id]
+	if r == nil || !r.servesHetjob() || r.size() == 0 || at == 0 {
+		return
+	}
+	if was := core.Time(r.row.ScriptEnded); was == 0 || was > f.env.Now() && was != at {
 		r.row.ScriptEnded = int64(at)
 		f.save(r)
+		f.notify(r)
 		f.reviewSoon(r)
 	}
 }
@@ -39,14 +44,25 @@ func (f *Fleet) tellOtherPieces(r *Run, ended core.Time) {
 	}
 }
 
-// keptForHetjob never reaches past the grace after the piece's limit, up to which the plan has counted on it.
+// keptForHetjob returns when the script has surely stopped. Without word, that is by its lease, which is
+// at most one step longer than this piece's. A first lease is not waited past, since the start may have been a lone one.
 func (r *Run) keptForHetjob() core.Time {
-	row := r.row
-	if !r.servesHetjob() || !r.decided() || r.Status.Started == 0 || row.ScriptEnded != 0 || r.HadItsTime() {
+	if !r.servesHetjob() || !r.decided() || r.Status.Started == 0 || r.HadItsTime() {
 		return 0
 	}
-	limit := core.Time(max(r.Status.Started, row.ScriptStarted) + row.Task.Limit + row.Overtime)
-	return min(core.Time(row.Stop.At).Add(scriptPatience), limit.Add(core.KillGrace+jobspec.Simultaneous))
+	lease := time.Duration(r.lease)
+	if lease > core.LeaseStep {
+		lease = max(lease, lease+core.LeaseStep) // A new leader's bound may be near overflow.
+	}
+	return min(r.lastsWith(lease), cmp.Or(core.Time(r.row.ScriptEnded), core.Never))
+}
+
+// patienceEnds returns when the run need no longer put off its end for word of its hetjob's script.
+func (r *Run) patienceEnds() core.Time {
+	if !r.servesHetjob() {
+		return 0
+	}
+	return core.Time(r.row.Stop.GetAt()).Add(scriptPatience)
 }
 
 // chargeable returns how much of a share's time counts. A step's tasks may outlast their script by a grace.

@@ -49,7 +49,8 @@ func TestAHetjobsOtherPieceIsKeptForItsScriptOnAnotherCluster(t *testing.T) {
 			w.do(func(f *Fleet) { f.ScriptEnded(id, w.now) })
 			w.wantFreeAfter(moment, 1)
 		} else {
-			w.wantFreeAfter(scriptPatience-core.KillGrace+moment, 1)
+			w.wantFreeAfter(core.LeaseStep-2*time.Second, 0)
+			w.wantFreeAfter(core.KillGrace, 1) // That is within 30 s of its start.
 		}
 		w.pass(time.Second)
 		if got := w.status(id); got.Ended == 0 || got.GetNodeSeconds() > 1.1 {

@@ -69,7 +69,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 			f.count(s, true)
 		}
 		if returned {
-			f.notify(s.run) // Take or KeptUntil may have changed.
+			f.notify(s.run) // Take may have changed.
 		}
 		if state := states[s.row.Id]; state != nil {
 			f.resume(s, state.Phase)

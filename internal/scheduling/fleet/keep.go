@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -14,16 +15,14 @@ import (
 
 // A share that has ended may stay in the ledger, as kept, for three reasons:
 //  1. A script may be using any of its job's nodes, by ssh if not by steps. When a run is
-//     stopped, the other shares are empty at once while the script has its grace.
+//     stopped, the other shares are empty at once while the script has its grace. One on a silent machine
+//     may live until its fence, and so past the run's end.
 //  2. An ordinary job is requeued only once all of its shares have ended. Lower jobs
 //     must not take its nodes one by one before that.
 //  3. The plan counts the other shares as busy until the limit. The first nodes of an early end would look
 //     like a gap that only a narrow job can use, a moment before a wide one of higher rank could start.
 
 const (
-	// keptPatience is how long a silent agent's script keeps them. Without a bound, a job
-	// whose first machine has died could not be cancelled to free the rest.
-	keptPatience = 30 * time.Second
 	// stopPatience is how long they wait for shares that are in touch, and have been told to stop.
 	stopPatience = 2 * core.KillGrace
 	// restPatience is how long after the run has stopped they wait for the rest.
@@ -37,7 +36,7 @@ func (f *Fleet) keep(s *share) {
 	r := s.run
 	swapped := !s.started && !r.decided() || slices.ContainsFunc(s.row.Nodes, func(n int32) bool { return f.pool.nodes[n].share != nil })
 	until := r.keptUntil()
-	if swapped || f.env.Now() >= until {
+	if swapped || r.Status.Ended != 0 || f.env.Now() >= until {
 		return
 	}
 	s.row.Kept = true
@@ -108,23 +107,54 @@ func (r *Run) Yields() bool {
 	return r.Status.Ended != 0 || r.lastEnd != 0 && (r.releasing || len(r.kept) == 0)
 }
 
+// keptForScript returns when the run's own script has surely stopped.
 func (r *Run) keptForScript() core.Time {
-	switch {
-	case !r.row.Scripted || r.lead == nil || !r.lead.mayStart():
+	switch lead := cmp.Or(r.lead, r.lostLead); {
+	case !r.row.Scripted || lead == nil || !lead.mayStart():
 		return 0
-	case r.lead.agent.state == silent:
-		return r.lead.agent.silentSince.Add(keptPatience)
+	case lead == r.lead && lead.agent.state != silent:
+		return core.Never
+	case !lead.runsScript():
+		return 0
+	case lead.row.Stopped && lead.agent.state != present:
+		return min(r.decidedAt.Add(stopPatience), r.lastsUntil()) // Its watchdog needs no more orders.
+	case lead == r.lostLead:
+		return min(core.Time(lead.row.Fence), r.lastsUntil())
 	}
-	return core.Never
+	return r.lastsUntil()
 }
 
-// KeptUntil returns the time before which a script on a silent agent will not give up
-// the run's other nodes, whatever its limit. It is zero for any other run.
-func (r *Run) KeptUntil() core.Time {
-	if until := r.keptForScript(); until != core.Never && len(r.shares) > 1 {
-		return until
+// lastsUntil returns when the run's watchdogs have ended it by themselves, at its limit or its lease.
+// No node is kept past the limit, since the plan may have promised it from then.
+func (r *Run) lastsUntil() core.Time { return r.lastsWith(time.Duration(r.lease)) }
+
+func (r *Run) lastsWith(lease time.Duration) core.Time {
+	row := r.row
+	end := core.Time(max(row.Start, r.Status.Started, row.ScriptStarted) + row.Task.Limit + row.Overtime)
+	if start := core.Time(row.Start); r.leased() && lease < end.Sub(start) {
+		end = min(end, start.Add(lease+slackFor(lease)))
 	}
-	return 0
+	return end.Add(core.KillGrace + jobspec.Simultaneous)
+}
+
+// outlasted reports whether all that is left of the run is nodes that wait for a script of which there is no word.
+func (r *Run) outlasted(now core.Time) bool {
+	return r.size() == len(r.kept) && !r.releasing && now >= r.patienceEnds()
+}
+
+// KeptUntil returns when an ended run will give up the last of its nodes, or zero if it has.
+func (r *Run) KeptUntil() core.Time {
+	if len(r.kept) == 0 {
+		return 0
+	}
+	return max(r.keptUntil(), core.Time(r.Status.Ended))
+}
+
+// Remains returns, in a fixed order, the runs that have ended and still keep nodes.
+func (f *Fleet) Remains() []*Run {
+	runs := slices.DeleteFunc(slices.Collect(maps.Values(f.runs)), func(r *Run) bool { return r.Status.Ended == 0 || len(r.kept) == 0 })
+	slices.SortFunc(runs, func(a, b *Run) int { return cmp.Compare(a.kept[0].row.Id, b.kept[0].row.Id) })
+	return runs
 }
 
 // releaseKept retires the kept shares, once their time has come.
@@ -140,6 +170,7 @@ func (f *Fleet) releaseKept(r *Run) {
 	}, done: func() {
 		r.releasing = false
 		f.releasing--
+		f.notify(r)
 		f.progress(r)
 	}})
 }

@@ -146,18 +146,6 @@ func TestACompletedScriptIsNotUndoneByALaterLossThatIsReportedFirst(t *testing.T
 	}
 }
 
-func TestAScriptOnADeadMachineKeepsThemOnlyForAWhile(t *testing.T) {
-	w := newWorld(t, newCluster(2, 2, 1))
-	w.launch(job1, &wire.Task{Limit: int64(time.Hour), Script: &tuttiv1.Script{Text: "true"}}, 4)
-	w.cut(w.hosts[0])
-	w.pass(time.Second)
-	w.kill(job1)
-	w.pass(keptPatience - 2*time.Second)
-	w.wantNodes(0, 2)
-	w.pass(2 * time.Second)
-	w.wantNodes(2, 2)
-}
-
 func TestAPieceSaysWhenItsScriptEnded(t *testing.T) {
 	w, script := withStubborn(t)
 	w.do(func(f *Fleet) {

@@ -108,6 +108,9 @@ func (f *Fleet) enrolLost(s *share) {
 	s.place = len(s.run.lost)
 	s.agent.lost[s.row.Id], s.run.lost = s, append(s.run.lost, s)
 	s.run.presumeOf(s)
+	if s.row.Lead {
+		s.run.lostLead = s
+	}
 }
 
 func (f *Fleet) loadLost(r *Run, row *rows.FleetShare) {
@@ -242,6 +245,9 @@ func (f *Fleet) dropLost(s *share) {
 	r := s.run
 	delete(s.agent.lost, s.row.Id)
 	r.lost = without(r.lost, s)
+	if s == r.lostLead {
+		r.lostLead = nil
+	}
 	s.row.GivenUp, s.row.Fence, s.row.Presumed = 0, 0, nil
 	f.env.Delete(s.key())
 

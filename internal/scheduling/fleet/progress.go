@@ -113,7 +113,7 @@ func (f *Fleet) progress(r *Run) {
 		}
 		f.noteLease(r)
 	}
-	if r.size() == 0 && r.Status.Ended == 0 {
+	if r.Status.Ended == 0 && (r.size() == 0 || r.outlasted(f.env.Now())) {
 		f.presume(r)
 		status := f.revise(r)
 		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
@@ -121,7 +121,7 @@ func (f *Fleet) progress(r *Run) {
 			status.Ended = max(status.Ended, s.row.GivenUp)
 		}
 		status.NodeSeconds, status.Silence = new(r.used()), nil
-		if len(r.lost) == 0 && status.Unheard == "" {
+		if len(r.lost)+len(r.kept) == 0 && status.Unheard == "" {
 			f.timers.Stop(&r.timer)
 		}
 		if r.script != nil {

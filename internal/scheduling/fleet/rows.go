@@ -79,7 +79,7 @@ func (f *Fleet) loadRun(row *rows.FleetRun) error {
 	if r.Status.Ended != 0 {
 		r.toldEnd = r.Status
 	}
-	if r.Status.Ended == 0 || r.Status.Unheard != "" {
+	if r.Status.Ended == 0 || r.Status.Unheard != "" || row.Scripted {
 		f.loaded = append(f.loaded, r)
 	}
 	return nil

@@ -37,13 +37,14 @@ type Run struct {
 	// Status is in site time. It is replaced, never changed.
 	Status *wire.RunStatus
 
-	row     *rows.FleetRun
-	script  *tuttiv1.Script
-	shares  []*share // those that have not ended, or are kept
-	bundles []*share // nodes that have yet to be split into shares
-	kept    []*share // those that have ended before the script
-	lost    []*share // those that were given up on, and are not among shares
-	lead    *share   // the one with the first node, or nil once it has ended
+	row      *rows.FleetRun
+	script   *tuttiv1.Script
+	shares   []*share // those that have not ended, or are kept
+	bundles  []*share // nodes that have yet to be split into shares
+	kept     []*share // those that have ended before the script
+	lost     []*share // those that were given up on, and are not among shares
+	lead     *share   // the one with the first node, or nil once it has ended
+	lostLead *share   // the same, while it is among lost
 	// presumed sums up the lost shares.
 	presumed  *rows.FleetLosses
 	inherited bool  // from an earlier leader
@@ -206,14 +207,14 @@ func (f *Fleet) Forget(id RunID) {
 		return
 	}
 	r.row.Forgotten = true
-	if r.Status.Unheard != "" {
+	if r.Status.Unheard != "" || r.size() > 0 {
 		f.save(r)
 	}
 	f.dropIfDone(r)
 }
 
 func (f *Fleet) dropIfDone(r *Run) {
-	if r.row.Forgotten && r.Status.Unheard == "" {
+	if r.row.Forgotten && r.Status.Unheard == "" && r.size() == 0 {
 		delete(f.runs, r.ID)
 		f.env.Delete(r.ID.key(runTable))
 		f.dropHearing()

@@ -84,6 +84,9 @@ func (f *Fleet) endReview(r *Run, next core.Time) {
 	f.progress(r)
 	if len(r.kept) > 0 && !r.releasing {
 		next = min(next, r.keptUntil())
+		if due := r.patienceEnds(); f.env.Now() < due {
+			next = min(next, due)
+		}
 	}
 	if next != core.Never && r.size()+len(r.lost) > 0 && !r.timer.Pending() {
 		f.reviewAt(r, next)
@@ -103,9 +106,6 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 	if f.takeExit(s) {
 		f.saveShare(s)
 		f.judge(r)
-	}
-	if s.row.Lead {
-		f.notify(r) // KeptUntil has changed.
 	}
 	stopped, due := f.surelyStopped(s), f.waitFor(s.agent)
 	if r.pastCaring() {

@@ -13,7 +13,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -62,6 +61,7 @@ func with(report *wire.Report, heldUp float64, wholePieces ...int32) *wire.Repor
 func unheardOf(group int, lastAlive float64) *wire.Report {
 	report := stopped(group, nodeFailure, lastAlive, 0)
 	report.Pieces[0].Unheard, report.Pieces[0].ScriptEnded = "n1", 0
+	report.Pieces[0].Basis = wire.Basis_BASIS_SILENCE
 	return report
 }
 
@@ -291,11 +291,7 @@ func TestAScriptThatCompletedDoesNotRunAgainForANodeThatWasSwappedAsItStarted(t 
 	r.until(103)
 	r.report(b, stopped(b, completed, 102, 0))
 	r.report(a, end)
-	var wrong error
-	if job := r.job(); job.Summary.State != tuttiv1.State_STATE_COMPLETED {
-		wrong = fmt.Errorf("it is %v: %s", job.Summary.State, job.Summary.Reason)
-	}
-	knownbug.Expect(t, "a workflow runs again if a node is swapped as its script starts", wrong)
+	r.wantState(tuttiv1.State_STATE_WAITING, "it exited with 0, but piece 0 on a was told of a node that was then replaced")
 }
 
 func TestAHetjobIsNotChargedForAPieceThatStoodByThroughAnOutage(t *testing.T) {
@@ -347,8 +343,8 @@ func TestAHetjobsOtherPiecesAreToldWhenItsScriptHasGone(t *testing.T) {
 		r := scriptsGoing(t, true)
 		told := func() (times []float64) {
 			for _, sent := range r.drain() {
-				if release := sent.Message.GetToChild().GetRelease(); release != nil && sent.To.Group == b {
-					times = append(times, max(0, math.Round(since(release.ScriptEnded))))
+				if m := sent.Message.GetToChild(); (m.GetRelease() != nil || m.GetStandby() != nil) && sent.To.Group == b {
+					times = append(times, max(0, math.Round(since(m.GetRelease().GetScriptEnded()+m.GetStandby().GetScriptEnded()))))
 				}
 			}
 			return times

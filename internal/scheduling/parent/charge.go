@@ -2,7 +2,6 @@ package parent
 
 import (
 	"cmp"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,32 +42,20 @@ func chargedUntil(first *tuttiv1.Script, state tuttiv1.State, ended, firstEnded 
 	return ended
 }
 
-// waiveStandingBy takes from a hetjob's lost attempt what its pieces used without their script. It returns the time
-// after which no piece counts, or zero. A part that may yet be corrected keeps its charge, as its cluster does.
-func (p *Parent) waiveStandingBy(w *workflow) (until core.Time) {
-	if !p.task(w, 0).Script.GetHetjob() {
-		return 0
-	}
-	ran, last := p.mayHaveRun(w), p.endOf(w.runs())
-	if until = p.endWithScript(w, w.runs(), last); !ran {
-		until = w.start().Add(-core.ArmAhead)
-	} else if until == last {
-		return 0
-	}
+// waive takes from the current attempt's reports what its pieces used after a time, which may be zero for none.
+func (w *workflow) waive(until core.Time) {
 	for _, pt := range w.parts {
-		if slices.ContainsFunc(pt.report.Pieces, unheard) {
-			continue
-		}
 		pt.report = proto.CloneOf(pt.report)
 		for _, run := range pt.report.Pieces {
-			var used float64
-			if nodes := w.spec.Pieces[run.Piece].Nodes; ran {
-				used = jobspec.Used(nodes, run) - jobspec.Excess(nodes, run, until)
+			if nodes := w.spec.Pieces[run.Piece].Nodes; jobspec.Excess(nodes, run, until) > 0 {
+				run.NodeSeconds, run.Partial = new(usedUntil(nodes, run, until)), true
 			}
-			run.NodeSeconds, run.Partial = &used, true
 		}
 	}
-	return until
+}
+
+func usedUntil(nodes int32, run *wire.RunStatus, until core.Time) float64 {
+	return jobspec.Used(nodes, run) - jobspec.Excess(nodes, run, until)
 }
 
 func chargedRun(nodes int32, status *wire.RunStatus, until core.Time) *tuttiv1.PieceRun {

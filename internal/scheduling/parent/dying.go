@@ -83,19 +83,6 @@ func (p *Parent) gone(l *link, job uint64, attempt uint32) {
 	p.lobby.Ended(job, dyingForLobby(d))
 }
 
-// releaseDying lets the other pieces of a cancelled hetjob go, after a report of the end of its first.
-func (p *Parent) releaseDying(from *link, report *wire.Report) {
-	d := p.dying[report.Job]
-	if d == nil || len(report.Pieces) == 0 || report.Pieces[0].Piece != 0 || p.scriptEnded(d.Job, report.Attempt) == 0 {
-		return
-	}
-	for _, group := range d.Groups {
-		if l := p.link(int(group)); l.open && l != from {
-			p.sendRelease(l, d.Job, report.Attempt, p.pastOutcome(report))
-		}
-	}
-}
-
 // reconcileDying takes an attempt that a child no longer knows to be gone from it.
 func (p *Parent) reconcileDying(l *link, inventory *wire.Inventory) {
 	known := map[uint64]bool{}

@@ -30,19 +30,26 @@ func (p *Parent) giveUp(w *workflow, why string) {
 // leaveAttempt is called as an attempt stops being current. Children that are
 // out of reach get the same from reconcile, whenever they return.
 func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil core.Time) {
+	var standby *rows.ParentStandby
+	if w.begun() && p.task(w, 0).Script.GetHetjob() {
+		standby = p.standbyOf(w.id, w.row.Attempt)
+	}
 	for _, pt := range w.parts {
 		if pt.ended() {
-			p.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces, chargedUntil)
+			p.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces, standby, chargedUntil)
 		} else {
 			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
 	}
 }
 
-// forgetIfHeard lets a child forget an attempt that has ended, unless it may yet correct it.
-func (p *Parent) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus, chargedUntil core.Time) {
-	if !slices.ContainsFunc(pieces, unheard) {
+// forgetIfHeard lets a child forget an attempt that has ended, unless word of it may yet come. standby may be nil.
+func (p *Parent) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus, standby *rows.ParentStandby, chargedUntil core.Time) {
+	switch {
+	case !slices.ContainsFunc(pieces, unheard) && (standby == nil || standby.Heard):
 		p.sendForget(l, job, attempt, chargedUntil)
+	case standby != nil:
+		p.sendStandby(l, &wire.Standby{Job: job, Attempt: attempt}, standby)
 	}
 }
 
@@ -80,6 +87,7 @@ func (p *Parent) stop(w *workflow, v verdict) {
 // stepStopping waits until the attempt has ended everywhere. Only then are all the facts in.
 func (p *Parent) stepStopping(w *workflow) {
 	if !w.every((*part).ended) {
+		p.tellOfPartners(w)
 		p.releaseParts(w, outcomeFor(w.row.Culprit.State))
 		p.abandonIfHopeless(w)
 		return
@@ -123,14 +131,16 @@ func (p *Parent) releaseParts(w *workflow, outcome wire.Outcome) {
 	}
 }
 
-// scriptEnded returns when the script of a hetjob's attempt was gone, as far as is known, or zero.
+// scriptEnded returns when the script of a hetjob's attempt was gone, or surely will be, as far as is known, or zero.
 func (p *Parent) scriptEnded(id uint64, attempt uint32) int64 {
-	if w := p.live[id]; w != nil {
-		if w.row.Attempt != attempt || !w.begun() || !p.task(w, 0).Script.GetHetjob() {
+	if w := p.live[id]; w != nil && w.row.Attempt == attempt {
+		if !w.begun() || !p.task(w, 0).Script.GetHetjob() {
 			return 0
 		}
-		script := w.runs()[0]
-		return cmp.Or(script.GetScriptEnded(), script.GetEnded())
+		return goneAt(w.runs()[0])
+	}
+	if standby := p.standbyOf(id, attempt); standby != nil {
+		return standby.ScriptEnded
 	}
 	if job := p.finished(id); job.GetAttempt() == attempt && len(job.GetRuns()) > 0 && job.Spec.Pieces[0].Script.GetHetjob() {
 		return int64(core.TimeOf(job.Runs[0].Ended))
@@ -200,7 +210,11 @@ func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	p.dropFallback(w)
 	var until core.Time
 	if w.begun() {
-		until = chargedUntil(p.task(w, 0).Script, state, ended, core.Time(w.runs()[0].GetEnded()))
+		script, run := p.task(w, 0).Script, w.runs()[0]
+		until = chargedUntil(script, state, ended, core.Time(run.GetEnded()))
+		if script.GetHetjob() && (run.GetEnded() == 0 || unheard(run)) {
+			until = p.beginStandby(w)
+		}
 	}
 	if w.offered > 0 {
 		p.leaveAttempt(w, outcomeFor(state), until)
@@ -250,26 +264,25 @@ func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
 // closeAttempt takes a report of the end of an attempt that is not current. A finished
 // workflow's last attempt may end, or be corrected, after it is archived.
 func (p *Parent) closeAttempt(l *link, report *wire.Report) {
-	var until core.Time
+	standby := p.followStandby(l, report)
+	until := core.Time(standby.GetChargedUntil())
 	if len(report.Pieces) > 0 {
-		until = p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
+		p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
 		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
-			until = chargedUntil(job.Spec.Pieces[0].Script, job.Summary.State, core.TimeOf(job.Ended), core.TimeOf(job.Runs[0].Ended))
+			if standby == nil {
+				until = chargedUntil(job.Spec.Pieces[0].Script, job.Summary.State, core.TimeOf(job.Ended), core.TimeOf(job.Runs[0].Ended))
+			}
 			for _, run := range report.Pieces {
 				// A hold that was never decided on may have been on another of the piece's clusters.
 				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name {
 					job.Runs[run.Piece] = chargedRun(piece.Nodes, run, until)
-					if run.Piece == 0 {
-						until = cmp.Or(p.waiveInArchive(l, job, run), until)
-					}
 				}
 			}
 			p.correct(job)
 		}
 	}
-	p.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces, until)
+	p.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces, standby, until)
 	if !slices.ContainsFunc(report.Pieces, fenced) {
 		p.gone(l, report.Job, report.Attempt)
 	}
-	p.releaseDying(l, report)
 }

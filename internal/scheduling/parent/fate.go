@@ -2,6 +2,7 @@ package parent
 
 import (
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -88,7 +89,7 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.Stat
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil
 	for piece, run := range loss.Runs {
-		shown := jobspec.PieceRun(w.spec.Pieces[piece].Nodes, run)
+		shown := chargedRun(w.spec.Pieces[piece].Nodes, run, core.Time(loss.ChargedUntil))
 		addUse(job, piece, w.spec.Pieces[piece].Cluster, -shown.GetNodeSeconds())
 		job.Runs = append(job.Runs, shown)
 		if piece == 0 || shown.Started < job.Summary.Start {

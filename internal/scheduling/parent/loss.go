@@ -18,7 +18,7 @@ import (
 // loss until they are heard from, and its children go on reporting it. The invariants:
 //  1. No round begins while a loss has a fence. So only the latest loss can have one.
 //  2. A loss outlasts that word for as long as it may decide its workflow's fate.
-//  3. A loss's runs are counted in its workflow's use exactly as they are saved.
+//  3. A loss's runs are counted in its workflow's use as they are saved, up to its ChargedUntil.
 
 func lossKey(loss *rows.ParentLoss) core.Key {
 	return core.NumberKey(lossTable, loss.Job, uint64(loss.Attempt))
@@ -45,9 +45,10 @@ func (p *Parent) asLoss(w *workflow) *rows.ParentLoss {
 }
 
 // noteLoss keeps the current attempt, which has ended, if it is still needed.
-func (p *Parent) noteLoss(w *workflow) {
+func (p *Parent) noteLoss(w *workflow, chargedUntil core.Time) {
 	p.noteFollower(w, w.row.Attempt, w.runs())
 	if loss := p.asLoss(w); p.needs(loss) {
+		loss.ChargedUntil = int64(chargedUntil)
 		p.losses[w.id] = append(p.losses[w.id], loss)
 		p.env.Put(lossKey(loss), loss)
 	}
@@ -132,19 +133,22 @@ func (p *Parent) followFence(w *workflow) {
 	p.wake(w)
 }
 
-// correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss. It returns the time after which they do not count, or zero.
-func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) (until core.Time) {
+// correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss.
+func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) {
 	loss, w := p.lossOf(job, attempt), p.live[job]
 	if loss == nil || int(loss.Groups[pieces[0].Piece]) != l.cluster.Group {
-		return 0
+		return
 	}
 	wasFenced := loss == p.fencedLoss(job)
 	counted := w != nil && loss.FalseStarts != nil && p.anyMayHaveRun(w, loss.Runs)
+	was := proto.CloneOf(loss)
 	for _, run := range pieces {
-		p.chargeMore(loss, run)
 		loss.Runs[run.Piece] = run
 	}
-	until = p.waiveInLoss(l, loss)
+	loss.ChargedUntil = p.standbyOf(job, attempt).GetChargedUntil()
+	for piece := range loss.Runs {
+		p.chargeMore(was, loss, piece)
+	}
 	p.env.Put(lossKey(loss), loss)
 	if counted && !p.anyMayHaveRun(w, loss.Runs) {
 		p.noteFalseStart(w, loss)
@@ -160,7 +164,6 @@ func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		p.followFence(w)
 		p.lobby.Unfenced(job)
 	}
-	return until
 }
 
 func (p *Parent) dropLoss(loss *rows.ParentLoss) {
@@ -194,12 +197,12 @@ func (p *Parent) dropHeardLosses(job uint64) {
 
 // chargeMore adds to a workflow's earlier attempts what a correction adds to one of their pieces.
 // The attempt as which it has finished is not among them.
-func (p *Parent) chargeMore(loss *rows.ParentLoss, is *wire.RunStatus) {
-	id, piece := loss.Job, int(is.Piece)
+func (p *Parent) chargeMore(was, loss *rows.ParentLoss, piece int) {
+	id := loss.Job
 	cluster := p.site.GroupName(int(loss.Groups[piece]))
 	more := func(spec *tuttiv1.JobSpec) float64 {
 		nodes := nodesIn(loss, spec, piece)
-		return jobspec.Used(nodes, is) - jobspec.Used(nodes, loss.Runs[piece])
+		return usedUntil(nodes, loss.Runs[piece], core.Time(loss.ChargedUntil)) - usedUntil(nodes, was.Runs[piece], core.Time(was.ChargedUntil))
 	}
 	if w := p.live[id]; w != nil {
 		w.row.PieceSeconds = append(w.row.PieceSeconds, make([]float64, len(w.spec.Pieces)-len(w.row.PieceSeconds))...)

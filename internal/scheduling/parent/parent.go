@@ -34,6 +34,7 @@ const (
 	submissionTable = 's'
 	progressTable   = 'w'
 	finishedTable   = 'W'
+	standbyTable    = 'Y'
 )
 
 // Parent is the core.Scheduler for workflows.

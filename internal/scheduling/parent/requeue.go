@@ -3,13 +3,17 @@ package parent
 import (
 	"slices"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
 // requeue begins the next attempt, once all of one that was lost has ended.
 func (p *Parent) requeue(w *workflow, v verdict) {
-	until := p.waiveStandingBy(w)
+	var until core.Time
+	if p.task(w, 0).Script.GetHetjob() {
+		until = p.beginStandby(w)
+	}
 	runs := w.runs()
 	piece := slices.IndexFunc(runs, jobspec.CostsTry)
 	if piece >= 0 && !jobspec.CostsTry(v.run) {
@@ -26,7 +30,8 @@ func (p *Parent) requeue(w *workflow, v verdict) {
 		event.Nodes = append(event.Nodes, run.GetNodes())
 	}
 	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, until)
-	p.noteLoss(w)
+	p.noteLoss(w, until)
+	w.waive(until)
 	p.lobby.Ran(w.row.Ticket, w.forLobby().Started)
 	p.restart(w, why)
 	if p.fencedLoss(w.id) != nil {

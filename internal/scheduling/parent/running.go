@@ -22,6 +22,7 @@ func (p *Parent) stepRunning(w *workflow) {
 		p.dropFallback(w)
 		p.markStarted(w, runs)
 	}
+	p.tellOfPartners(w)
 	switch v, bad := p.judge(w); {
 	case bad && p.mayBeCleared(w, v):
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
@@ -37,6 +38,26 @@ func (p *Parent) stepRunning(w *workflow) {
 		p.passOnStart(w, runs)
 		p.extendLeases(w, runs)
 	}
+}
+
+// tellOfPartners tells each cluster whether the attempt may have been lost on another. One whose pieces
+// have ended then keeps their nodes from lower jobs until the verdict.
+func (p *Parent) tellOfPartners(w *workflow) {
+	for _, pt := range w.parts {
+		inDoubt := slices.ContainsFunc(w.parts, func(other *part) bool { return other != pt && other.mayBeLost() })
+		if pt.link.open && inDoubt != pt.toldDoubt {
+			pt.toldDoubt = inDoubt
+			partners := &wire.Partners{Job: w.id, Attempt: w.row.Attempt, InDoubt: inDoubt}
+			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Partners{Partners: partners}})
+		}
+	}
+}
+
+// mayBeLost reports whether some of the part's machines are silent, or have been given up.
+func (pt *part) mayBeLost() bool {
+	return slices.ContainsFunc(pt.report.GetPieces(), func(run *wire.RunStatus) bool {
+		return run.Silence.GetNodes() != "" || unheard(run) && jobspec.Lost(run.Outcome)
+	})
 }
 
 // mayBeCleared reports whether a lost piece's partners should be spared for now, since its script may have

@@ -96,7 +96,9 @@ type partState struct {
 	signalled uint32
 	// toldStart and toldEnd are set once it has been told when its hetjob's script started and ended.
 	toldStart, toldEnd bool
-	aim                aim
+	// toldDoubt is what it was last told of its partners.
+	toldDoubt bool
+	aim       aim
 	// doubt is when the child will drop its hold for a partner's sake, or zero.
 	doubt core.Time
 }

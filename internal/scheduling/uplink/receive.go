@@ -32,7 +32,8 @@ type Book interface {
 	Signal(m *wire.SignalPart)
 	Release(m *wire.Release) (found bool)
 	Forget(m *wire.Forget)
-	Refund(m *wire.Refund)
+	Standby(m *wire.Standby)
+	Partners(m *wire.Partners)
 	// Inventory describes every hold, in a fixed order.
 	Inventory() []*wire.Report
 }
@@ -82,8 +83,10 @@ func (l *Link) Receive(m *wire.ToChild) {
 		}
 	case *wire.ToChild_Forget:
 		l.book.Forget(body.Forget)
-	case *wire.ToChild_Refund:
-		l.book.Refund(body.Refund)
+	case *wire.ToChild_Standby:
+		l.book.Standby(body.Standby)
+	case *wire.ToChild_Partners:
+		l.book.Partners(body.Partners)
 	}
 }
 

@@ -1,12 +1,10 @@
 package parent
 
 import (
-	"fmt"
 	"math"
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -27,7 +25,6 @@ func stoodBy(t *testing.T, noRequeue bool, other *wire.Report) *rig {
 	script.Pieces[0].Ended = at(225)
 	r.report(a, script)
 	r.report(b, other)
-	r.drain()
 	return r
 }
 
@@ -40,17 +37,18 @@ func scriptHeard(outcome wire.Outcome) *wire.Report {
 	return report
 }
 
-// takenBack returns what b has been told of the attempt's charge.
-func (r *rig) takenBack() (refunded, until float64) {
+// wantTold checks the last that b has been told of the attempt's charge.
+func (r *rig) wantTold(t *testing.T, until float64, forget bool) {
+	t.Helper()
+	var last *wire.ToChild
 	for _, sent := range r.drain() {
-		if m := sent.Message.GetToChild(); sent.To.Group == b {
-			refunded += m.GetRefund().GetNodeSeconds()
-			if charged := m.GetForget().GetChargedUntil(); charged != 0 {
-				until = math.Round(since(charged))
-			}
+		if m := sent.Message.GetToChild(); sent.To.Group == b && (m.GetForget() != nil || m.GetStandby() != nil) {
+			last = m
 		}
 	}
-	return refunded, until
+	if told := max(last.GetForget().GetChargedUntil(), last.GetStandby().GetChargedUntil()); math.Round(since(told)) != until || (last.GetForget() != nil) != forget {
+		t.Errorf("its cluster is told %v, which is until %v", last, since(told))
+	}
 }
 
 // wantUses cancels the workflow if it has not finished, and checks what each piece is charged.
@@ -73,13 +71,18 @@ func eachLateEnd(t *testing.T, other *wire.Report, then func(*testing.T, *rig, *
 		"it completes after all": {outcome: completed},
 		"it goes on waiting":     {outcome: nodeFailure},
 		"it was cancelled":       {cancelled: true, outcome: completed},
-		"it has failed":          {noRequeue: true, outcome: completed},
+		"it was settled":         {noRequeue: true, outcome: completed},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := stoodBy(t, c.noRequeue, other)
 			if c.cancelled {
 				r.call("ann", &tuttiv1.CancelRequest{Id: first})
 			}
+			if c.noRequeue {
+				r.call("ann", &tuttiv1.UpdateRequest{Id: first, Settle: tuttiv1.State_STATE_FAILED})
+				r.wantState(tuttiv1.State_STATE_FAILED, "settled by ann")
+			}
+			r.wantTold(t, 106, false)
 			then(t, r, scriptHeard(c.outcome))
 		})
 	}
@@ -89,10 +92,9 @@ func TestAHetjobWhoseScriptsEndIsHeardLateIsNotChargedForStandingBy(t *testing.T
 	eachLateEnd(t, toldLate(), func(t *testing.T, r *rig, script *wire.Report) {
 		r.report(a, script)
 		r.report(a, script)
-		r.report(b, toldLate()) // It has crossed the order to forget.
-		if refunded, _ := r.takenBack(); math.Abs(refunded-10*(225-107)) > 0.1 {
-			t.Errorf("its cluster takes back %g node-seconds", refunded)
-		}
+		r.wantTold(t, 107, false)
+		r.report(b, toldLate())
+		r.wantTold(t, 107, true)
 		r.wantUses(t, 10*2, 10*7)
 	})
 }
@@ -104,9 +106,7 @@ func TestAHetjobsPieceThatIsHeardAfterItsScriptIsNotChargedForStandingBy(t *test
 		r.report(a, script)
 		r.drain()
 		r.report(b, toldLate())
-		if refunded, until := r.takenBack(); refunded != 0 || until != 107 {
-			t.Errorf("its cluster is to charge it until %v, and take back %g", until, refunded)
-		}
+		r.wantTold(t, 107, true)
 		r.wantUses(t, 10*2, 10*7)
 	})
 }
@@ -123,15 +123,34 @@ func TestACorrectionCountsOnceIfItsAttemptHasCompletedAfterAll(t *testing.T) {
 	r.wantUses(t, 10*2, 10*2)
 }
 
-func TestKnownAClusterThatIsAwayMissesARefund(t *testing.T) {
-	r := stoodBy(t, false, toldLate())
-	r.cut(b)
-	r.report(a, scriptHeard(completed))
-	r.open(b)
-	var wrong error
-	if refunded, _ := r.takenBack(); refunded == 0 {
-		wrong = fmt.Errorf("its fair-share keeps %v node-seconds", 10*(225-107))
-	}
-	r.wantUses(t, 10*2, 10*7)
-	knownbug.Expect(t, "fair-share keeps a hetjob's time of standing by", wrong)
+func TestAClusterThatIsAwayLearnsOfAHetjobsEndWhenItReturns(t *testing.T) {
+	eachLateEnd(t, toldLate(), func(t *testing.T, r *rig, script *wire.Report) {
+		r.cut(b)
+		r.report(a, script)
+		r.failOver()
+		r.open(a)
+		r.drain()
+		r.open(b, toldLate())
+		r.wantTold(t, 107, true)
+		r.wantUses(t, 10*2, 10*7)
+	})
+}
+
+func TestAHetjobsFalseStartIsFreeThoughThatIsLearntLate(t *testing.T) {
+	eachLateEnd(t, toldLate(), func(t *testing.T, r *rig, _ *wire.Report) {
+		r.report(a, over(a, wire.Outcome_OUTCOME_NOT_STARTED, 225))
+		r.report(b, toldLate())
+		r.wantTold(t, math.Round(since(int64(neverCharged))), true)
+		r.wantUses(t, 0, 0)
+	})
+}
+
+func TestAWorkflowThatANewLeaderCancelsIsChargedForEachClusterOnceThatIsHeard(t *testing.T) {
+	r := scriptsGoing(t, false)
+	r.until(110)
+	r.failOver()
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	r.open(a, stopped(a, completed, 102, 0))
+	r.open(b, stopped(b, completed, 108, 0))
+	r.wantUses(t, 10*2, 10*8)
 }
