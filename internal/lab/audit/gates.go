@@ -75,7 +75,7 @@ func (j *job) mayEnd() float64 {
 	for _, a := range j.attempts {
 		first = min(first, a.firstEnd-record.MergeWithin.Seconds())
 	}
-	return min(first, j.mayFail)
+	return min(first, j.mayFail, j.settleSent(record.Completed, record.Failed))
 }
 
 // gated reports whether anything but rank may have kept the job from starting.
@@ -91,9 +91,7 @@ func (h *history) checkGates(v *Verdict) (checked int) {
 		if j.submit == nil || len(j.attempts) == 0 {
 			continue
 		}
-		if j.submit.NoRequeue && len(j.attempts) > 1 {
-			v.blame(j, "ran %d times, although it was not to be requeued", len(j.attempts))
-		}
+		checkOnce(v, j)
 		if !j.gated() {
 			continue
 		}

@@ -14,6 +14,7 @@ func (h *history) checkRecovery(v *Verdict) {
 		if j.uncoupled || j.submit == nil {
 			continue
 		}
+		checkDoubts(v, j)
 		for i, a := range j.attempts {
 			if !j.workflow {
 				h.checkPartners(v, j, a)
@@ -32,32 +33,7 @@ func (h *history) checkRecovery(v *Verdict) {
 			v.blame(j, "was held at %v for its lost tries, though no node had failed", moment(halt.At))
 		}
 	}
-	h.checkLifts(v)
 	v.Detail = fmt.Sprintf("%d lost attempts", v.Checked)
-}
-
-// checkLifts checks that a scheduler lifts its hold only if an attempt has begun since one that completed, and
-// so may have undone its work. Each lifting needs such an attempt of its own.
-func (h *history) checkLifts(v *Verdict) {
-	type lift struct {
-		at    float64
-		began int
-	}
-	last := map[*job]lift{}
-	for _, halt := range h.Halts {
-		j := h.byID[halt.ID]
-		before, again := last[j]
-		if !halt.Lifted || again && before.at == halt.At { // Each replica repeats it.
-			continue
-		}
-		completed := slices.IndexFunc(j.attempts[before.began:], func(a *attempt) bool { return a.has(record.Completed) })
-		next := before.began + completed + 1
-		if completed < 0 || next == len(j.attempts) || j.attempts[next].firstStart > halt.At+blur {
-			v.blame(j, "was released by its scheduler at %v, though no attempt had begun since one completed", moment(halt.At))
-			next = before.began
-		}
-		last[j] = lift{halt.At, next}
-	}
 }
 
 // firstBroken returns the first of an attempt's runs to end without completing, or nil.

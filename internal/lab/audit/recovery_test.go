@@ -155,26 +155,36 @@ func TestAFailoverWellBeforeANearStartLeavesItBinding(t *testing.T) {
 	}
 }
 
-func TestASchedulerLiftsItsHoldOnlyAfterALaterAttemptHasBegun(t *testing.T) {
+// The machine is cut off for good, and the job is held at 430 unless the case says otherwise.
+func TestWhatMayBecomeOfAJobThatIsNotToBeRequeued(t *testing.T) {
+	update := func(d draft, at float64, u record.Update) {
+		u.ID, u.Due, u.Sent, u.Replied, u.Answer = "w", at, at, at+1, record.OK
+		d.Updates = append(d.Updates, u)
+	}
+	endsAs := func(d draft, state string) {
+		d.Runs, d.Promises, d.Finals[0].State = d.Runs[:2], d.Promises[:1], state
+	}
+	settle := func(d draft, state string) { update(d, 500, record.Update{Settle: state}) }
 	for name, c := range map[string]struct {
-		first string
-		lifts []float64
-		right bool
+		want   string
+		change func(draft)
 	}{
-		"after the next began":      {record.Completed, []float64{1100}, true},
-		"as two replicas tell it":   {record.Completed, []float64{1100, 1100}, true},
-		"before the next began":     {record.Completed, []float64{1000}, false},
-		"though none had completed": {record.NodeFailure, []float64{1100}, false},
-		"twice for one attempt":     {record.Completed, []float64{1100, 2100}, false},
+		"it runs again":           {"not to be requeued", func(draft) {}},
+		"it is released":          {"", func(d draft) { update(d, 500, record.Update{Held: new(false)}) }},
+		"a release came too soon": {"not to be requeued", func(d draft) { update(d, 400, record.Update{Held: new(false)}) }},
+		"its hold is lifted":      {"released by its scheduler", func(d draft) { d.Halts = append(d.Halts, record.Halt{ID: "w", At: 500, Lifted: true}) }},
+		"it fails":                {"had been silent", func(d draft) { endsAs(d, record.Failed) }},
+		"it is settled as failed": {"", func(d draft) { endsAs(d, record.Failed); settle(d, record.Failed) }},
+		"or as completed":         {"", func(d draft) { endsAs(d, record.Completed); settle(d, record.Completed) }},
+		"it ends the other way":   {"no attempt had completed", func(d draft) { endsAs(d, record.Completed); settle(d, record.Failed) }},
+		"it was never held":       {"had not held it", func(d draft) { endsAs(d, record.Failed); settle(d, record.Failed); d.Halts = nil }},
 	} {
-		d := struckAt300(trace.Isolate, 200)
-		d.end("w", "a", 310, c.first)
-		d.end("w", "b", 310, c.first)
-		for _, at := range c.lifts {
-			d.Halts = append(d.Halts, record.Halt{ID: "w", At: at, Lifted: true})
-		}
-		if report := Check(d.Record); report.OK() != c.right || strings.Contains(report.String(), "released by its scheduler") == c.right {
-			t.Errorf("%s:\n%v", name, report)
+		d := struckAt300(trace.Isolate, 9000)
+		d.end("w", "a", 900, record.KilledAlone)
+		d.submit("w").NoRequeue, d.Halts, d.Stop.Closed = true, []record.Halt{{ID: "w", At: 430}}, 3001
+		c.change(d)
+		if report := Check(d.Record); report.OK() != (c.want == "") || !strings.Contains(report.String(), c.want) {
+			t.Errorf("%s: want %q, got\n%v", name, c.want, report)
 		}
 	}
 }

@@ -132,6 +132,9 @@ func (r *roll) decay(age float64) float64 {
 // over returns when the job was last of any concern to a scheduler, or never.
 func (j *job) over() float64 {
 	if n := len(j.attempts); n > 0 && slices.Contains([]string{record.Completed, record.Failed, record.Timeout}, j.final) {
+		if j.submit.NoRequeue && j.haltedIn(j.attempts[n-1].firstStart, never) {
+			return never // The record does not show when its doubt ended.
+		}
 		return j.attempts[n-1].lastEnd
 	}
 	over := j.cancelled()

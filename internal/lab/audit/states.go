@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,9 @@ import (
 // at any moment of [from, until], or returns "". If until is never, the job may
 // have moved on after witnessing ended.
 func (h *history) contradiction(j *job, state string, from, until float64) string {
+	if state != "" && j.settleSent(state) < until {
+		return ""
+	}
 	switch state {
 	case record.Completed:
 		return unless("no attempt had completed", j.attempts, func(a *attempt) bool {
@@ -18,9 +22,9 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 		})
 	case record.Failed:
 		if j.mayFail < until || h.missedBooking(j, until) {
-			return ""
+			return h.guessed(j, until)
 		}
-		return unless("no run had failed", j.attempts, endedBy(until, record.Failed, record.NodeFailure, record.KilledAlone))
+		return cmp.Or(unless("no run had failed", j.attempts, endedBy(until, record.Failed, record.NodeFailure, record.KilledAlone)), h.guessed(j, until))
 	case record.Timeout:
 		return unless("no run had reached its limit", j.attempts, endedBy(until, record.Timeout))
 	case record.Running:

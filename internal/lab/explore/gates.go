@@ -3,8 +3,10 @@ package explore
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
@@ -88,9 +90,11 @@ func (r *run) releaseHeld() {
 				continue
 			}
 			r.sim.Name(job.Name, cmp.Or(job.ArrayId, job.Id))
-			r.sim.At(r.sim.Now(), func() {
-				r.sim.Send(&trace.Line{At: r.sim.Now(), Update: job.Name, Gates: trace.Gates{Held: new(false)}})
-			})
+			line := &trace.Line{At: r.sim.Now(), Update: job.Name, Gates: trace.Gates{Held: new(false)}}
+			if job.ArrayId == 0 && strings.Contains(job.Reason, "may have completed") {
+				line.Held, line.Settle = nil, pick(r.dice, record.Completed, record.Failed)
+			}
+			r.sim.At(r.sim.Now(), func() { r.sim.Send(line) })
 		}
 	}
 }

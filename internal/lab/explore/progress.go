@@ -139,6 +139,11 @@ func (r *run) checkEnds(played *record.Record) error {
 			return fmt.Errorf("%s was refused: %s", submit.ID, submit.Error)
 		}
 	}
+	for _, update := range played.Updates {
+		if update.Settle != "" && update.Answer != record.Refused {
+			allowed[update.ID] = append(allowed[update.ID], update.Settle)
+		}
+	}
 	for _, cancel := range played.Cancels {
 		allowed[cancel.ID] = append(allowed[cancel.ID], record.Cancelled)
 	}
