@@ -106,7 +106,8 @@ type ToChild struct {
 	//	*ToChild_Watched
 	//	*ToChild_AskEstimates
 	//	*ToChild_Signal
-	//	*ToChild_Refund
+	//	*ToChild_Standby
+	//	*ToChild_Partners
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -320,10 +321,19 @@ func (x *ToChild) GetSignal() *SignalPart {
 	return nil
 }
 
-func (x *ToChild) GetRefund() *Refund {
+func (x *ToChild) GetStandby() *Standby {
 	if x != nil {
-		if x, ok := x.Body.(*ToChild_Refund); ok {
-			return x.Refund
+		if x, ok := x.Body.(*ToChild_Standby); ok {
+			return x.Standby
+		}
+	}
+	return nil
+}
+
+func (x *ToChild) GetPartners() *Partners {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Partners); ok {
+			return x.Partners
 		}
 	}
 	return nil
@@ -409,8 +419,12 @@ type ToChild_Signal struct {
 	Signal *SignalPart `protobuf:"bytes,70,opt,name=signal,proto3,oneof"`
 }
 
-type ToChild_Refund struct {
-	Refund *Refund `protobuf:"bytes,71,opt,name=refund,proto3,oneof"`
+type ToChild_Standby struct {
+	Standby *Standby `protobuf:"bytes,71,opt,name=standby,proto3,oneof"`
+}
+
+type ToChild_Partners struct {
+	Partners *Partners `protobuf:"bytes,72,opt,name=partners,proto3,oneof"`
 }
 
 func (*ToChild_Watch) isToChild_Body() {}
@@ -451,7 +465,9 @@ func (*ToChild_AskEstimates) isToChild_Body() {}
 
 func (*ToChild_Signal) isToChild_Body() {}
 
-func (*ToChild_Refund) isToChild_Body() {}
+func (*ToChild_Standby) isToChild_Body() {}
+
+func (*ToChild_Partners) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -2773,7 +2789,7 @@ type Release struct {
 	// Hopeless says that no news of the pieces could change the workflow's fate. So the
 	// child waits for a silent node only until its piece has surely stopped.
 	Hopeless bool `protobuf:"varint,40,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
-	// ScriptEnded is when a hetjob's script was gone, if that is known. If it was not, the release is repeated once it is.
+	// ScriptEnded is when a hetjob's script was gone, or surely will be, if that is known. If it was not, the release is repeated once it is.
 	ScriptEnded   int64 `protobuf:"varint,41,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2913,33 +2929,35 @@ func (x *Forget) GetChargedUntil() int64 {
 	return 0
 }
 
-// Refund takes from an owner's usage what a hetjob's pieces turn out to have used after its script. It is sent at most
-// once. A child that has yet to forget the attempt ignores it, since the Forget will say the same.
-type Refund struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Account       string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
-	User          string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
-	NodeSeconds   float64                `protobuf:"fixed64,5,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+// Standby takes the place of a Forget while some machine of a hetjob's attempt has yet to be heard.
+// Each replaces the last.
+type Standby struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// These are as in a Release and a Forget.
+	ScriptEnded  int64 `protobuf:"varint,3,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
+	ChargedUntil int64 `protobuf:"varint,4,opt,name=charged_until,json=chargedUntil,proto3" json:"charged_until,omitempty"`
+	// Answer asks for a Report.
+	Answer        bool `protobuf:"varint,5,opt,name=answer,proto3" json:"answer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Refund) Reset() {
-	*x = Refund{}
+func (x *Standby) Reset() {
+	*x = Standby{}
 	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Refund) String() string {
+func (x *Standby) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Refund) ProtoMessage() {}
+func (*Standby) ProtoMessage() {}
 
-func (x *Refund) ProtoReflect() protoreflect.Message {
+func (x *Standby) ProtoReflect() protoreflect.Message {
 	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -2951,44 +2969,105 @@ func (x *Refund) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Refund.ProtoReflect.Descriptor instead.
-func (*Refund) Descriptor() ([]byte, []int) {
+// Deprecated: Use Standby.ProtoReflect.Descriptor instead.
+func (*Standby) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
-func (x *Refund) GetJob() uint64 {
+func (x *Standby) GetJob() uint64 {
 	if x != nil {
 		return x.Job
 	}
 	return 0
 }
 
-func (x *Refund) GetAttempt() uint32 {
+func (x *Standby) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
 	}
 	return 0
 }
 
-func (x *Refund) GetAccount() string {
+func (x *Standby) GetScriptEnded() int64 {
 	if x != nil {
-		return x.Account
-	}
-	return ""
-}
-
-func (x *Refund) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *Refund) GetNodeSeconds() float64 {
-	if x != nil {
-		return x.NodeSeconds
+		return x.ScriptEnded
 	}
 	return 0
+}
+
+func (x *Standby) GetChargedUntil() int64 {
+	if x != nil {
+		return x.ChargedUntil
+	}
+	return 0
+}
+
+func (x *Standby) GetAnswer() bool {
+	if x != nil {
+		return x.Answer
+	}
+	return false
+}
+
+// Partners says whether an attempt may have lost a machine on another cluster. It holds for the session.
+type Partners struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	InDoubt       bool                   `protobuf:"varint,3,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partners) Reset() {
+	*x = Partners{}
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partners) ProtoMessage() {}
+
+func (x *Partners) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partners.ProtoReflect.Descriptor instead.
+func (*Partners) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *Partners) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Partners) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Partners) GetInDoubt() bool {
+	if x != nil {
+		return x.InDoubt
+	}
+	return false
 }
 
 // Inventory reports on every attempt that the child has not been told to forget.
@@ -3001,7 +3080,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3092,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3105,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -3064,7 +3143,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3155,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3168,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -3167,7 +3246,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3179,7 +3258,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3305,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3317,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3380,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xa3\a\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xda\a\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -3322,8 +3401,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04aims\x18\x0f \x01(\v2\x10.tutti.wire.AimsH\x00R\x04aims\x12/\n" +
 	"\awatched\x18\x10 \x01(\v2\x13.tutti.wire.WatchedH\x00R\awatched\x12?\n" +
 	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
-	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signal\x12,\n" +
-	"\x06refund\x18G \x01(\v2\x12.tutti.wire.RefundH\x00R\x06refundB\x06\n" +
+	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signal\x12/\n" +
+	"\astandby\x18G \x01(\v2\x13.tutti.wire.StandbyH\x00R\astandby\x122\n" +
+	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartnersB\x06\n" +
 	"\x04body\"\xba\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -3511,13 +3591,17 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12#\n" +
-	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\"\x85\x01\n" +
-	"\x06Refund\x12\x10\n" +
+	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\"\x95\x01\n" +
+	"\aStandby\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x18\n" +
-	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x12\n" +
-	"\x04user\x18\x04 \x01(\tR\x04user\x12!\n" +
-	"\fnode_seconds\x18\x05 \x01(\x01R\vnodeSeconds\"9\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12!\n" +
+	"\fscript_ended\x18\x03 \x01(\x03R\vscriptEnded\x12#\n" +
+	"\rcharged_until\x18\x04 \x01(\x03R\fchargedUntil\x12\x16\n" +
+	"\x06answer\x18\x05 \x01(\bR\x06answer\"Q\n" +
+	"\bPartners\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x19\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"9\n" +
 	"\tInventory\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\x8e\x02\n" +
 	"\x06Report\x12\x10\n" +
@@ -3550,7 +3634,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -3586,18 +3670,19 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*SignalPart)(nil),    // 31: tutti.wire.SignalPart
 	(*Release)(nil),       // 32: tutti.wire.Release
 	(*Forget)(nil),        // 33: tutti.wire.Forget
-	(*Refund)(nil),        // 34: tutti.wire.Refund
-	(*Inventory)(nil),     // 35: tutti.wire.Inventory
-	(*Report)(nil),        // 36: tutti.wire.Report
-	(*JobNews_End)(nil),   // 37: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 38: tutti.wire.JobNews.Probe
-	(*tuttiv1.Piece)(nil), // 39: tutti.v1.Piece
-	(*Task)(nil),          // 40: tutti.wire.Task
-	(*Meeting)(nil),       // 41: tutti.wire.Meeting
-	(*Signals)(nil),       // 42: tutti.wire.Signals
-	(Outcome)(0),          // 43: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 44: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 45: tutti.v1.State
+	(*Standby)(nil),       // 34: tutti.wire.Standby
+	(*Partners)(nil),      // 35: tutti.wire.Partners
+	(*Inventory)(nil),     // 36: tutti.wire.Inventory
+	(*Report)(nil),        // 37: tutti.wire.Report
+	(*JobNews_End)(nil),   // 38: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 39: tutti.wire.JobNews.Probe
+	(*tuttiv1.Piece)(nil), // 40: tutti.v1.Piece
+	(*Task)(nil),          // 41: tutti.wire.Task
+	(*Meeting)(nil),       // 42: tutti.wire.Meeting
+	(*Signals)(nil),       // 43: tutti.wire.Signals
+	(Outcome)(0),          // 44: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 45: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 46: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -3619,45 +3704,46 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
 	18, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
 	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	34, // 19: tutti.wire.ToChild.refund:type_name -> tutti.wire.Refund
-	35, // 20: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 21: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 22: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 23: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	36, // 24: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 25: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 26: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 27: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 28: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	39, // 29: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 30: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 31: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 32: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	37, // 33: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	38, // 34: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 35: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 36: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 37: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 38: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 39: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	40, // 40: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 41: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	40, // 42: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 43: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	41, // 44: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	42, // 45: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	43, // 46: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 47: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	36, // 48: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 49: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	44, // 50: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	45, // 51: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	45, // 52: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	34, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
+	35, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
+	36, // 21: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 22: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 23: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 24: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	37, // 25: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 26: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 27: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 28: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 29: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	40, // 30: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 31: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 32: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 33: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	38, // 34: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	39, // 35: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	4,  // 36: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 37: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 38: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 39: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 40: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	41, // 41: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 42: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	41, // 43: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 44: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	42, // 45: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	43, // 46: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	44, // 47: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 48: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	37, // 49: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 50: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	45, // 51: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	46, // 52: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	46, // 53: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -3686,7 +3772,8 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Watched)(nil),
 		(*ToChild_AskEstimates)(nil),
 		(*ToChild_Signal)(nil),
-		(*ToChild_Refund)(nil),
+		(*ToChild_Standby)(nil),
+		(*ToChild_Partners)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -3706,7 +3793,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,13 +32,38 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 			planned += min(1, len(queue))
 			// The plan must not hang on a tie between two times.
 			j := h.firstToStart(line, queue, now, grace)
-			if j != nil && !idled[j] && j == h.firstToStart(line, queue, now, grace-1) && j == h.firstToStart(line, queue, now, grace+1) {
+			if j != nil && !idled[j] && j == h.firstToStart(line, queue, now, grace-1) && j == h.firstToStart(line, queue, now, grace+1) &&
+				!h.keptInDoubt(j, cluster, now) {
 				idled[j] = true
 				v.blame(j, "was waiting at %v, though it fitted beside every job that ranks higher", moment(now))
 			}
 		}
 	}
 	return planned
+}
+
+// keptInDoubt reports whether a workflow that may outrank a job keeps its place on a cluster: its piece there has
+// ended, and a machine that is silent elsewhere may yet have it requeued.
+func (h *history) keptInDoubt(j *job, cluster string, now float64) bool {
+	mayOutrank := func(priority int64) bool {
+		return slices.ContainsFunc(j.priorities(now, now), func(own int64) bool { return own <= priority })
+	}
+	for _, w := range h.jobs {
+		if !w.workflow || !w.described() || w.submit.NoRequeue || !slices.ContainsFunc(w.priorities(now, now), mayOutrank) {
+			continue
+		}
+		for _, a := range w.attempts {
+			ended := slices.ContainsFunc(a.runs, func(run *record.Run) bool { return run.Cluster == cluster && endOf(run) <= now })
+			if ended && slices.ContainsFunc(h.faults, func(o outage) bool {
+				return o.harm&silent != 0 && o.from <= now && now <= o.back+lag && slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+					return o.strikes(run) && o.from <= endOf(run)+lag
+				})
+			}) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // lulls returns moments with no event on a cluster for longer than news takes, before or after.
