@@ -10,7 +10,7 @@ import (
 var (
 	oneJob      = newRule(exclusive, "no two jobs' scripts or tasks share a node")
 	oneAttempt  = newRule(exclusive, "attempts do not overlap, and each starts a script once")
-	notAgain    = newRule(exclusive, "a completed job runs again only if a machine died before it could say so, its own was given up, or it was released")
+	notAgain    = newRule(exclusive, "a completed job runs again only if a script's machine died before it could say so or was given up, or it was released")
 	requeueOnly = newRule(scripts, "a job is requeued only for a failed or long silent node, a spoilt start or a lease")
 )
 
@@ -65,10 +65,12 @@ func (t *trial) inTurn(node string, first, next tenancy) bool {
 	if first.Clock != next.Clock {
 		margin = blur
 	}
-	// A stopped job's other nodes are given up once its script's agent has been silent for 30 s.
+	// A script outlives its other nodes only if its machine stood still, or reached its fence, or an admin took it for dead.
 	_, agent, _ := t.Locate(node)
-	return first.Last <= next.Start+margin ||
-		agent != t.agentOf(first.Note) && t.during(out, t.agentOf(first.Note)).cover(next.Start-cleanup+window, next.Start)
+	own := t.agentOf(first.Note)
+	declared, _ := t.declared(own)
+	return first.Last <= next.Start+margin || agent != own &&
+		(t.during(frozen, own).touch(next.Start, next.Start) || t.during(out, own).cover(next.Start-fence, next.Start) || declared <= next.Start)
 }
 
 func (t *trial) judgeAttempts(j *job) {
@@ -94,7 +96,7 @@ func (t *trial) judgeRequeues(j *job) {
 		last := i == len(j.attempts)-1
 		t.check(requeueOnly, last || t.spoilt(j, a), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
 		if j.completed(a) {
-			t.check(notAgain, last || t.unheard(j, a, j.attempts[i+1].from) || t.partlyStarted(j, a), "%v completed at %.2f, and ran again", j, a.to)
+			t.check(notAgain, last || t.unheard(j, a, j.attempts[i+1].from), "%v completed at %.2f, and ran again", j, a.to)
 		}
 	}
 }
@@ -121,35 +123,36 @@ func (t *trial) lostNode(j *job, a *attempt) bool {
 	return t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) || a.givenUp() != never
 }
 
-// unheard reports whether a completed attempt may run again at some time. The silence of a machine that has none of its scripts only holds the job.
+// unheard reports whether a completed attempt may run again at some time. A machine that has none of its scripts only holds the job.
 func (t *trial) unheard(j *job, a *attempt, again float64) bool {
-	if t.during(lost, t.agentsIn(j, a)...).touch(a.launch, t.endHeard(j, a)) {
-		return true
+	untold := func(script *record.Note) bool {
+		own := t.agentOf(script)
+		declared, _ := t.declared(own)
+		return t.during(lost, own).touch(a.launch, t.endHeard(j, a)) ||
+			min(a.givenUp(), declared) != never && t.during(out, own).touch(script.Last, script.Last+window)
 	}
-	ownSilent := slices.ContainsFunc(a.scripts, func(script *record.Note) bool {
-		return t.during(out, t.agentOf(script)).touch(script.Last, script.Last+window)
-	})
-	settled := func(call *record.Call) bool {
-		if call.Outcome != record.OK && call.Outcome != record.Unknown || call.Back < a.launch || call.Sent > again {
-			return false
-		} else if call.Op == record.Release {
-			return call.ID == j.end.ID && call.Sent > a.to
-		}
-		_, agent, _ := t.Locate(call.Nodes[0])
-		return slices.Contains(t.agentsIn(j, a), agent)
-	}
-	return a.givenUp() != never && (ownSilent || slices.ContainsFunc(slices.Concat(t.calls[record.Release], t.calls[record.Declare]), settled))
+	return slices.ContainsFunc(a.scripts, untold) || t.asked(record.Release, j, a.to, again)
 }
 
-// judgeHoldInDoubt is for an answer that shows a job as held since it may have completed.
+// asked reports whether a call about a job was sent within (from, to], and may have taken effect.
+func (t *trial) asked(op string, j *job, from, to float64) bool {
+	return slices.ContainsFunc(t.calls[op], func(call *record.Call) bool {
+		return call.ID == j.end.ID && (call.Outcome == record.OK || call.Outcome == record.Unknown) && from < call.Sent && call.Sent <= to
+	})
+}
+
+// judgeHoldInDoubt is for an answer that shows a job as held since it may have completed. That takes an attempt
+// whose scripts exited with 0 and a fault in it or since, or a fault in a job that may not be requeued.
 func (t *trial) judgeHoldInDoubt(call *record.Call, j *job) {
-	var own []string
+	called, completed, last := false, false, &attempt{}
 	for _, a := range j.attempts {
-		own = append(own, t.agentsIn(j, a)...)
+		if a.launch <= call.Back {
+			completed, last = completed || j.completed(a), a
+			called = called || (completed || j.NoRequeue) && t.spoilt(j, a)
+		}
 	}
-	silence := union(j.cut, t.during(out, own...))
-	t.check(requeueOnly, slices.ContainsFunc(j.attempts, j.completed) && silence.touch(call.Sent-notice, call.Back) || t.notesLost(j, j.end.Submitted),
-		"%v was held in doubt at %.2f", j, call.Sent)
+	unnoted := j.NoRequeue && last.number == 0 && union(j.late, t.during(out, t.agentsOf(j.Clusters())...)).touch(j.end.Submitted, call.Back)
+	t.check(requeueOnly, called || unnoted || t.notesLost(j, j.end.Submitted), "%v was held in doubt at %.2f", j, call.Sent)
 }
 
 // partlyStarted reports whether a fault may have kept the start from a node on which nothing left a note.

@@ -32,8 +32,10 @@ type job struct {
 	*order
 	end      record.Seen
 	attempts []*attempt
-	// seenFinished is when a client was first told that it had finished, and seenUnknown that its state was not known.
-	seenFinished, seenUnknown float64
+	// seenFinished is when a client was first told that it had finished.
+	seenFinished float64
+	// seenInDoubt is when one was first told that it was held since it may have completed.
+	seenInDoubt float64
 	// doubts is asked for by every answer, and so is worked out once.
 	doubts func() spans
 }
@@ -150,7 +152,7 @@ func (t *trial) arrange(r *record.Record) {
 		for _, end := range call.Jobs {
 			o := t.orders[end.Name]
 			if t.check(known, o != nil, "job %d is named %q", end.ID, end.Name); o != nil {
-				j := &job{order: o, end: end, seenFinished: never, seenUnknown: never}
+				j := &job{order: o, end: end, seenFinished: never, seenInDoubt: never}
 				t.byID[end.ID], t.jobs, o.jobs = j, append(t.jobs, j), append(o.jobs, j)
 			}
 		}
@@ -173,8 +175,8 @@ func (t *trial) arrange(r *record.Record) {
 		for _, seen := range call.Jobs {
 			if j := t.byID[seen.ID]; j != nil && record.Finished(seen.State) {
 				j.seenFinished = min(j.seenFinished, call.Back)
-			} else if j != nil && seen.State == record.Unsure {
-				j.seenUnknown = min(j.seenUnknown, call.Back)
+			} else if j != nil && seen.InDoubt {
+				j.seenInDoubt = min(j.seenInDoubt, call.Back)
 			}
 		}
 	}

@@ -31,7 +31,7 @@ func (t *trial) judgeRefusal(call *record.Call) {
 	}
 	allowed, code := call.Op == record.Submit && (call.User == record.Quota || call.Ask != nil && call.Ask.Book), "failed_precondition"
 	switch call.Op {
-	case record.Hold, record.Release:
+	case record.Hold, record.Release, record.Settle:
 		var jobs []*job
 		if o := t.orders[call.Name]; o != nil {
 			jobs = o.jobs

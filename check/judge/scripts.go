@@ -76,7 +76,7 @@ func (t *trial) judgeEnd(j *job) {
 		agrees = some(func(script *record.Note) bool {
 			return script.Exit != nil && *script.Exit != 0 && *script.Exit == j.end.Exit
 		}) ||
-			j.NoRequeue && t.wouldRequeue(j, last) || j.turnedDown()
+			j.NoRequeue && t.cutShort(j, last) || t.asked(record.Settle, j, j.seenInDoubt, never) || j.turnedDown()
 	case record.Timeout:
 		agrees = some(func(script *record.Note) bool {
 			return script.Exit == nil && script.Last >= script.Launch+j.Limit-slack ||
@@ -89,23 +89,17 @@ func (t *trial) judgeEnd(j *job) {
 	t.check(trueEnd, agrees, "%v ended at %.2f as %s, with %d: %s", j, j.end.Ended, j.end.State, j.end.Exit, j.end.Reason)
 }
 
-// wouldRequeue reports whether a fault met a job's last attempt, which may have left no note.
-func (t *trial) wouldRequeue(j *job, last *attempt) bool {
+// cutShort reports whether a fault kept a job's last attempt, which may have left no note, from completing or from
+// saying so. A silence alone does neither.
+func (t *trial) cutShort(j *job, last *attempt) bool {
 	if last.number != 0 {
-		return t.spoilt(j, last)
+		return t.spoilt(j, last) && (!j.completed(last) || slices.ContainsFunc(last.scripts, func(script *record.Note) bool {
+			declared, _ := t.declared(t.agentOf(script))
+			return declared != never || t.during(lost, t.agentOf(script)).touch(last.launch, t.endHeard(j, last))
+		}))
 	}
 	if j.Workflow() {
 		return slices.ContainsFunc(j.end.History, func(event record.Event) bool { return event.T != 0 && spoiltStart(j, event.T) })
 	}
-	return j.late.touch(j.end.Ended-window, j.end.Ended) || t.sentToSilence(j)
-}
-
-// sentToSilence reports whether a job ended just as a machine was given up, and was unknown from when that fell silent.
-func (t *trial) sentToSilence(j *job) bool {
-	return slices.ContainsFunc(t.agentsOf(j.Clusters()), func(agent string) bool {
-		return slices.ContainsFunc(t.waitedFor(agent), func(s span) bool {
-			return s.from-unnoticed <= j.seenUnknown && j.seenUnknown <= s.from+notice &&
-				s.from+nodeTimeout-unnoticed <= j.end.Ended && j.end.Ended <= s.to+cleanup && s.to-s.from >= nodeTimeout
-		})
-	})
+	return j.late.touch(j.end.Ended-window, j.end.Ended)
 }

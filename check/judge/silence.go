@@ -10,7 +10,7 @@ var (
 	notGuessed = newRule(truthful, "a job is not shown as running once one of its nodes has been silent for 5 s")
 	realDoubt  = newRule(truthful, "a job is shown as unknown only near a fault")
 	givesUp    = newRule(machines, "the rest of an attempt is dead 30 s after one of its nodes has been silent for 2 minutes")
-	runsSoon   = newRule(machines, "a lost job runs again within 15 minutes, or within 30 s of its node being declared dead")
+	runsSoon   = newRule(machines, "a lost job runs again, or is held in doubt, within 15 minutes, or within 30 s of its node being declared dead")
 	neverStood = newRule(machines, "no process stands still unless its machine does, or has had no word for ten minutes")
 )
 
@@ -171,7 +171,7 @@ func (t *trial) judgeRerun(j *job, later []*attempt, agent string, silence span)
 	if declared < due && due < again && t.waitedForRoom(j, span{declared, again}) {
 		due = min(silence.from+fence, j.attempts[len(j.attempts)-len(later)-1].launch+j.Limit)
 	}
-	t.check(runsSoon, again != 0 && again <= due, "%v lost %s at %.2f, and next ran or ended at %.2f", j, agent, silence.from, again)
+	t.check(runsSoon, again != 0 && again <= due || j.seenInDoubt <= due, "%v lost %s at %.2f, and next ran or ended at %.2f", j, agent, silence.from, again)
 }
 
 // ranAfter reports whether an attempt was alive after some time, but for the moment in which a machine wakes.

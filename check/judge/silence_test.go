@@ -48,7 +48,7 @@ func TestWhatASilentMachineExcuses(t *testing.T) {
 		"a requeue after a short one":        {requeueOnly, false, func(f *forge) { f.fault(record.Pause, 101, 210, "a-agent-1"); f.run(plain, 2, 240, "a09") }},
 		"a second run after a short one":     {notAgain, false, func(f *forge) { f.fault(record.Pause, 110.6, 180, "a-agent-1"); f.run(flow, 2, 190, "a02", "b01") }},
 		"a requeue beside a dead machine":    {requeueOnly, false, func(f *forge) { f.fault(record.Die, 50, record.Forever, "a-agent-2"); f.run(plain, 2, 240, "a01") }},
-		"a hetjob that lost its other group": {notAgain, true, rerunHetjob("b-agent-1")},
+		"a hetjob that lost its other group": {notAgain, false, rerunHetjob("b-agent-1")},
 		"a hetjob beside a death":            {notAgain, false, rerunHetjob("b-agent-2")},
 		"a stale answer after an outage": {reallyRuns, false, func(f *forge) {
 			f.fault(record.Kill, 101, 120, record.Replicas("a")...)
@@ -88,25 +88,22 @@ func TestWhatASilentMachineExcuses(t *testing.T) {
 	}
 }
 
-func TestAJobSentToASilentMachineMayFailOnceThatIsGivenUp(t *testing.T) {
-	for _, c := range []struct {
-		name                      string
-		unknown, ended, silentFor float64
-		sound                     bool
-	}{
-		{"at the node timeout", 101, 224, 140, true},
-		{"before it", 101, 210, 140, false},
-		{"long after it", 101, 260, 300, false},
-		{"after a shorter silence", 101, 224, 100, false},
-		{"though it was not unknown from the start of the silence", 150, 224, 140, false},
-	} {
-		f := honest()
-		f.erase(plain, 0)
-		f.fault(record.Freeze, 100, 100+c.silentFor, "a-agent-8")
-		f.see(c.unknown, plain, record.Unsure)
-		f.ask("plain").NoRequeue, f.end(plain).State, f.end(plain).Ended = true, record.Failed, c.ended
-		if failures := Judge(&f.Record).failures[trueEnd]; (len(failures) == 0) != c.sound {
-			t.Errorf("%s: %v", c.name, failures)
+func TestAJobThatMayNotBeRequeuedFailsForASilenceOnlyIfItIsSettled(t *testing.T) {
+	for _, ran := range []bool{false, true} {
+		for _, settled := range []bool{false, true} {
+			f := honest()
+			if !ran {
+				f.erase(plain, 0)
+			}
+			f.fault(record.Freeze, 101, 400, grouped.Agents("a")...)
+			f.ask("plain").NoRequeue, f.end(plain).State, f.end(plain).Ended = true, record.Failed, 224
+			f.see(225, plain, record.Pending).InDoubt = true
+			if settled {
+				f.call(record.Settle, 230, "in-doubt").ID = plain
+			}
+			if failures := Judge(&f.Record).failures; (len(failures[trueEnd]) == 0) != settled || len(failures[requeueOnly]) > 0 {
+				t.Errorf("it ran: %v, and was settled: %v: %v", ran, settled, failures)
+			}
 		}
 	}
 }

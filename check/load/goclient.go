@@ -84,6 +84,8 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 		return one(c.Cancel(ctx, call.ID))
 	case record.Hold, record.Release:
 		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Held: new(call.Op == record.Hold), Key: key(call)}))
+	case record.Settle:
+		return one(c.Settle(ctx, call.ID, false))
 	case record.Priority:
 		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Priority: new(int32(raised)), Key: key(call)}))
 	case record.Drain, record.Resume, record.Declare:

@@ -102,13 +102,23 @@ func (p *player) settle() {
 	record.Sleep(p.living, 2)
 }
 
-// releaseInDoubt runs again the jobs that may have completed, as their reason tells an owner to. A machine that is dead for good will never say.
+// releaseInDoubt runs again the jobs that may have completed, as their reason tells an owner to, and settles those
+// that must not run twice. A machine that is dead for good will never say.
 func (p *player) releaseInDoubt(queue []record.Seen) {
 	for _, job := range queue {
-		if job.InDoubt {
-			name := fmt.Sprint("in-doubt-", job.ID, "-", record.Now())
-			p.insist(p.admin, record.Call{Op: record.Release, Via: record.Go, Groups: []string{record.Groups[job.ID%1000]}, Name: name, ID: job.ID})
+		if !job.InDoubt {
+			continue
 		}
+		whole, err := p.admin.client.Peek(p.living, job.ID)
+		if err != nil {
+			continue // The next listing has it again.
+		}
+		call := record.Call{Op: record.Release, Via: record.Go, Groups: []string{record.Groups[job.ID%1000]}, ID: job.ID}
+		if whole.GetSpec().GetNoRequeue() {
+			call.Op = record.Settle
+		}
+		call.Name = fmt.Sprint("in-doubt-", job.ID, "-", record.Now())
+		p.insist(p.admin, call)
 	}
 }
 

@@ -50,6 +50,7 @@ const (
 	Cancel   = "cancel"
 	Hold     = "hold"
 	Release  = "release"
+	Settle   = "settle" // as failed
 	Priority = "priority"
 	Drain    = "drain"
 	Declare  = "declare" // Drain, with the word that the nodes are dead
