@@ -90,6 +90,8 @@ type FleetRun struct {
 	Graces float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
 	// Traceless says that the script's machine came back with no record of it, or that a restore took some machine's.
 	Traceless bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
+	// TasksLostAt is when a share first said that it was lost with tasks still running.
+	TasksLostAt int64 `protobuf:"varint,106,opt,name=tasks_lost_at,json=tasksLostAt,proto3" json:"tasks_lost_at,omitempty"`
 	// OutOfMemory names a node of the first share that said so.
 	OutOfMemory   string `protobuf:"bytes,140,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -383,6 +385,13 @@ func (x *FleetRun) GetTraceless() bool {
 		return x.Traceless
 	}
 	return false
+}
+
+func (x *FleetRun) GetTasksLostAt() int64 {
+	if x != nil {
+		return x.TasksLostAt
+	}
+	return 0
 }
 
 func (x *FleetRun) GetOutOfMemory() string {
@@ -1099,7 +1108,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x90\t\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xb4\t\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1143,7 +1152,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\x12\x14\n" +
 	"\x05nodes\x18g \x01(\x05R\x05nodes\x12\x16\n" +
 	"\x06graces\x18h \x01(\x01R\x06graces\x12\x1c\n" +
-	"\ttraceless\x18i \x01(\bR\ttraceless\x12#\n" +
+	"\ttraceless\x18i \x01(\bR\ttraceless\x12\"\n" +
+	"\rtasks_lost_at\x18j \x01(\x03R\vtasksLostAt\x12#\n" +
 	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +

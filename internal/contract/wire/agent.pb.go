@@ -1640,7 +1640,7 @@ type ShareState struct {
 	Whole bool `protobuf:"varint,95,opt,name=whole,proto3" json:"whole,omitempty"`
 	// WholePieces lists the other pieces of its hetjob of which the same was true.
 	WholePieces []int32 `protobuf:"varint,96,rep,packed,name=whole_pieces,json=wholePieces,proto3" json:"whole_pieces,omitempty"`
-	// HadTasks says that a share that stood by was running some when it reached its limit.
+	// HadTasks says that a share that stood by was running some when it reached its limit, or was shut down.
 	HadTasks bool `protobuf:"varint,97,opt,name=had_tasks,json=hadTasks,proto3" json:"had_tasks,omitempty"`
 	// Exit is how its script ended, on the agent's clock. It comes ahead of stopped if the other nodes are slow to answer.
 	Exit *End `protobuf:"bytes,98,opt,name=exit,proto3" json:"exit,omitempty"`

@@ -1,7 +1,6 @@
 package child
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )

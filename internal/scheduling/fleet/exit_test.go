@@ -239,3 +239,19 @@ func TestAnExitWithZeroIsToldThoughANodeIsKnownToHaveFailedAtThatMoment(t *testi
 		}
 	}
 }
+
+func TestAnExitWithZeroCountsForNothingAfterANodeHasKilledTheScriptsTasks(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Hour, exit: 3 * time.Second}.begin(w, actors)
+	w.cut(w.hosts[0])
+	w.pass(2 * time.Second)
+	actors[1].tell(func(s *wire.ShareState) { s.HadTasks = true })
+	actors[1].stop(nodeFailure, "", false)
+	w.pass(2 * time.Second)
+	w.connect(w.hosts[0])
+	w.pass(time.Second)
+	if got := w.status(job1); got.Outcome != nodeFailure || got.ExitedWithZero {
+		t.Errorf("it is %v", got)
+	}
+}

@@ -53,6 +53,9 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 		r.noteKilled(end.At)
 	case jobspec.Lost(state.Outcome):
 		addLoss(row.Losses, end)
+		if state.HadTasks {
+			row.TasksLostAt = min(cmp.Or(row.TasksLostAt, end.At), end.At)
+		}
 	case row.Scripted && !script:
 		// Only the script's own agent knows whether it finished in time, so this stops nothing.
 		if state.Outcome == wire.Outcome_OUTCOME_TIMEOUT && state.HadTasks {

@@ -101,7 +101,7 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	row, wasLost := r.row, jobspec.Lost(status.Outcome)
 	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
 	status.Detail, status.CostsTry, status.Basis = cause.Detail, cause.CostsTry, r.basis(cause)
-	status.ExitedWithZero = jobspec.Lost(cause.Outcome) && row.Scripted && row.Own.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
+	status.ExitedWithZero = jobspec.Lost(cause.Outcome) && r.exitedWithZero()
 	if row.OutOfMemory != "" && status.Detail == "" {
 		status.Detail = "out of memory: the kernel killed a process on " + row.OutOfMemory
 	}
@@ -127,6 +127,16 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	if status.Ended != 0 && wasLost && !jobspec.Lost(status.Outcome) {
 		status.Ended = max(int64(r.lastEnd), cause.At, status.Started)
 	}
+}
+
+// exitedWithZero reports whether the script's exit may mean that its work is done. It cannot
+// if a node has said that it took some of the script's tasks with it before that.
+func (r *Run) exitedWithZero() bool {
+	row := r.row
+	if !row.Scripted || row.Own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
+		return false
+	}
+	return row.TasksLostAt == 0 || row.TasksLostAt > row.Own.At-row.HeldUp+int64(jobspec.Simultaneous)
 }
 
 // basis says whether a cause is a loss that some machine's word could yet have changed.

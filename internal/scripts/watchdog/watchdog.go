@@ -242,7 +242,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		w.witness.refuse()
 		w.state.OutOfMemory = w.state.Ran && oomKills() > w.oomKills
-		w.state.HadTasks = verdict == wire.Outcome_OUTCOME_TIMEOUT && standsBy(w.order) && len(glimpse()) > 1
+		w.state.HadTasks = (verdict == wire.Outcome_OUTCOME_TIMEOUT || verdict == wire.Outcome_OUTCOME_NODE_FAILURE) && standsBy(w.order) && len(glimpse()) > 1
 		if Now() >= w.fence.At {
 			return
 		}
