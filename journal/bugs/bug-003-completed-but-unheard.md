@@ -11,3 +11,5 @@ have had the same messages from both, so they do the same for both. Running the 
 runs again within 15 minutes. Only the job's owner can know which is worse, and `no_requeue` is that choice. A record on a shared file system would only move the question to that system's cut.
 
 `TestAJobThatCompletedOnAMachineThatIsNeverHeardAgainDoesNotRunAgain` is expected to fail.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

@@ -20,3 +20,5 @@ since the plan has given the nodes away from then. We had also listed pieces tha
 **Tests.** `TestAHetjobsOtherPieceIsKeptForItsScriptOnAnotherCluster`, `TestAHetjobsOtherPieceIsKeptForItsScriptOnTheSameCluster`, `TestAHetjobsOtherPiecesAreToldWhenItsScriptHasGone`, and on real processes `TestAHetjobsOtherNodesAreNotReusedDuringItsScriptsGrace`.
 
 **Cost.** A stopped hetjob's other nodes idle for its script's grace, uncharged, and for 7 s if the parent or the script's cluster is out of reach.
+
+**Later.** What was left is settled by [the two contracts](../two-contracts.md).

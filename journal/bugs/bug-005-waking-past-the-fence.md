@@ -10,3 +10,5 @@ The window is already as short as the watchdog can make it: it looks at the cloc
 A related case was closed: [an attempt that had been written off](bug-140-up-beside-a-running-site.md) is now killed when its agent returns.
 
 `TestAScriptDoesNothingPastItsFenceWhenItsMachineWakes` is expected to fail.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

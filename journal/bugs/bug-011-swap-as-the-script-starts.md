@@ -21,3 +21,5 @@ The first two were later built, and run on real processes. A node's watchdog was
 So the job did lose one of the nodes that it was given, and a second run is the safe answer. One thing is narrower: a run is now decided when its script exits, and not when its leftovers have gone, and no node of a decided run is swapped.
 
 `TestAScriptThatCompletedDoesNotRunAgainForANodeThatWasSwappedAsItStarted` is expected to fail.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

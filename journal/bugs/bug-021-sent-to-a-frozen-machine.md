@@ -13,3 +13,5 @@
 **What is left** is a machine that dies between its answer and the order, a few milliseconds for an ordinary job. It cannot be closed: whichever message is the last, a machine that dies just before it
 and one that dies just after starting the script look the same. Nor does it help if the machine returns with no record of the script, since it may have come back on an old or empty disk.
 `TestAJobIsKnownNotToHaveRunIfItsMachineDiesJustBeforeItsOrderArrives` is expected to fail.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

@@ -13,3 +13,5 @@ Lending only to jobs that could be stopped would need preemption, and nothing te
 The job is requeued at once, at its old rank, and takes the first room there is.
 
 `TestAJobRunsAgainSoonAfterItsMachineIsDeclaredDeadThoughItsNodesWereLent` is expected to fail.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

@@ -13,3 +13,5 @@ priority dropped all lower ones. Now a fallback is fitted to the nodes that are 
 `TestKnownAStartIsLostToNodesThatASilentScriptKeeps` is expected to fail.
 
 **Cost.** A move can now cost a lower workflow its promise. A fallback that is fitted again may take other kinds of node.
+
+**Later.** What was left is settled by [the two contracts](../two-contracts.md).

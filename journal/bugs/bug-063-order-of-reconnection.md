@@ -30,3 +30,5 @@ and, for stored rows, `TestARunThatWasDecidedInAnOlderFormatKeepsItsOutcome`.
 **What did not work.** Saving every share's start would have added a write for each node of each job. It is saved only when its agent falls silent, which is when a new
 leader could not hear it again. A start that is lost with both its leader and its machine is then like a report that never came.
 Two tests had pinned the old answers, and one expected a script that failed a second before its node did to run again. They were changed in a commit of their own.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

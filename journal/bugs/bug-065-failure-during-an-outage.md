@@ -9,3 +9,5 @@
 **Tests.** The two tests of the order of reports, `TestAWorkflowThatTurnsOutToHaveFailedDoesNotRunAgain` and `TestAJobThatEndedUnheardIsNotRunAgainAfterAFalseStart`. The audit now blames a second run after such a failure.
 
 **Cost.** A script that fails because of a long cut, and whose machines all return unharmed before it has started again, is now `failed`. That was already so for a cut shorter than the node timeout. Nothing tells such a failure from the script's own.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

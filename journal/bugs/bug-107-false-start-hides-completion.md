@@ -11,3 +11,5 @@
 **Cost.** New fields in rows. A workflow whose second attempt started whole, and was lost too, runs a third time even if the first had completed, since the second may have spoilt its results.
 
 **A wrong turn.** For a while I let a piece that had started alone not count, which [lost results](bug-222-late-end-over-spoilt-work.md).
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

@@ -19,3 +19,5 @@ stand which a lost node had caused, and a tester found it as bug 215. The whole 
 **Test.** `TestAScriptThatExitsWhileItsWatchdogIsPausedEndsAsItExited`.
 
 **Cost.** One system call each time that the watchdog wakes.
+
+**Later.** What was left is settled by [the two contracts](../two-contracts.md).

@@ -28,3 +28,5 @@ A workflow of which some node is known not to have started runs again, as promis
 
 **The outside check.** A second reader, a model, found that its releases made it less strict: nothing asked whether a hold was called for, the old excuse for any silent machine still stood, and a refused release crashed the judge.
 It now wants a completed attempt and a silent machine behind each such hold, and excuses a second run only for the script's own machine, a declaration or a release. It waits 20 s for machines that return before it releases anything.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

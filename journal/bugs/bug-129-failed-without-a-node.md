@@ -9,3 +9,5 @@
 **Tests.** `TestAFailureWithoutSomeNodesIsNotTheJobsOwn`, `TestAQuickScriptNeedsNoneOfTheNodesThatItsEndKeptFromStarting` and `TestAJobThatFailedOnPartOfItsNodesRunsAgain`. The audit now has a rule for it.
 
 **Cost.** A workflow whose quick script completed runs again if one of its nodes never started, as promise 1 says it must.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

@@ -9,3 +9,5 @@
 **What stays.** If its script's own machine is silent too, no exit is known at the node timeout, and it fails then, as any `no_requeue` job that is given up does.
 
 **Test.** `TestAWorkflowWithNoRequeueThatMayHaveCompletedWaitsForWordOfThat`, which was first an expected failure. An ordinary job is a case of `TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat`.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

@@ -17,3 +17,5 @@ table that replicas of the same format cannot load, in a mixed group. That is a 
 **Tests.** `TestAHetjobWhoseScriptsEndIsHeardLateIsNotChargedForStandingBy`, `TestAHetjobsPieceThatIsHeardAfterItsScriptIsNotChargedForStandingBy` and `TestARefundCountsOnlyForAnAttemptThatHasBeenForgotten`.
 
 **Cost.** One more message on the link, which an older child ignores. In any finished hetjob, a piece that outlasts the first by over 10 s now counts only until 5 s after it.
+
+**Later.** What was left is settled by [the two contracts](../two-contracts.md).

@@ -9,3 +9,5 @@
 **Tests.** `TestAnExitDuringAPauseIsNotDatedBeforeItsCause`.
 
 **Cost.** A script that had completed early in the pause runs again if another of its nodes fails, or loses its lease, before the waking. The kernel keeps no time of an exit.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

@@ -11,3 +11,5 @@
 **Cost.** A script that reaches such a node by its own means, and exits with 0 within 0.75 s, completes.
 
 **A wrong turn.** I first allowed the whole start window of 4 s. The test of the order of reports then found a job that completed though its node had been shut down after 3 s.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

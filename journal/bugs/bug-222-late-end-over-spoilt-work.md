@@ -11,3 +11,5 @@ That other script then failed again, and this time I looked at why. Its lone pie
 **Tests.** `TestACompletionThatIsHeardDuringAFalseStartStands`. The launcher's race has no test of its own: the other script went from failing 6 runs of 6 to passing 8 of 8.
 
 **Cost.** A workflow that had completed runs a third time after such an attempt. That wastes time, where the other answer loses results.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

@@ -9,3 +9,5 @@
 **Test.** `TestAHetjobsOtherPieceIsFoundAliveThoughItsFirstAgentIsGone`.
 
 **Cost.** A new field, of 32 bytes for each agent in a roster. A node that has stood by since before the upgrade lacks it, and cannot be tried. If no other agent of that cluster is in touch, the node is still presumed dead, and the job runs again unless it is heard in time.
+
+**Later.** Such a job is now held until it is heard of or settled: see [the two contracts](../two-contracts.md).

@@ -9,3 +9,5 @@
 **Cost.** A field in the API and in rows. Runs that were requeued before the upgrade still end at their requeue.
 
 **Test.** `TestSacctRemembersCPUsAndEarlierRuns`, which now also asks about the outage.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

@@ -27,3 +27,5 @@ An owner who needs the throttle can leave the task queued, or cancel it.
 
 **A second try** kept the seat whoever held the task and whenever, and passed its tests. We undid that too. The last release's manual says that a held task gives up its turn, and the script that first showed the parent's crash
 could no longer set its case up, so that crash lost its check on real processes. An owner who holds a lost task has asked for the next to run.
+
+**Later.** What was left is settled by [the two contracts](../two-contracts.md).

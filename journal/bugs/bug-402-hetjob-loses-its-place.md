@@ -18,3 +18,5 @@ It [keeps them](bug-661-workflow-lost-near-its-limit.md) if the silent machine i
 **What failed.** We had the parent tell every cluster while any of the workflow's machines was silent, and each kept the nodes meanwhile. That kept the place. But when the silence was only a cut of 30 s,
 the audit found promise 4 broken: a job had waited on a healthy cluster beside idle nodes, for a workflow that was never requeued. A cut cannot be told from a death until the node timeout, so one of the
 two halves of that promise must give. We took the change out and left the audit as it is. For a piece that has failed, [the choice is the other one](bug-810-failed-piece-idles-nodes.md).
+
+**Later.** What was left is settled by [the two contracts](../two-contracts.md).

@@ -14,3 +14,5 @@ If that is learnt only after the requeue, they pay for at most their first lease
 **Tests.** `TestNodesThatStoodByForAScriptThatNeverStartedAreFree` and `TestAHetjobsFalseStartIsFree`.
 
 **Cost.** If the script's machine dies for good before it has confirmed the start, the other nodes are free too.
+
+**Later.** What was left is settled by [the two contracts](../two-contracts.md).

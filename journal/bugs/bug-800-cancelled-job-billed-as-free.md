@@ -11,3 +11,5 @@
 **Test.** `TestACancelledJobIsChargedAtOnceUpToItsLastWord`.
 
 **Cost.** The first figure lacks the grace, and counts time for which the job was frozen. A parent that has not heard from a cluster since it became leader still charges nothing for it until it does.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

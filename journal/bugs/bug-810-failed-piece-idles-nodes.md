@@ -9,3 +9,5 @@
 **Why it stays.** Nobody can tell the two cases apart until the machine is heard or given up. Starting the job breaks the promise if the machine is dead, and can cost the workflow hours. Waiting breaks it if the machine is not, and costs the job two minutes at most.
 
 **Test.** `TestKnownAFailedPieceIdlesItsNodesWhileAPartnerIsSilent` is expected to fail.
+
+**Later.** This is now stated behaviour: see [the two contracts](../two-contracts.md).

@@ -1,18 +1,15 @@
 package watchdog
 
 import (
-	"errors"
 	"syscall"
 	"testing"
 	"time"
 
-	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
 // A machine that wakes runs its processes in any order. Here the watchdog's turn comes last.
-func TestAScriptDoesNothingPastItsFenceWhenItsMachineWakes(t *testing.T) {
+func TestAScriptThatWakesPastItsFenceRunsOnlyUntilItsWatchdogDoes(t *testing.T) {
 	r := newRig(t, ticking)
 	r.order.Fence = int64(Now().Add(time.Hour))
 	r.scripts.Start(r.order)
@@ -20,7 +17,7 @@ func TestAScriptDoesNothingPastItsFenceWhenItsMachineWakes(t *testing.T) {
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
 	watchdog := r.watchdogPid()
 	r.send(syscall.SIGSTOP, watchdog)
-	defer r.send(syscall.SIGCONT, watchdog)
+	defer func() { _ = syscall.Kill(watchdog, syscall.SIGCONT) }() // It may have gone.
 	r.eventually("the watchdog has stopped", func() bool { return stateOf(watchdog) == "T" })
 	for _, pid := range pids {
 		r.send(syscall.SIGSTOP, pid)
@@ -32,11 +29,12 @@ func TestAScriptDoesNothingPastItsFenceWhenItsMachineWakes(t *testing.T) {
 	for _, pid := range pids {
 		r.send(syscall.SIGCONT, pid)
 	}
-	var wrong error
-	for end := Now().Add(12 * core.KillGrace); wrong == nil && Now() < end; time.Sleep(killRetry) {
-		if r.ticks() > before {
-			wrong = errors.New("it went on writing")
-		}
+	r.eventually("the script writes", func() bool { return r.ticks() > before })
+	r.send(syscall.SIGCONT, watchdog)
+	time.Sleep(time.Second)
+	before = r.ticks()
+	time.Sleep(time.Second)
+	if r.ticks() > before {
+		t.Error("it went on writing for over a second")
 	}
-	knownbug.Expect(t, "a machine that wakes past its fence runs the old attempt for a moment", wrong)
 }

@@ -1,0 +1,56 @@
+package e2e
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
+)
+
+func TestAJobWhoseEndNobodyKnowsIsSettledFromTheCommandLine(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("5s"))
+	spec := s.spec(1, time.Hour, "sleep 600")
+	spec.NoRequeue = true
+	job := s.running(spec)
+	id := fmt.Sprint(job.Summary.Id)
+	sh.shows(sh.run(1, "settle", "--as", "completed", id), "nothing to settle")
+	sh.shows(sh.run(2, "settle", "--as", "done", id), "--as completed or --as failed")
+	s.pauseAgentOf(job)
+	s.await(job.Summary.Id, "its hold", func(job *tuttiv1.Job) bool { return jobspec.Held(job.Summary.Cause) })
+	sh.shows(sh.run(0, "show", id), "tutti settle")
+	sh.shows(sh.run(0, "settle", "--as", "completed", id), "completed; settled by")
+}
+
+// A task that was cancelled behind its fence, and outside its throttle, once crashed every leader of the parent.
+func TestATaskThatHasFreedItsTurnCanBeCancelledBehindItsFence(t *testing.T) {
+	sh, s := newOperatedSite(t, machines("5s"))
+	spec := s.spec(1, time.Hour, "sleep 600", "sleep 600")
+	spec.Array = &tuttiv1.Array{Indices: "1-3", Throttle: 1}
+	array := s.submit(spec).Id
+	first, second, third := jobspec.TaskID(array, 0), jobspec.TaskID(array, 1), jobspec.TaskID(array, 2)
+	job := s.await(first, "its start", inState(tuttiv1.State_STATE_RUNNING))
+	time.Sleep(2 * time.Second) // Its lease grows.
+	s.pauseAgentOf(job)
+	s.await(first, "its requeue", inState(tuttiv1.State_STATE_WAITING))
+	sh.run(0, "hold", "--free-turn", fmt.Sprint(first))
+	s.await(second, "its start", inState(tuttiv1.State_STATE_RUNNING))
+	sh.shows(sh.run(0, "release", fmt.Sprint(first)), "throttle")
+	sh.run(0, "cancel", fmt.Sprint(first))
+	sh.run(0, "cancel", fmt.Sprint(second))
+	s.await(third, "its start", inState(tuttiv1.State_STATE_RUNNING))
+}
+
+// pauseAgentOf pauses the agent of a job's first node until the test ends.
+func (s *site) pauseAgentOf(job *tuttiv1.Job) {
+	s.Helper()
+	agent := s.agentOf(job.Runs[0].Nodes)
+	pid := must(s.process(fmt.Sprint(s.Config.GroupName(agent.Group), "-agent-", agent.Agent)).Holder())(s)
+	if pid == 0 {
+		s.Fatal("the agent is not running")
+	}
+	check(s, syscall.Kill(pid, syscall.SIGSTOP))
+	s.Cleanup(func() { check(s, syscall.Kill(pid, syscall.SIGCONT)) })
+}
