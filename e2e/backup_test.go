@@ -114,9 +114,12 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 	}
 	s.allComplete(rest)
 	s.neverShared()
-	ids = s.fresh(ids)
+	s.restoreFromTheAuthority(sh, s.fresh(ids))
+}
 
-	// Nothing but the authority is left, and the same backup is restored again.
+// restoreFromTheAuthority restores the same backup again, when nothing else is left.
+func (s *site) restoreFromTheAuthority(sh *shell, ids []uint64) {
+	t := s.T
 	sh.run(0, "down")
 	for _, entry := range must(os.ReadDir(string(s.Folder)))(t) {
 		if entry.Name() != "authority.pem" {

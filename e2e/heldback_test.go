@@ -68,7 +68,9 @@ func TestNoLowerJobPassesAWorkflowThatWasRunningWhenAllAreReleased(t *testing.T)
 	spec := s.spec(4, time.Hour, "sleep 600", "sleep 600")
 	spec.Priority = 10
 	workflow := s.running(spec).Summary.Id
-	lower := []uint64{s.submit(simulated(4, 24*time.Hour, "ash")).Id, s.submit(simulated(4, 24*time.Hour, "birch")).Id}
+	promised := s.submit(simulated(4, time.Hour, "ash", "birch")).Id
+	s.await(promised, "a promise", inState(tuttiv1.State_STATE_PROMISED))
+	lower := []uint64{promised, s.submit(simulated(4, 24*time.Hour, "ash")).Id, s.submit(simulated(4, 24*time.Hour, "birch")).Id}
 	sh.run(0, "backup", "site.zip")
 	for _, settled := range []bool{false, true} {
 		sh.run(0, "down")
@@ -80,7 +82,7 @@ func TestNoLowerJobPassesAWorkflowThatWasRunningWhenAllAreReleased(t *testing.T)
 		sh.run(0, "release", "--restored")
 		s.await(workflow, "its second run", func(job *tuttiv1.Job) bool {
 			for _, id := range lower {
-				if passing := must(s.client.Peek(s.ctx, id))(t); passing.Summary.State != tuttiv1.State_STATE_PENDING {
+				if passing := must(s.client.Peek(s.ctx, id))(t); passing.Summary.State > tuttiv1.State_STATE_PROMISED {
 					t.Fatalf("%v\nhas passed %v", passing, job)
 				}
 			}

@@ -16,7 +16,7 @@ const CounterKey = core.Key(tableState)
 // Restore returns what a row of a backup becomes, and whether it is kept. Any unfinished job may
 // have run since, so it is held, and an attempt is counted for that.
 //
-// No hold or run of a workflow is kept. The parent takes that as the loss of every piece.
+// No part, hold or run of a workflow is kept. The parent takes that as the loss of every piece.
 func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
 	switch {
 	case key == CounterKey:
@@ -25,7 +25,7 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 			return nil, false, err
 		}
 		state.Restored, state.Jobs = state.Jobs, state.Jobs+r.Skip
-		state.LinkLost = 0
+		state.LinkLost, state.PartsWait = 0, false
 		value, err = proto.Marshal(state)
 	case key.Table() == tableJobs:
 		row := &rows.ChildJob{}
@@ -40,7 +40,7 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 			row.Ticket = r.Ticket(row.Id, row.Ticket, begun)
 		}
 		value, err = proto.Marshal(row)
-	case key.Table() == tableHolds:
+	case key.Table() == tableHolds || key.Table() == tableParts:
 		return nil, false, nil
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)

@@ -115,7 +115,7 @@ func TestARestoredWorkflowMayHaveRunSinceItsBackup(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r, key, row := backedUp(t), core.NumberKey(progressTable, first), &rows.ParentProgress{}
 			value, _ := proto.Marshal(r.env.Rows[key])
-			value, _, err := Restore(key, value, lobby.Restoration{})
+			value, _, err := NewRestorer().Restore(key, value, lobby.Restoration{})
 			if err != nil || proto.Unmarshal(value, row) != nil {
 				t.Fatal(value, err)
 			}

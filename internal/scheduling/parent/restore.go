@@ -13,8 +13,19 @@ import (
 // CounterKey names the row that numbers workflows.
 const CounterKey = core.Key(counterTable)
 
-// Restore returns what a row of a backup becomes, and whether it is kept.
-func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
+// A Restorer is given the parent's rows of a backup, in order.
+type Restorer struct {
+	// ChargedUntil is when the backup was taken, if its clusters' copies cannot say what running workflows had used.
+	ChargedUntil core.Time
+	// specs has what it needs of the unfinished workflows'.
+	specs map[uint64]*tuttiv1.JobSpec
+}
+
+// NewRestorer returns one that has seen no row.
+func NewRestorer() *Restorer { return &Restorer{specs: map[uint64]*tuttiv1.JobSpec{}} }
+
+// Restore returns what a row becomes, and whether it is kept.
+func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
 	switch {
 	case key == CounterKey:
 		counter := &rows.ParentCounter{}
@@ -23,12 +34,20 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 		}
 		counter.Restored, counter.Last = counter.Last, counter.Last+r.Skip
 		value, err = proto.Marshal(counter)
+	case key.Table() == submissionTable:
+		row := &rows.ParentSubmission{}
+		err = proto.Unmarshal(value, row)
+		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook()}
+		for _, piece := range row.Spec.GetPieces() {
+			spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Nodes: piece.Nodes})
+		}
+		p.specs[row.Job] = spec
 	case key.Table() == progressTable:
 		row := &rows.ParentProgress{}
 		if err := proto.Unmarshal(value, row); err != nil {
 			return nil, false, err
 		}
-		restoreProgress(row, r)
+		p.restoreProgress(row, r)
 		value, err = proto.Marshal(row)
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)
@@ -37,41 +56,25 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 }
 
 // restoreProgress holds a workflow. One that had not had go loses any promise, and may have run since, so an attempt is counted for that.
-func restoreProgress(row *rows.ParentProgress, r lobby.Restoration) {
+func (p *Restorer) restoreProgress(row *rows.ParentProgress, r lobby.Restoration) {
 	if row.Stage >= rows.ParentProgress_STAGE_GO {
 		row.Ticket = r.Ticket(row.Job, row.Ticket, row.Attempt)
+		if p.ChargedUntil != 0 && row.State == tuttiv1.State_STATE_RUNNING {
+			chargeUntil(row, p.specs[row.Job].GetPieces(), p.ChargedUntil)
+		}
 		return
 	}
-	row.Ticket, row.Attempt, row.Accepted = r.Ticket(row.Job, row.Ticket, 0), row.Attempt+1, row.Accepted || row.Acknowledged != 0
+	row.Ticket, row.Attempt = r.Ticket(row.Job, row.Ticket, 0), row.Attempt+1
+	row.Accepted = row.Accepted || p.specs[row.Job].GetBook() && row.Acknowledged != 0
 	row.Stage, row.State = rows.ParentProgress_STAGE_OPEN, tuttiv1.State_STATE_WAITING
 	row.Revision, row.Acknowledged, row.Start, row.ShownStart, row.Fallback = 0, 0, 0, 0, nil
 }
 
-// Sizes has the pieces of a backup's unfinished workflows, less their scripts.
-type Sizes map[uint64][]*tuttiv1.Piece
-
-// Charge is given the parent's rows in order, from a backup whose clusters' copies cannot say what a running
-// workflow had used. It returns each, with that charged from the workflow's start until the backup was taken.
-func (s Sizes) Charge(key core.Key, value []byte, taken core.Time) ([]byte, error) {
-	if key.Table() == submissionTable {
-		row := &rows.ParentSubmission{}
-		err := proto.Unmarshal(value, row)
-		for _, piece := range row.Spec.GetPieces() {
-			s[row.Job] = append(s[row.Job], &tuttiv1.Piece{Nodes: piece.Nodes})
-		}
-		return value, err
-	}
-	job, over, err := Underway(key, value)
-	if err != nil || job == 0 || over {
-		return value, err
-	}
-	row := &rows.ParentProgress{}
-	if err := proto.Unmarshal(value, row); err != nil {
-		return nil, err
-	}
-	row.PieceSeconds = append(row.PieceSeconds, make([]float64, len(s[job])-len(row.PieceSeconds))...)
-	ran := max(0, taken.Sub(core.Time(row.ShownStart)).Seconds())
-	for i, piece := range s[job] {
+// chargeUntil adds what a running workflow has used in its attempt to what its earlier ones did.
+func chargeUntil(row *rows.ParentProgress, pieces []*tuttiv1.Piece, until core.Time) {
+	row.PieceSeconds = append(row.PieceSeconds, make([]float64, len(pieces)-len(row.PieceSeconds))...)
+	ran := max(0, until.Sub(core.Time(row.ShownStart)).Seconds())
+	for i, piece := range pieces {
 		if row.Chosen != nil {
 			piece = row.Chosen[i]
 			row.Earlier = noteEarlier(row.Earlier, i, piece.Cluster, ran*float64(piece.Nodes))
@@ -79,7 +82,6 @@ func (s Sizes) Charge(key core.Key, value []byte, taken core.Time) ([]byte, erro
 		row.PieceSeconds[i] += ran * float64(piece.Nodes)
 		row.NodeSeconds += ran * float64(piece.Nodes)
 	}
-	return proto.Marshal(row)
 }
 
 // SkipNumbers implements core.NumberSkipper.

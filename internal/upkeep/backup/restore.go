@@ -96,17 +96,12 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 	return nil
 }
 
-func (b *Backup) parentRestorer() func(core.Key, []byte, lobby.Restoration) ([]byte, bool, error) {
-	if b.ofOneMoment() {
-		return parent.Restore
+func (b *Backup) parentRestorer() *parent.Restorer {
+	r := parent.NewRestorer()
+	if !b.ofOneMoment() {
+		r.ChargedUntil = core.Time(b.Begun.UnixNano())
 	}
-	sizes := parent.Sizes{}
-	return func(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
-		if value, err = sizes.Charge(key, value, core.Time(b.Begun.UnixNano())); err != nil {
-			return nil, false, err
-		}
-		return parent.Restore(key, value, r)
-	}
+	return r
 }
 
 func (b *Backup) restoreChild(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bool, err error) {
@@ -169,7 +164,7 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 func (b *Backup) Seed(config replica.Config) error {
 	group, counter, restore := config.Addr.Group, child.CounterKey, b.restoreChild
 	if group == core.ParentGroup {
-		counter, restore = parent.CounterKey, b.parentRestorer()
+		counter, restore = parent.CounterKey, b.parentRestorer().Restore
 	} else if config.Site.Group(group).Slurm != nil {
 		counter, restore = bridge.StateKey, b.restoreBridge
 	}
