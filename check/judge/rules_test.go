@@ -314,7 +314,10 @@ var forgeries = []struct {
 		after.erase(flow, 0)
 		f.ask("flow").NoRequeue, after.end(flow).State = true, record.Failed
 	}},
-	{heldAgain, func(f *forge) { f.restore().Calls[1].Op = record.Get }},
+	{heldAgain, func(f *forge) {
+		after := f.restore()
+		after.Calls = slices.DeleteFunc(after.Calls, func(call record.Call) bool { return call.Op == record.Release })
+	}},
 	{heldAgain, func(f *forge) { f.restore().note(flow).Start = 608 }},
 	{freshIDs, func(f *forge) { f.restore().submit("new", task1, "a") }},
 }
