@@ -131,7 +131,7 @@ func (t *trial) unheard(j *job, a *attempt, again float64) bool {
 		return t.during(lost, own).touch(a.launch, t.endHeard(j, a)) ||
 			min(a.givenUp(), declared) != never && t.during(out, own).touch(script.Last, script.Last+window)
 	}
-	return slices.ContainsFunc(a.scripts, untold) || t.asked(record.Release, j, a.to, again)
+	return slices.ContainsFunc(a.scripts, untold) || t.asked(record.Release, j, max(a.to, j.seenInDoubt), again)
 }
 
 // asked reports whether a call about a job was sent within (from, to], and may have taken effect.
@@ -139,20 +139,6 @@ func (t *trial) asked(op string, j *job, from, to float64) bool {
 	return slices.ContainsFunc(t.calls[op], func(call *record.Call) bool {
 		return call.ID == j.end.ID && (call.Outcome == record.OK || call.Outcome == record.Unknown) && from < call.Sent && call.Sent <= to
 	})
-}
-
-// judgeHoldInDoubt is for an answer that shows a job as held since it may have completed. That takes an attempt
-// whose scripts exited with 0 and a fault in it or since, or a fault in a job that may not be requeued.
-func (t *trial) judgeHoldInDoubt(call *record.Call, j *job) {
-	called, completed, last := false, false, &attempt{}
-	for _, a := range j.attempts {
-		if a.launch <= call.Back {
-			completed, last = completed || j.completed(a), a
-			called = called || (completed || j.NoRequeue) && t.spoilt(j, a)
-		}
-	}
-	unnoted := j.NoRequeue && last.number == 0 && union(j.late, t.during(out, t.agentsOf(j.Clusters())...)).touch(j.end.Submitted, call.Back)
-	t.check(requeueOnly, called || unnoted || t.notesLost(j, j.end.Submitted), "%v was held in doubt at %.2f", j, call.Sent)
 }
 
 // partlyStarted reports whether a fault may have kept the start from a node on which nothing left a note.

@@ -36,8 +36,8 @@ type job struct {
 	seenFinished float64
 	// seenInDoubt is when one was first told that it was held since it may have completed.
 	seenInDoubt float64
-	// doubts is asked for by every answer, and so is worked out once.
-	doubts func() spans
+	// These are asked for by many answers, and so are worked out once.
+	doubts, mayBeHeld func() spans
 }
 
 func (j *job) String() string { return fmt.Sprintf("job %d (%s)", j.end.ID, j.Name) }
@@ -167,6 +167,7 @@ func (t *trial) arrange(r *record.Record) {
 	}
 	for _, j := range t.jobs {
 		j.doubts = sync.OnceValue(func() spans { return t.doubts(j) })
+		j.mayBeHeld = sync.OnceValue(func() spans { return t.mayBeHeld(j) })
 		for _, a := range j.attempts {
 			a.silent, a.givenUp = t.silences(j, a), sync.OnceValue(func() float64 { return t.givenUp(j, a) })
 		}

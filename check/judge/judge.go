@@ -102,7 +102,7 @@ func Judge(r *record.Record) *Verdict {
 	t.arrange(r)
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
-			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd,
+			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeVerdict,
 			t.judgeScripts, t.judgeRestarts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence,
 		} {
 			apply(j)
@@ -124,8 +124,11 @@ func Judge(r *record.Record) *Verdict {
 	if r.Restored != nil {
 		t.judgeRestore(r.Restored)
 	}
-	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults. Starts lost to a fault that excuses it: %d",
-		len(r.Calls), len(t.jobs), len(r.Notes), len(r.Faults), t.excusedStarts)
+	aided := slices.DeleteFunc(slices.Clone(t.jobs), func(j *job) bool {
+		return !t.asked(record.Release, j, j.seenInDoubt, never) && !t.asked(record.Settle, j, j.seenInDoubt, never)
+	})
+	t.summary = fmt.Sprintf("%d calls, %d jobs, %d scripts and tasks, %d faults. Starts lost to a fault that excuses it: %d. Doubts left to a person: %d",
+		len(r.Calls), len(t.jobs), len(r.Notes), len(r.Faults), t.excusedStarts, len(aided))
 	return t.Verdict
 }
 

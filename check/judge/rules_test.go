@@ -36,8 +36,8 @@ var forgeries = []struct {
 		f.fault(record.Pause, 101, 400, agent)
 		f.run(plain, 2, 450, "a01")
 	}},
-	{requeueOnly, func(f *forge) { f.see(103, plain, record.Pending).InDoubt = true }},
-	{requeueOnly, func(f *forge) {
+	{realHold, func(f *forge) { f.see(103, plain, record.Pending).InDoubt = true }},
+	{realHold, func(f *forge) {
 		f.fault(record.Kill, 90, 110, "a-agent-2")
 		f.see(103, plain, record.Pending).InDoubt = true
 	}},
@@ -160,6 +160,7 @@ var forgeries = []struct {
 	{ownOutput, func(f *forge) { f.ask("plain").OwnOutput = true; f.run(plain, 2, 130, "a01") }},
 	{allRestart, func(f *forge) { f.restore().note(next).Attempt = 1 }},
 
+	{noVerdict, failUnheard},
 	{wholeArray, func(f *forge) { f.ask("array").Tasks = 3 }},
 	{wholeArray, func(f *forge) { f.note(task1).Index = 0 }},
 	{throttled, func(f *forge) { f.ask("array").Throttle, f.note(task0).Last = 1, 124.5 }},
