@@ -10,6 +10,7 @@ var (
 	wholeArray = newRule(arrays, "an array has all of its tasks, and each is told its index")
 	throttled  = newRule(arrays, "live tasks never pass the throttle")
 	waits      = newRule(arrays, "a dependent starts only if it is not let down, and once every process that it awaits is dead")
+	asOne      = newRule(arrays, "a cancel starts none of the dependents that it names")
 	staysHeld  = newRule(holds, "no attempt starts between an answered hold and the release")
 	onlyOnce   = newRule(holds, "a no_requeue job has at most one attempt")
 )
@@ -63,6 +64,9 @@ func (t *trial) dependencyMet(j *job) (met, decided bool) {
 
 // judgeDependency leaves it to the rules on ends that a job which is let down is cancelled, and that every other one runs.
 func (t *trial) judgeDependency(j *job) {
+	if j.CancelledWith {
+		t.check(asOne, len(j.attempts) == 0 && j.end.NodeSeconds == 0, "%v started, though it was cancelled with %s", j, j.After)
+	}
 	if j.After == "" || len(j.attempts) == 0 {
 		return
 	}

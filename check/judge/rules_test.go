@@ -55,6 +55,7 @@ var forgeries = []struct {
 	{unchanged, func(f *forge) { f.try("plain").Outcome, f.try("plain").Code = record.Refused, "failed_precondition" }},
 	{unchanged, func(f *forge) { f.try("plain").Outcome = record.Unavailable }},
 	{unchanged, func(f *forge) { f.call(record.Submit, 90, "plain").Outcome = record.Refused }},
+	{asOne, func(f *forge) { f.ask("next").CancelledWith = true }},
 	{sticks, func(f *forge) { f.call(record.Cancel, 95, "plain"); f.see(96, plain, record.Pending) }},
 
 	{noOvertaking, func(f *forge) { f.ask("next").Priority = 1 }},

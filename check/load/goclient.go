@@ -19,6 +19,10 @@ const raised = 9
 // viaGo makes any call through the Go client.
 func (p *player) viaGo(ctx context.Context, who *person, call *record.Call) {
 	jobs, err := p.askGo(ctx, who.client, call)
+	p.noteAnswer(call, jobs, err)
+}
+
+func (p *player) noteAnswer(call *record.Call, jobs []*tuttiv1.Summary, err error) {
 	var failure *client.Error
 	switch {
 	case err == nil:

@@ -128,6 +128,8 @@ type Ask struct {
 	After     string `json:"after,omitempty"`
 	AfterID   uint64 `json:"after_id,omitempty"`
 	AfterKind string `json:"after_kind,omitempty"`
+	// CancelledWith says that the awaited job ends only by a cancel which names this one too.
+	CancelledWith bool `json:"cancelled_with,omitempty"`
 	// The jobs of one Round must start in the order of their Places.
 	Round int `json:"round,omitempty"`
 	Place int `json:"place,omitempty"`
