@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -37,7 +36,8 @@ func TestTheTasksOfALargeEnsembleKeepTheirPlacesUntilTheyAsk(t *testing.T) {
 	}
 }
 
-func TestKnownAJobPassesTheTasksOfANewArrayWithAlternatives(t *testing.T) {
-	state := behindAnEnsemble(t, either(on("a", 1), on("a", 2)), on("b", 1))
-	knownbug.Expect(t, "a new array with alternatives", errorIf(state == running, "100 tasks wait for the lower job"))
+func TestTheTasksOfANewArrayWithAlternativesKeepTheirPlacesToo(t *testing.T) {
+	if state := behindAnEnsemble(t, either(on("a", 1), on("a", 2)), on("b", 1)); state != pending {
+		t.Errorf("the lower job is %v", state)
+	}
 }

@@ -65,11 +65,11 @@ func (p *Parent) mayAsk(w *workflow) bool {
 	return w.slot == hasSlot
 }
 
-// paced reports whether w's next round needs a slot. A separate workflow's does not if a submitter waits for it, if it has
-// a start to keep or to move, or if it has a choice, which gives it no place in any queue until it has asked.
+// paced reports whether w's next round needs a slot. A separate workflow's does not if a submitter waits for it, or if it has
+// a start to keep or to move.
 func (w *workflow) paced() bool {
 	keeps := w.spec.Book || w.decided() || w.row.Fallback != nil
-	return w.row.Ticket.GetArray() != 0 || w.phase != fresh && len(w.submitters.calls) == 0 && !keeps && w.menu == nil
+	return w.row.Ticket.GetArray() != 0 || w.phase != fresh && len(w.submitters.calls) == 0 && !keeps
 }
 
 func (pc *pacer) laneOf(w *workflow) *lane {
@@ -102,8 +102,9 @@ func (pc *pacer) count(w *workflow, sign int) {
 }
 
 // queueMeanwhile gives a workflow that must wait for a slot its place in its clusters' queues, as its ask would have.
+// One that has yet to compare its alternatives stands in line as its first combination.
 func (p *Parent) queueMeanwhile(w *workflow) {
-	if w.slot == inLine && w.phase != idle && !w.decided() && (w.menu == nil || w.row.Chosen != nil) {
+	if w.slot == inLine && w.phase != idle && !w.decided() {
 		for _, pt := range w.parts {
 			p.sendWatch(pt)
 		}

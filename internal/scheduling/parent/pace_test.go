@@ -7,7 +7,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -169,7 +168,7 @@ func TestAnArraysListOfIndicesCountsAsItsScriptDoes(t *testing.T) {
 	}
 }
 
-func TestKnownSeparateWorkflowsWithAlternativesAllAskAtOnce(t *testing.T) {
+func TestSeparateWorkflowsWithAlternativesAskInTurnsToo(t *testing.T) {
 	r := newRig(t)
 	r.submit(spec("a", "b"))
 	for range 2 * maxAsking {
@@ -181,9 +180,7 @@ func TestKnownSeparateWorkflowsWithAlternativesAllAskAtOnce(t *testing.T) {
 	r.transcript()
 	r.call("ann", &tuttiv1.CancelRequest{Id: first})
 	r.until(0.1)
-	var wrong error
-	if asked := strings.Count(r.transcript(), "c ask"); asked > maxAsking {
-		wrong = fmt.Errorf("%d ask at once", asked)
+	if sent := r.transcript(); strings.Count(sent, "c ask") > maxAsking || strings.Count(sent, "b watch") < maxAsking {
+		t.Errorf("%d ask at once, and %d have a place", strings.Count(sent, "c ask"), strings.Count(sent, "b watch"))
 	}
-	knownbug.Expect(t, "thousands of workflows with alternatives", wrong)
 }
