@@ -7,6 +7,7 @@ import "tutti/internal/text/tomlfile"
 const (
 	defaultMaxJobs = 1_000_000
 	defaultMaxRate = 20_000
+	memoryPerJob   = 2000
 )
 
 // A limit has one value for the site, and others for some users.
@@ -21,6 +22,12 @@ func (p *Policy) MaxJobs(user string) int {
 		return own
 	}
 	return p.maxJobs.usual
+}
+
+// MaxMemory returns how many bytes of each scheduler's memory a user's unfinished jobs may count for.
+// A lower max_jobs leaves it as it is, so that a few large jobs still fit.
+func (p *Policy) MaxMemory(user string) int {
+	return max(p.MaxJobs(user), defaultMaxJobs) * memoryPerJob
 }
 
 // MaxRate returns how many requests a user may make of each scheduler in a second,

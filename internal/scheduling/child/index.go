@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // pageJobs is how many consecutive jobs share a page of the index.
@@ -17,6 +18,8 @@ type jobIndex struct {
 	pages  map[uint64]*page
 	byUser map[string]*[]*job
 	count  int
+	// weights adds up those of each user's jobs.
+	weights map[string]int
 	// lingering has, by user, the jobs that have finished but still have nodes or a fence.
 	lingering map[string]map[uint64]bool
 }
@@ -24,7 +27,7 @@ type jobIndex struct {
 type page [pageJobs]*job
 
 func newJobIndex() jobIndex {
-	return jobIndex{pages: map[uint64]*page{}, byUser: map[string]*[]*job{}, lingering: map[string]map[uint64]bool{}}
+	return jobIndex{pages: map[uint64]*page{}, byUser: map[string]*[]*job{}, weights: map[string]int{}, lingering: map[string]map[uint64]bool{}}
 }
 
 func pageOf(id uint64) (number, offset uint64) {
@@ -76,6 +79,7 @@ func (x *jobIndex) add(j *job) {
 	}
 	p[offset], j.index, *own = j, len(*own), append(*own, j)
 	x.count++
+	x.weights[j.spec.User] += lobby.Weight(core.GroupOf(j.ID), j.spec)
 	x.note(j)
 }
 
@@ -103,7 +107,9 @@ func (x *jobIndex) remove(j *job) {
 	jobs[j.index], jobs[last].index = jobs[last], j.index
 	jobs[last], *own = nil, jobs[:last]
 	delete(x.lingering[j.spec.User], j.ID)
+	x.weights[j.spec.User] -= lobby.Weight(core.GroupOf(j.ID), j.spec)
 	if last == 0 {
+		delete(x.weights, j.spec.User)
 		delete(x.lingering, j.spec.User)
 		delete(x.byUser, j.spec.User)
 	}

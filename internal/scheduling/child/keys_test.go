@@ -1,7 +1,7 @@
 package child
 
 import (
-	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +10,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
@@ -123,10 +122,8 @@ func TestABatchKeepsItsOrderWhileADependencyIsLookedFor(t *testing.T) {
 			}
 			results = append(results, r.send(&core.Call{Batch: batch}, &tuttiv1.SubmitRequest{Spec: s}))
 		}
-		for _, m := range r.heard {
-			if probe := m.GetJobNews().GetProbe(); probe != nil && answered {
-				r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Probe: &wire.JobNews_Probe{From: 1, Token: probe.Token, Job: 5000, Answered: true, Last: 5000, Ended: tuttiv1.State_STATE_COMPLETED}}}})
-			}
+		if answered {
+			r.answerProbes()
 		}
 		r.until(1.5)
 		if answered {
@@ -144,18 +141,47 @@ func TestABatchKeepsItsOrderWhileADependencyIsLookedFor(t *testing.T) {
 	}
 }
 
-func TestKnownAJobIsPassedThoughItsDependencyEndedLongAgo(t *testing.T) {
-	r := newRig(t)
-	news := func(n *wire.JobNews) { r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: n}}) }
-	news(&wire.JobNews{Probe: &wire.JobNews_Probe{From: 1, Job: 5000, Answered: true, Last: 5000}})
-	first := r.submit(after(spec("ann", 16, 60, 60), 5000))
-	r.submit(spec("ann", 16, 60, 60))
-	news(&wire.JobNews{End: &wire.JobNews_End{Job: 5000, State: tuttiv1.State_STATE_COMPLETED}})
-	var wrong error
-	if call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: first}).Job.Summary.State != tuttiv1.State_STATE_RUNNING {
-		wrong = errors.New("the later job took its nodes")
+// answerProbes says of every job that it has completed, until no probe is left. It returns how many there were.
+func (r *rig) answerProbes() (count int) {
+	for ; ; count++ {
+		i := slices.IndexFunc(r.heard, func(m *wire.ToParent) bool { return m.GetJobNews().GetProbe() != nil })
+		if i < 0 {
+			return count
+		}
+		answer := proto.CloneOf(r.heard[i].GetJobNews().Probe)
+		answer.Answered, answer.Last = true, 9_000_000
+		for _, id := range answer.About {
+			answer.Ends = append(answer.Ends, &wire.JobNews_End{Job: id, State: tuttiv1.State_STATE_COMPLETED})
+		}
+		r.tellProbe(answer)
 	}
-	knownbug.Expect(t, "a dependency on another scheduler", wrong)
+}
+
+func (r *rig) tellProbe(answer *wire.JobNews_Probe) {
+	r.tell(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Probe: answer}}})
+}
+
+func TestAJobWhoseDependencyEndedElsewhereLongAgoIsNotPassed(t *testing.T) {
+	r, batch := newRig(t), &core.Call{}
+	r.tellProbe(&wire.JobNews_Probe{From: 1, Job: 5000, Answered: true, Last: 9_000_000})
+	for n := range uint64(500) {
+		r.send(&core.Call{Batch: batch}, &tuttiv1.SubmitRequest{Spec: after(spec("ann", 16, 60, 60), 5000+1000*n)})
+	}
+	r.send(&core.Call{Batch: batch}, &tuttiv1.SubmitRequest{Spec: spec("ann", 16, 60, 60)})
+	if probes := r.answerProbes(); probes > 2 {
+		t.Errorf("the batch took %d probes", probes)
+	}
+	r.until(1)
+	r.want(1001, "running", 0)
+}
+
+func TestADependentOfAKnownJobIsTakenWhileItsSchedulerIsSilent(t *testing.T) {
+	r := newRig(t)
+	r.tellProbe(&wire.JobNews_Probe{From: 1, Job: 5000, Answered: true, Last: 5000})
+	result := r.send(&core.Call{}, &tuttiv1.SubmitRequest{Spec: after(spec("ann", 16, 60, 60), 5000)})
+	if r.until(1.5); result.id == 0 {
+		t.Errorf("it got %v", result)
+	}
 }
 
 func TestAKeyThatIsTooOldToJudgeIsRefusedAndNamesItsJob(t *testing.T) {

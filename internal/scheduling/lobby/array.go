@@ -40,9 +40,10 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 	indices, _ := jobspec.Indices(spec.Array.Indices) // the spec has been checked
 	a := &array{spec: spec, row: &rows.LobbyArray{
 		Id: id, Tasks: int32(len(indices)), Throttle: spec.Array.Throttle, Submitted: int64(l.env.Now()),
-		After: ticket.After, Over: newTally(),
+		After: ticket.After, Over: newTally(), User: spec.User, Weight: int64(l.arrayWeight(spec)),
 	}}
 	l.arrays[id] = a
+	l.countArray(a, 1)
 	l.env.Put(core.NumberKey(specTable, id), spec)
 	for range indices {
 		l.host.NewID()
@@ -163,6 +164,7 @@ func (l *Lobby) taskEnded(a *array, job Job) {
 	l.timers.Stop(&a.refill)
 	a.row.Chores = nil
 	delete(l.arrays, a.row.Id)
+	l.countArray(a, -1)
 	l.env.Delete(core.NumberKey(arrayTable, a.row.Id))
 	l.env.Put(core.NumberKey(finishedTable, a.row.Id), a.row)
 	l.ended(a.row.Id, worst(a.row.Over))

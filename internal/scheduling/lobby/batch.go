@@ -1,11 +1,14 @@
 package lobby
 
 import (
+	"cmp"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
 )
 
-// A line keeps a batch's submissions in order while one of them waits for a probe.
+// A line keeps a batch's submissions in order while one of them waits for a probe. A call that came alone has a line too.
 type line struct {
 	// turn is the one that may be served, and asking is set while it waits.
 	turn    *core.Call
@@ -13,8 +16,12 @@ type line struct {
 	waiting []*core.Call
 	// silent has the schedulers that have let a probe go unanswered. The rest of the batch does not wait for them again.
 	silent map[int]bool
-	timer  timers.Timer
+	// told has the jobs that its probes have asked about, each with its end or nil.
+	told  map[uint64]*wire.JobNews_End
+	timer timers.Timer
 }
+
+func lineKey(call *core.Call) *core.Call { return cmp.Or(call.Batch, call) }
 
 // queues takes a call over if an earlier one of its batch has yet to be served.
 func (l *Lobby) queues(call *core.Call) bool {
@@ -27,26 +34,22 @@ func (l *Lobby) queues(call *core.Call) bool {
 }
 
 // holdUp has the rest of a call's batch wait until moveUp.
-func (l *Lobby) holdUp(call *core.Call) {
-	if call.Batch == nil {
-		return
+func (l *Lobby) holdUp(call *core.Call) *line {
+	ln := l.lines[lineKey(call)]
+	if ln == nil {
+		ln = &line{turn: call, silent: map[int]bool{}, told: map[uint64]*wire.JobNews_End{}}
+		l.lines[lineKey(call)] = ln
 	}
-	if l.lines[call.Batch] == nil {
-		l.lines[call.Batch] = &line{turn: call, silent: map[int]bool{}}
-	}
-	l.lines[call.Batch].asking = true
+	ln.asking = true
+	return ln
 }
 
-// moveUp calls finish for the call that has held its batch up, and then serves the rest.
-func (l *Lobby) moveUp(call *core.Call, finish func()) {
-	ln := l.lines[call.Batch]
-	if ln != nil {
-		ln.asking = false
-	}
-	finish()
-	if ln != nil {
-		l.serveLine(call.Batch, ln)
-	}
+// moveUp serves the call that has held its batch up again, and then the rest.
+func (l *Lobby) moveUp(call *core.Call) {
+	ln := l.lines[lineKey(call)]
+	ln.asking = false
+	l.host.Serve(call)
+	l.serveLine(lineKey(call), ln)
 }
 
 func (l *Lobby) serveLine(batch *core.Call, ln *line) {

@@ -51,6 +51,8 @@ type Host interface {
 	Silence(id uint64) *tuttiv1.Silence
 	// Unfinished counts a user's jobs for the site's limit.
 	Unfinished(user string) int
+	// Weight adds up the [Weight] of a user's live jobs.
+	Weight(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
 	// Summary describes a job or an array that exists, or says why it cannot just now.
@@ -108,8 +110,6 @@ type Lobby struct {
 	MayBook func(*tuttiv1.JobSpec) error
 	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.
 	MayUpdate func(*tuttiv1.UpdateRequest) error
-	// Combinations adds up those of a user's unfinished jobs that have alternatives. Only the parent has any.
-	Combinations func(user string) int
 
 	env    core.SchedulerEnv
 	timers *timers.Queue
@@ -122,8 +122,10 @@ type Lobby struct {
 
 	census census
 	arrays map[uint64]*array
-	chores chores
-	sweeps sweeps
+	// arrayWeights adds up those of each user's arrays, without their tasks.
+	arrayWeights map[string]int
+	chores       chores
+	sweeps       sweeps
 	// watches has an entry for each job, anywhere, whose end is awaited here.
 	watches map[uint64]*watch
 	// ends lists the watches whose end is yet to be passed on. It has had some since behindSince.
@@ -134,8 +136,8 @@ type Lobby struct {
 	// known has, for other groups, the highest id that is known to exist.
 	known  map[int]uint64
 	probes map[uint64]*probe
-	// told is the answer to a probe, while the submission that waited for it is served.
-	told *wire.JobNews_Probe
+	// told is that of the line whose submission has just been vetted, or nil.
+	told map[uint64]*wire.JobNews_End
 	// lines has the batches that a probe holds up, by their first calls.
 	lines map[*core.Call]*line
 }
@@ -144,9 +146,9 @@ type Lobby struct {
 func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host) *Lobby {
 	return &Lobby{
 		env: env, timers: queue, site: s, group: group, host: host,
-		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil },
-		census:    census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
-		arrays:    map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},
+		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil }, arrayWeights: map[string]int{},
+		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
+		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},
 	}
 }
 
@@ -167,6 +169,7 @@ func (l *Lobby) Load(key core.Key, value []byte) error {
 func (l *Lobby) Start() {
 	for _, id := range slices.Sorted(maps.Keys(l.arrays)) {
 		a := l.arrays[id]
+		l.countArray(a, 1)
 		a.inside += l.census.inside[id]
 		if len(a.row.Chores) > 0 {
 			l.lineUp(a)

@@ -1,6 +1,8 @@
 package lobby
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect/v2"
@@ -9,10 +11,11 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (
-	// probePatience is how long a submission waits to hear that another scheduler's job exists.
+	// probePatience is how long a submission waits to hear of another scheduler's jobs.
 	probePatience = time.Second
 	// probeGap is how often it asks, since any link on the way may be changing leader.
 	probeGap = 125 * time.Millisecond
@@ -21,26 +24,52 @@ const (
 // A probe is a submission that waits for that.
 type probe struct {
 	call  *core.Call
+	about []uint64
 	timer timers.Timer
 }
 
-// vet reports whether every job that a checked spec depends on is known to
-// exist. If it has to ask another scheduler, it takes the call over: it refuses it,
-// or has the host serve it again once that scheduler has answered.
+// vet reports whether every job that a checked spec depends on is known to exist, and known to have ended
+// if it has. Otherwise a later job could pass it. If it has to ask another scheduler, it takes the call
+// over, and has the host serve it again once that scheduler has answered or has failed to.
 func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error) {
+	ln := l.lines[lineKey(call)]
+	if ln == nil {
+		ln = &line{}
+	}
 	for _, d := range spec.After {
+		end, told := ln.told[d.Job]
 		switch owner := core.GroupOf(d.Job); {
-		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && l.neverGave(d.Job):
+		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && l.neverGave(d.Job), end != nil && end.State == 0:
 			return false, noSuchJob(d.Job)
-		case owner == l.group || d.Job <= l.known[owner] && !l.maybeSkipped(d.Job):
-		case l.lines[call.Batch] != nil && l.lines[call.Batch].silent[owner]:
+		case owner == l.group, told:
+		case d.Job <= l.known[owner] && !l.maybeSkipped(d.Job) && (l.watches[d.Job] != nil || ln.silent[owner]):
+		case ln.silent[owner]:
 			return false, l.unasked(d.Job)
 		default:
-			l.probe(call, d.Job)
+			l.probe(call, owner, spec)
 			return false, nil
 		}
 	}
+	l.told = ln.told
 	return true, nil
+}
+
+// unheardOf returns, in order, a scheduler's jobs that a spec depends on and of which its line has not been
+// told. Up to about as many again come from the submissions behind it, so that a batch needs few probes.
+func (ln *line) unheardOf(owner int, spec *tuttiv1.JobSpec) []uint64 {
+	ids := map[uint64]bool{}
+	add := func(after []*tuttiv1.Dependency) {
+		for _, d := range after {
+			if _, told := ln.told[d.Job]; !told && core.GroupOf(d.Job) == owner {
+				ids[d.Job] = true
+			}
+		}
+	}
+	add(spec.After)
+	for i := 0; i < len(ln.waiting) && len(ids) < jobspec.MaxAfter; i++ {
+		add(ln.waiting[i].Request.(*tuttiv1.SubmitRequest).GetSpec().GetAfter())
+	}
+	return slices.Sorted(maps.Keys(ids))
 }
 
 func noSuchJob(id uint64) error {
@@ -52,24 +81,22 @@ func (l *Lobby) unasked(id uint64) error {
 		"it depends on job %d, and the scheduler %q could not be asked whether that exists", id, l.site.GroupName(core.GroupOf(id)))
 }
 
-func (l *Lobby) probe(call *core.Call, id uint64) {
+func (l *Lobby) probe(call *core.Call, owner int, spec *tuttiv1.JobSpec) {
+	ln := l.holdUp(call)
 	// A random token cannot be answered by what an earlier leader asked.
-	token, p, owner := l.env.Random(), &probe{call: call}, core.GroupOf(id)
+	token, p := l.env.Random(), &probe{call: call, about: ln.unheardOf(owner, spec)}
 	l.probes[token] = p
-	l.holdUp(call)
 	deadline := l.env.Now().Add(probePatience)
 	var ask func()
 	ask = func() {
 		if l.env.Now() < deadline {
 			l.timers.Set(&p.timer, l.env.Now().Add(probeGap), ask)
-			l.host.Tell(l.toward(owner), &wire.JobNews{Probe: &wire.JobNews_Probe{From: int32(l.group), Token: token, Job: id}})
+			l.host.Tell(l.toward(owner), &wire.JobNews{Probe: &wire.JobNews_Probe{From: int32(l.group), Token: token, Job: slices.Max(p.about), About: p.about}})
 			return
 		}
 		delete(l.probes, token)
-		if ln := l.lines[call.Batch]; ln != nil {
-			ln.silent[owner] = true
-		}
-		l.moveUp(call, func() { l.env.Reply(call, nil, l.unasked(id)) })
+		ln.silent[owner] = true
+		l.moveUp(call)
 	}
 	ask()
 }
@@ -87,11 +114,10 @@ func (l *Lobby) probed(m *wire.JobNews_Probe) {
 		l.answered(m)
 	default:
 		answer := &wire.JobNews_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
-		if l.neverGave(m.Job) {
-			l.confirmLeadership(m.Job)
-			answer.Last = min(answer.Last, m.Job-1)
-		} else {
-			answer.Ended, _ = l.outcome(m.Job)
+		for _, id := range m.About {
+			if state, over := l.outcome(id); over {
+				answer.Ends = append(answer.Ends, &wire.JobNews_End{Job: id, State: state})
+			}
 		}
 		l.host.Tell(l.toward(int(m.From)), &wire.JobNews{Probe: answer})
 	}
@@ -111,14 +137,20 @@ func (l *Lobby) answered(m *wire.JobNews_Probe) {
 	}
 	delete(l.probes, m.Token)
 	l.timers.Stop(&p.timer)
-	if m.Job > m.Last {
-		l.moveUp(p.call, func() { l.env.Reply(p.call, nil, noSuchJob(m.Job)) })
-	} else {
-		if l.maybeSkipped(m.Job) {
-			l.long.exist[m.Job] = true
+	told := l.lines[lineKey(p.call)].told
+	for _, id := range p.about {
+		told[id] = nil
+		if id > m.Last {
+			told[id] = &wire.JobNews_End{Job: id}
 		}
-		l.told = m
-		l.moveUp(p.call, func() { l.host.Serve(p.call) })
-		l.told = nil
 	}
+	for _, end := range m.Ends {
+		told[end.Job] = end
+	}
+	for _, id := range p.about {
+		if l.maybeSkipped(id) && (told[id] == nil || told[id].State != 0) {
+			l.long.exist[id] = true
+		}
+	}
+	l.moveUp(p.call)
 }

@@ -49,8 +49,8 @@ func (l *Lobby) outcome(id uint64) (state tuttiv1.State, over bool) {
 // unmet leaves out the dependencies that this scheduler knows to be met.
 func (l *Lobby) unmet(after []*tuttiv1.Dependency) []*tuttiv1.Dependency {
 	return slices.DeleteFunc(slices.Clone(after), func(d *tuttiv1.Dependency) bool {
-		if l.told.GetJob() == d.Job {
-			return meets(l.told.Ended, d)
+		if end, told := l.told[d.Job]; told {
+			return meets(end.GetState(), d)
 		}
 		state, over := l.outcome(d.Job)
 		return over && meets(state, d)

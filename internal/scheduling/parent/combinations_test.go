@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -21,41 +20,53 @@ func choices(indices string) *tuttiv1.JobSpec {
 	return s
 }
 
-func TestKnownATaskWithManyCombinationsTakesMuchMemory(t *testing.T) {
-	const tasks = 500
-	inUse := func() int64 {
+func TestAWorkflowTakesNoMoreMemoryThanItCountsFor(t *testing.T) {
+	inUse := func() int {
 		var stats runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
+		return int(stats.HeapAlloc)
 	}
-	r, before := newRig(t), inUse()
-	response[*tuttiv1.SubmitResponse](r, r.submit(choices(fmt.Sprint("1-", tasks))))
-	var wrong error
-	if each := (inUse() - before) / tasks; each > 16<<10 {
-		wrong = fmt.Errorf("each task takes %d bytes", each)
+	plain := spec("a", "b")
+	plain.Held, plain.Array = true, &tuttiv1.Array{Indices: "1-5000"}
+	for _, s := range []*tuttiv1.JobSpec{choices("1-500"), plain} {
+		r, before := newRig(t), inUse()
+		response[*tuttiv1.SubmitResponse](r, r.submit(s))
+		if takes := inUse() - before; takes > r.weights["ann"] {
+			t.Errorf("%s tasks take %d bytes, and count for %d", s.Array.Indices, takes, r.weights["ann"])
+		}
 	}
-	runtime.KeepAlive(r)
-	knownbug.Expect(t, "the memory of alternatives", wrong)
 }
 
-// The stalled disk keeps most of the largest array's tasks from being made.
-func TestAUsersCombinationsAreLimited(t *testing.T) {
+// The stalled disk keeps most of the tasks from being made.
+func TestOneUsersAlternativesCannotFillTheMemory(t *testing.T) {
 	r := newRig(t)
-	small := response[*tuttiv1.SubmitResponse](r, r.submit(choices("1"))).Job.Id
 	r.env.DiskStalled = true
-	if err := r.submit(choices("1-20000")).Err; err == nil || !strings.Contains(err.Error(), "64 combinations, and 1280000 more") {
-		t.Fatalf("the largest array, after another job: %v", err)
+	if err := r.submit(choices("1-20000")).Err; err == nil || !strings.Contains(err.Error(), "limit of 2000 MB") {
+		t.Fatalf("an array of 5 GB: %v", err)
 	}
-	r.call("ann", &tuttiv1.CancelRequest{Id: small})
-	if err := r.submit(choices("1-20000")).Err; err != nil {
-		t.Fatalf("the largest array by itself: %v", err)
+	if err := r.submit(choices("1-5000")).Err; err != nil {
+		t.Fatalf("a quarter of that: %v", err)
 	}
-	if err := r.submit(choices("1")).Err; err == nil {
-		t.Error("another job was taken while that was being made")
+	if err := r.submit(choices("1-5000")).Err; err == nil {
+		t.Error("a second quarter was taken while the first was being made")
 	}
-	if err := r.submit(spec("a", "b")).Err; err != nil {
-		t.Errorf("a workflow with no alternatives: %v", err)
+}
+
+func TestOneUsersScriptsCannotFillTheMemory(t *testing.T) {
+	r, text, taken := newRig(t), strings.Repeat("#", 1_000_000), 0
+	submit := func() error {
+		s := spec("a", "b")
+		s.Held, s.Pieces[0].Script, s.Pieces[1].Script = true, &tuttiv1.Script{Text: text, Dir: "/"}, &tuttiv1.Script{Text: text, Dir: "/"}
+		return r.submit(s).Err
+	}
+	// All but 20 MB is taken as used, which spares the test that memory.
+	r.weights["ann"] = r.site.Policy.MaxMemory("ann") - 20_000_000
+	for taken < 20 && submit() == nil {
+		taken++
+	}
+	if r.call("ann", &tuttiv1.CancelRequest{Id: first}); taken != 9 || submit() != nil || submit() == nil {
+		t.Errorf("%d were taken, or a cancel did not make room for just one", taken)
 	}
 }
 
@@ -65,7 +76,7 @@ func TestTasksWithManyCombinationsAreAskedAboutAndRequeuedAFewAtATime(t *testing
 	r, s := newRig(t), choices(fmt.Sprint("1-", tasks))
 	s.Held = false
 	r.submit(s)
-	if asks := len(r.drain()); asks == 0 || asks > maxAsking*waysInAStep+2*ways {
+	if asks := len(r.drain()); asks == 0 || asks > maxAsking*waysInAStep+2*ways+2*tasks {
 		t.Errorf("%d questions are out at once", asks)
 	}
 	for now := 1.0; r.pacer.asking > 0; now++ {

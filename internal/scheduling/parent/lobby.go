@@ -100,6 +100,8 @@ func (w *workflow) forLobby() lobby.Job {
 
 func (p host) Unfinished(user string) int { return len(p.byUser[user]) }
 
+func (p host) Weight(user string) int { return p.weights[user] }
+
 func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSummary() }
 
 // SetTicket closes only the ticket of a workflow that has not had go, so giving up

@@ -51,9 +51,9 @@ type Parent struct {
 	// live holds the unfinished workflows, and byUser the same ones by owner.
 	live   map[uint64]*workflow
 	byUser map[string]map[uint64]*workflow
-	// combinations adds up those of each owner's, if they have alternatives.
-	combinations map[string]int
-	counts       map[tuttiv1.State]int32
+	// weights adds up those of each owner's.
+	weights map[string]int
+	counts  map[tuttiv1.State]int32
 	// lastSubmitted is the latest of any workflow that has been loaded.
 	lastSubmitted core.Time
 	// bookings has the unfinished ones by account.
@@ -112,8 +112,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
 	p.lobby.MayUpdate = p.mayUpdate
-	p.combinations = map[string]int{}
-	p.lobby.Combinations = func(user string) int { return p.combinations[user] }
+	p.weights = map[string]int{}
 	p.lobby.MayBook, p.bounds = p.mayBook, calibration.New(p.waits)
 	for _, cluster := range s.Clusters {
 		none := &sentHold{}

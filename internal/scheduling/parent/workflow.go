@@ -158,7 +158,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
 	}
 	p.byUser[w.spec.User][w.id] = w
-	p.combinations[w.spec.User] += lobby.CombinationsOf(w.asked.Pieces)
+	p.weights[w.spec.User] += lobby.Weight(core.ParentGroup, w.asked)
 	for _, pt := range w.parts {
 		pt.link.parts[w.id] = pt
 	}
@@ -190,10 +190,10 @@ func (p *Parent) evict(w *workflow) {
 	delete(p.unsure, w.id)
 	p.freeSlot(w)
 	delete(p.byUser[w.spec.User], w.id)
-	p.combinations[w.spec.User] -= lobby.CombinationsOf(w.asked.Pieces)
+	p.weights[w.spec.User] -= lobby.Weight(core.ParentGroup, w.asked)
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)
-		delete(p.combinations, w.spec.User)
+		delete(p.weights, w.spec.User)
 	}
 	for _, pt := range w.ways() {
 		delete(pt.link.parts, w.id)

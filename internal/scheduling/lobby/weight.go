@@ -1,0 +1,90 @@
+package lobby
+
+import (
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A weight is a generous estimate of the bytes that something takes in a scheduler's memory while it is unfinished.
+const (
+	jobWeight        = 1300
+	workflowWeight   = 6000
+	optionWeight     = 3000
+	dependencyWeight = 150
+	// Each combination of a workflow's alternatives has a weight of its own, and more for each piece.
+	combinationWeight = 1000
+	combinedWeight    = 400
+	// textWeight is that of a string in a list, beside its bytes.
+	textWeight = 32
+)
+
+// Weight returns that of a job which a group keeps with this spec. No update changes it. A cluster keeps scripts on disk.
+func Weight(group int, spec *tuttiv1.JobSpec) int {
+	weight := len(spec.Name) + len(spec.Key) + len(spec.Comment) + len(spec.User) + len(spec.Account) + len(spec.After)*dependencyWeight
+	if group != core.ParentGroup {
+		return weight + jobWeight + listWeight(spec.Pieces[0].Features)
+	}
+	combinations := 1
+	for _, piece := range spec.Pieces {
+		combinations *= 1 + len(piece.Or)
+	}
+	if combinations > 1 {
+		weight += combinations * (combinationWeight + len(spec.Pieces)*combinedWeight)
+	}
+	return weight + workflowWeight + piecesWeight(spec.Pieces)
+}
+
+// piecesWeight counts their scripts too.
+func piecesWeight(pieces []*tuttiv1.Piece) (weight int) {
+	for option := range jobspec.EveryOption(pieces) {
+		script := option.Script
+		weight += optionWeight + listWeight(option.Features) + proto.Size(script) + (len(script.GetEnv())+len(script.GetArgs()))*textWeight
+	}
+	return weight
+}
+
+func listWeight(texts []string) (weight int) {
+	for _, text := range texts {
+		weight += textWeight + len(text)
+	}
+	return weight
+}
+
+// arrayWeight is that of an array itself, which keeps the scripts and dependencies of its tasks.
+func (l *Lobby) arrayWeight(spec *tuttiv1.JobSpec) int {
+	return Weight(l.group, jobspec.TaskSpec(spec)) + piecesWeight(spec.Pieces) + 2*len(spec.After)*dependencyWeight + len(spec.Array.Indices)
+}
+
+// countArray adds an array to its owner's weight, or with a sign of -1 takes it off.
+func (l *Lobby) countArray(a *array, sign int) {
+	l.arrayWeights[a.row.User] += sign * int(a.row.Weight)
+	if l.arrayWeights[a.row.User] == 0 {
+		delete(l.arrayWeights, a.row.User)
+	}
+}
+
+// overweight returns the refusal for a checked spec that would take its owner past the site's allowance, or nil.
+func (l *Lobby) overweight(spec *tuttiv1.JobSpec) error {
+	more := Weight(l.group, spec)
+	if spec.Array != nil {
+		indices, _ := jobspec.Indices(spec.Array.Indices) // the spec has been checked
+		more = l.arrayWeight(spec) + len(indices)*Weight(l.group, jobspec.TaskSpec(spec))
+	}
+	has := l.host.Weight(spec.User) + l.arrayWeights[spec.User]
+	for _, a := range l.chores.line {
+		if a.row.User == spec.User && a.unborn() > 0 {
+			has += a.unborn() * Weight(l.group, jobspec.TaskSpec(l.specOf(a)))
+		}
+	}
+	limit := l.site.Policy.MaxMemory(spec.User)
+	if has+more <= limit {
+		return nil
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"%s's unfinished jobs count for %.1f MB of the scheduler's memory, and %.1f MB more would pass the limit of %d MB, which grows with max_jobs; nothing was submitted",
+		spec.User, float64(has)/1e6, float64(more)/1e6, limit/1e6)
+}
