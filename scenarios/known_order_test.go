@@ -77,14 +77,6 @@ func TestKnownABookingIsLostToAnOutageAtItsStart(t *testing.T) {
 	knownbug.Expect(t, "an outage at a booked start", errorIf(got.State == tuttiv1.State_STATE_FAILED, "%s", got.Reason))
 }
 
-func TestKnownAnArmedWorkflowStartsOnANodeThatHasJustBeenDrained(t *testing.T) {
-	s := machines(t)
-	s.book(20, 60, 4)
-	s.send(19, &trace.Line{Upkeep: trace.Upkeep{Drain: "a1"}})
-	s.RunUntil(25)
-	knownbug.Expect(t, "a start just after a drain", errorIf(s.get("w").Summary.State == running, "it started a second after the drain"))
-}
-
 // The decoy keeps three nodes idle for its reserved start, and is cancelled when its owner's real job comes.
 func TestKnownNodesThatIdleForACancelledJobAreFree(t *testing.T) {
 	s := machines(t)

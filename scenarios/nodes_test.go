@@ -159,3 +159,23 @@ func TestUnconfirmedStartIsSettledWithinThirtySeconds(t *testing.T) {
 		})
 	}
 }
+
+func TestNothingStartsOnANodeAfterItsDrainOrWindowIsAcknowledged(t *testing.T) {
+	for _, kind := range []string{"drain", "window"} {
+		t.Run(kind, func(t *testing.T) {
+			s := replicated(t)
+			s.book(20, 60, 8)
+			s.RunUntil(18.2)
+			if kind == "drain" {
+				ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: "a1", Key: "k"})
+			} else {
+				window := &tuttiv1.Window{Name: "w", Nodes: "a1", From: s.Zero().Seconds() + 30, Until: s.Zero().Seconds() + 90}
+				ask[*tuttiv1.MaintainResponse](s, "a", &tuttiv1.MaintainRequest{Window: window, Key: "k"})
+			}
+			if acknowledged := s.Now(); acknowledged < 20 || acknowledged > 20.5 {
+				t.Errorf("it was acknowledged at %.2f, and the workflow was armed for 20", acknowledged)
+			}
+			s.wantAt(21, "w", running)
+		})
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 )
 
 func newDrainCommand() *cobra.Command {
@@ -64,7 +65,7 @@ func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string)
 		changed := []nodeList{}
 		for _, list := range found.lists {
 			request.Nodes = list.Nodes
-			if err = v.Drain(ctx, list.Cluster, request); err != nil {
+			if err = v.closing(cmd.Context(), func(ctx context.Context) error { return v.Drain(ctx, list.Cluster, request) }); err != nil {
 				break
 			}
 			changed = append(changed, list)
@@ -72,12 +73,20 @@ func asDrainVerb(cmd *cobra.Command, request *tuttiv1.DrainRequest, done string)
 				fmt.Fprintf(v.stdout, "%s %s on %s\n", done, list.Nodes, list.Cluster)
 			}
 		}
-		if !request.Resume && !request.Dead {
-			err = errors.Join(err, v.outlastStarts(cmd.Context(), changed))
-		}
 		if v.json {
 			err = errors.Join(err, v.printJSON(changed))
 		}
 		return errors.Join(err, found.unheard)
 	})
+}
+
+// closing makes a call that is answered only once no job is starting on its nodes. That may take a while beyond --timeout, which must not bound ctx.
+func (v *userVerb) closing(ctx context.Context, call func(context.Context) error) error {
+	patient := *v
+	if v.timeout > 0 {
+		patient.timeout += core.ArmAhead + core.StartWindow
+	}
+	ctx, cancel := patient.timed(ctx)
+	defer cancel()
+	return call(ctx)
 }

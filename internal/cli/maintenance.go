@@ -73,8 +73,7 @@ are listed, and left running. This is for admins.`,
 			}
 		}
 		windows := eachAsJSON(found.lists, func(list nodeList) windowJSON { w.nodeList = list; return w })
-		inUse, err := v.maintain(ctx, windows, false, "Booked")
-		return errors.Join(err, v.outlastStarts(cmd.Context(), inUse), found.unheard)
+		return errors.Join(v.maintain(cmd.Context(), windows, false, "Booked"), found.unheard)
 	})
 }
 
@@ -106,7 +105,7 @@ func newRemoveWindowCommand() *cobra.Command {
 		if len(windows) == 0 || args[0] == "" {
 			return badInput(fmt.Errorf("there is no maintenance window %.80q", args[0]))
 		}
-		_, err = v.maintain(ctx, windows, true, "Removed")
+		err = v.maintain(ctx, windows, true, "Removed")
 		return err
 	})
 }
@@ -124,18 +123,19 @@ func (v *userVerb) windows(ctx context.Context, clusters []string, name string) 
 	})
 }
 
-// maintain books or removes windows until one fails, and prints those that it did. It returns the nodes of those that jobs overlap.
-func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bool, done string) (inUse []nodeList, err error) {
+// maintain books or removes windows until one fails, and prints those that it did.
+func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bool, done string) (err error) {
 	changed := []windowJSON{}
 	for _, w := range windows {
 		window := &tuttiv1.Window{Name: w.Name, Nodes: w.Nodes, From: w.From, Until: w.Until, Reason: w.Reason}
-		if w.Overlapping, err = v.Maintain(ctx, w.Cluster, &tuttiv1.MaintainRequest{Window: window, Remove: remove}); err != nil {
+		err = v.closing(ctx, func(ctx context.Context) (err error) {
+			w.Overlapping, err = v.Maintain(ctx, w.Cluster, &tuttiv1.MaintainRequest{Window: window, Remove: remove})
+			return err
+		})
+		if err != nil {
 			break
 		}
 		changed = append(changed, w)
-		if len(w.Overlapping) > 0 {
-			inUse = append(inUse, w.nodeList)
-		}
 		if v.json {
 			continue
 		}
@@ -149,5 +149,5 @@ func (v *userVerb) maintain(ctx context.Context, windows []windowJSON, remove bo
 	if v.json {
 		err = errors.Join(err, v.printJSON(changed))
 	}
-	return inUse, err
+	return err
 }

@@ -132,10 +132,15 @@ func (c *Child) asAdmin(call *core.Call, key string, change func() error) error 
 
 func (c *Child) answerDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
 	err := c.asAdmin(call, request.Key, func() error { return c.drain(request, call.User) })
-	if err == nil {
-		c.env.Reply(call, &tuttiv1.DrainResponse{}, nil)
+	if err != nil {
+		return err
 	}
-	return err
+	var closed []int32
+	if !request.Resume && !request.Dead {
+		closed, _ = c.fleet.Find(request.Nodes) // The drain has found them.
+	}
+	c.acknowledgeClosing(call, closed, 0, &tuttiv1.DrainResponse{})
+	return nil
 }
 
 func (c *Child) drain(request *tuttiv1.DrainRequest, by string) error {
@@ -168,11 +173,12 @@ func (c *Child) serveMaintain(call *core.Call, request *tuttiv1.MaintainRequest)
 	if err := c.asAdmin(call, request.Key, func() error { return c.maintain(request) }); err != nil {
 		return err
 	}
-	response := &tuttiv1.MaintainResponse{}
 	if i := c.windowNamed(request.Window.GetName()); i >= 0 && !request.Remove {
-		response.Overlapping = c.overlapping(c.windows[i])
+		w := c.windows[i]
+		c.acknowledgeClosing(call, w.nodes, core.Time(w.from()), &tuttiv1.MaintainResponse{Overlapping: c.overlapping(w)})
+	} else {
+		c.env.Reply(call, &tuttiv1.MaintainResponse{}, nil)
 	}
-	c.env.Reply(call, response, nil)
 	return nil
 }
 

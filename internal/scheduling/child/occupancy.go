@@ -43,6 +43,8 @@ type occupant struct {
 	// changed is told of every change to the run. It is nil for the remains of one that has ended.
 	changed func()
 	askers  askers
+	// seenStarting is when a drain or a window first waited for it to start, or zero.
+	seenStarting core.Time
 
 	// take is what base has reserved until the given time.
 	take  []int32
