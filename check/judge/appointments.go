@@ -133,8 +133,11 @@ func (t *trial) judgeSpeed(call *record.Call) {
 	if call.Via != record.Go || call.Patience <= failover || call.User == record.Storm {
 		return
 	}
-	took := call.Back - call.Sent
-	t.check(prompt, took < failover || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
+	took, allowed := call.Back-call.Sent, float64(failover)
+	if call.Op == record.Drain || call.Op == record.Book {
+		allowed += arming + window // It is acknowledged only once no job can still start on its nodes.
+	}
+	t.check(prompt, took < allowed || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
 		call.Op, call.Groups, call.Sent, took, call.Name, call.Error)
 }
 

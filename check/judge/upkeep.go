@@ -58,7 +58,7 @@ func (t *trial) judgeUpkeep(j *job) {
 
 // judgeUse is for a process on the nodes of a drain or a window.
 func (t *trial) judgeUse(j *job, a *attempt, note *record.Note, call *record.Call) {
-	already := j.orderedBy(a, call.Back)
+	already := a.launch <= call.Back+slack
 	if call.Op == record.Drain {
 		t.check(notDrained, already || a.from > t.resumed(call)-blur, "%v started on %v at %.2f, after %s at %.2f", j, note.Nodes, a.from, call.Name, call.Back)
 		return

@@ -66,11 +66,7 @@ func (h *history) undone(u *record.Upkeep) func(node string) float64 {
 
 func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run *record.Run) {
 	j := h.byID[run.ID]
-	// A start that was ordered before the answer may come a little after it.
-	afterwards := run.Start > u.Replied+lag
-	if j.workflow {
-		afterwards = run.Start > u.Replied+lag+armAhead
-	}
+	afterwards := run.Start > u.Replied+blur
 	if u.Drain != "" {
 		if afterwards {
 			v.blame(j, "started at %v on %q, which was drained at %v", moment(run.Start), node, moment(u.Replied))
