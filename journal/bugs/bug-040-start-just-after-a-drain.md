@@ -17,3 +17,5 @@ when any such start is too late.
 **What stays.** The API's own answer still comes at once, since calls are promised an answer within 2 s. A program must wait as the commands do.
 No other answer is open to it. The go is with the agents from about 2 s before T, so giving up armed holds would gain milliseconds, and an error would say of a drain that stands that it had failed.
 `TestKnownAnArmedWorkflowStartsOnANodeThatHasJustBeenDrained` is expected to fail.
+
+**Since then.** The API now waits as the commands did: see [whole changes](../whole-changes.md).

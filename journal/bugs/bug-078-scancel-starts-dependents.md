@@ -23,3 +23,5 @@ A scheduler that does not answer [delays the rest](bug-446-cancel-after-a-stall.
 **What is left.** The first 8 queued jobs have a batch each, and later batches grow by an eighth. Within one, a job could still backfill into
 the room of its neighbour for the milliseconds between two calls.
 That is a known issue, which `TestKnownACancelOfManyJobsSwapsNeighbours` shows. A batch for each job would cost 10,000 round trips for such a queue.
+
+**Since then.** A cancel is now one call for each scheduler, in two rounds: see [whole changes](../whole-changes.md).

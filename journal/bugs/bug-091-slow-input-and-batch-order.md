@@ -21,3 +21,5 @@ The second kept the ids in order and not the starts, since the job then waited f
 **What is left.** There is no probe for a job that the scheduler has heard of before. Its dependent is saved in order, but joins the queue a round trip later,
 when word of the end comes. A later job may start in that time, as it may while any dependency is not known to be met.
 That is a known issue, which `TestKnownAJobIsPassedThoughItsDependencyEndedLongAgo` shows. We turned down a probe for every dependency, which would cost a batch a round trip for each of its jobs.
+
+**Since then.** Every dependency is now asked about, with one probe for a batch: see [whole changes](../whole-changes.md).

@@ -12,3 +12,5 @@ Those now count for a sixteenth of a job in a batch.
 **Tests.** `TestNoLowerJobPassesDependentsWhileTheyAreLetIn` and `TestPassesWaitForDependentsOnlySoLong`.
 
 **Cost.** Other starts and quotes on that cluster wait meanwhile. If the dependents take over 1 s, as behind a stalled disk or other large arrays' changes, the rest can still be passed (`TestKnownDependentsThatAreSlowToBeLetInArePassed` is expected to fail).
+
+**Since then.** Passes now wait for all the dependents: see [whole changes](../whole-changes.md).

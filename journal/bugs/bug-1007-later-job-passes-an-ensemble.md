@@ -13,3 +13,5 @@
 **Cost.** One more message for each such part. On a crowded machine 1,900 tasks were all running after 2.9 and 3.2 s, against 2.4 s twice before.
 
 **What stays.** A task with alternatives has no parts to queue until it has compared them, which waits for the same turn. No fix was tried for that. `TestKnownAJobPassesTheTasksOfANewArrayWithAlternatives` is expected to fail.
+
+**Since then.** Such a task now stands in line as its first combination: see [whole changes](../whole-changes.md).

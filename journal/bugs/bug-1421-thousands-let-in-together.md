@@ -17,3 +17,5 @@ and 339 of 4,000. With the fix none was, and the last started sooner.
 
 **What stays.** Separate workflows with alternatives are not paced, because they would have no place meanwhile (`TestKnownSeparateWorkflowsWithAlternativesAllAskAtOnce` is expected to fail). Thousands that already wait, behind a job that ends early, are paced too, and fewer are passed:
 0 to 9 of 2,000 where it was 261, and 50 of 4,000. In the one run that we traced, a cluster put those off, which leaves them reserved at the old joint start. That is the known issue of a stale joint start.
+
+**Since then.** Workflows with alternatives are now paced too: see [whole changes](../whole-changes.md).

@@ -7,3 +7,5 @@
 **No fix was tried.** The parent would have to ask again where an answer is only a guess, and stop doing so on a cluster that is really busy.
 
 **Test.** `TestKnownALargeEnsembleTakesItsSecondAlternativesOnAnIdleSite` is expected to fail.
+
+**Since then.** It stays, and the manual now states it: see [whole changes](../whole-changes.md).

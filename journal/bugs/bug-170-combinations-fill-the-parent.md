@@ -27,3 +27,5 @@ The same 10,000 then took 1.7 GB, or 2.2 GB after a change of leader. The slowes
 | A lower limit | It would refuse an array that the last release took. And a plain workflow takes 7 to 10 kB, so the default `max_jobs` of a million allows more than this limit does |
 
 `TestKnownATaskWithManyCombinationsTakesMuchMemory` is expected to fail.
+
+**Since then.** The limit is now on estimated bytes: see [whole changes](../whole-changes.md).

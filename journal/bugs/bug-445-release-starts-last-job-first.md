@@ -12,3 +12,5 @@
 
 **What is left.** Past the first 8 jobs, neighbours share a batch and may swap. Owners are compared by usage over share, without the levels of their accounts.
 `TestKnownAReleaseOfManyJobsSwapsNeighbours` and `TestKnownAReleaseOfSeveralJobsIgnoresAccounts` are expected to fail.
+
+**Since then.** A release is now one call: see [whole changes](../whole-changes.md).

@@ -12,3 +12,5 @@
 
 **What is left.** If that scheduler never answers, the others' jobs are changed all the same, and a named job of its own that waited for one may start when it returns. The command has then failed, and named that job.
 Changing nothing would let one cluster's outage stop every cancellation that names it. The failure is a true answer, so this is not a known issue.
+
+**Since then.** A cancel now ends nothing while one of its schedulers is silent: see [whole changes](../whole-changes.md).

@@ -11,3 +11,5 @@
 **Cost.** One more listing, with estimates, for such a set.
 
 **What is left.** A job that fits two classes of node may be planned on the second before the job that keeps it off the first. `TestKnownAHoldOfSeveralJobsStartsOneThatFitsTwoKindsOfNode` is expected to fail.
+
+**Since then.** A hold is now one call: see [whole changes](../whole-changes.md).

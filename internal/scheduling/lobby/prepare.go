@@ -69,6 +69,7 @@ func (l *Lobby) markHalfCancelled(id uint64, by string) {
 	} else if job, ok := l.changeable(id); ok && len(job.Ticket.GetAfter()) > 0 {
 		t := revised(job.Ticket)
 		t.HalfCancelledBy = by
+		l.host.Note(id, "a cancel by "+by+" was begun, and not finished")
 		l.host.SetTicket(id, t)
 	}
 }

@@ -1,0 +1,62 @@
+# A pass sees all of a change, or none
+
+**The problem.** A cancel or an update named one job, so a scheduler planned between the calls of one command. Testers, which are models, saw `scancel` run the jobs
+that it was cancelling, `hold` start one, and `release` start the last first (bugs 078, 445, 446 and 447). The client had grown 423 lines that guessed the queue's order,
+and each guess had a counterexample. Inside a scheduler the same happened to the dependents of one end, and to workflows that waited to ask.
+
+## One scheduler
+
+`Change` takes many ids. The lobby saves them as a *sweep*, and does 256 jobs in a batch. Each slice saves a row with its refusals, so a new leader goes on, and a retry gets the same answer.
+
+| Option | Result |
+| --- | --- |
+| All in one batch | Not built. At about 40 µs a workflow, 100,000 would stop heartbeats and gos for 4 s |
+| Stage entries unseen, and publish them together | Not built. Publishing is itself a step for each entry, unless every part of the planner learns of versions |
+| A barrier at the best rank in the change | Not built. Fair-share gives a job no rank until it is queued, and taking one out changes its owner's other ranks |
+| **No pass while a sweep is midway** | Chosen. It needs nothing of the planner |
+
+The cost is that other starts and quotes on those clusters wait for the sweep. So after one of several slices the next waits as long again, up to 1 s. Armed starts, gos and leases do not wait.
+The parent brackets its messages to each cluster that a change touches. A cluster heeds that for 1.5 s unless it is repeated, so a dead parent cannot stop it.
+
+**A wrong guess.** A sweep first counted as midway once it had changed a job. The first job's release then left the parent ahead of the bracket, and a short job took its nodes.
+`TestAClusterSeesACancelOfManyWorkflowsAsOne` found it.
+
+## Several schedulers
+
+A cancel on one meets dependencies and frees nodes on another. So a first round makes the named jobs *stay*: they keep their places and promises, and get no new start. It holds nothing, and lapses after 15 s
+of a leader's own running. A release is made in the first round, and the second lets its jobs start.
+
+| If a scheduler is silent | Why not |
+| --- | --- |
+| Cancel the others' jobs anyway, as before | Its named dependents start when it returns |
+| Have a first round carry itself out when it lapses | A paused scheduler gets that round late and cancels, after the others have abandoned theirs |
+| Have schedulers pass the cancel on, ahead of the ends | It is exact, but any cluster could then cancel any job of the site in a user's name |
+| **Cancel nothing, and say so** | Chosen. The user can still name the others alone |
+
+A scheduler may also fall silent between the rounds, and no number of rounds closes that gap. So a lapsed cancel marks its dependents, and an end that the cancel could have caused then cancels them.
+What is left there: a named job that merely queues may start after the lapse. The command has then failed, and named it.
+
+## Measured
+
+The commands, on real processes with three replicas, all on three cores of a busy machine. The jobs are separate, and queue behind a running one. Each figure is from one run, in ms.
+
+| Jobs | `hold`: afbd277e, now | `release` | `cancel` | Slowest status call meanwhile |
+| --- | --- | --- | --- | --- |
+| 1 | 17, 14 | 21, 22 | 18, 15 | 1, 1 |
+| 100 | 86, 20 | 105, 22 | 72, 22 | 5, 6 |
+| 50,000 | 10,624, 1,283 | 9,297, 1,293 | 10,910, 1,964 | 106, 58 |
+| 100,000 workflows, now only | 3,908 | 5,355 | 5,921 | 453 |
+
+## Higher work that is not yet in the queue
+
+- **Many dependents.** Passes waited 1 s for them, so that no stream could stop all starts. They now wait for all, and the stream is stopped at its source: after 1 s of backlog, new dependents are asked to come again.
+  An end that can let nobody in, since each dependent awaits more, stops no pass.
+- **Alternatives.** A workflow that waits to compare them is queued as its first combination, and so can be paced like any other. It still may take a later alternative on a rough estimate (bug 1528).
+- **A dependency that ended elsewhere.** Every submission now asks first, unless that end is already awaited. One probe covers up to 2,000 dependencies of a batch, so 500 jobs take two. It costs a round trip, or 1 s while that scheduler is silent.
+
+## Two neighbours
+
+- **Drains and windows** are saved at once, and acknowledged when nothing is starting on their nodes. Until then the answer is `unavailable` each second, which already meant "it may have been made". The commands' own polling has gone.
+  Both judges lost their allowance for starts after the answer.
+- **Memory.** A lower limit on combinations would have left a million plain workflows, or a few thousand with 2 MiB of scripts each. One estimate of bytes now covers those and dependencies, with 2 GB for a user, which still takes a million ordinary jobs.
+  The largest array of 64 combinations falls from 20,000 tasks to about 7,600. Many users together can still take more.
