@@ -230,8 +230,11 @@ type LobbyArray struct {
 	Chores []*Chore `protobuf:"bytes,7,rep,name=chores,proto3" json:"chores,omitempty"`
 	// HalfCancelledBy is as in a Ticket.
 	HalfCancelledBy string `protobuf:"bytes,20,opt,name=half_cancelled_by,json=halfCancelledBy,proto3" json:"half_cancelled_by,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Weight is what the array itself counts against its owner's share of memory.
+	User          string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
+	Weight        int64  `protobuf:"varint,22,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LobbyArray) Reset() {
@@ -318,6 +321,20 @@ func (x *LobbyArray) GetHalfCancelledBy() string {
 		return x.HalfCancelledBy
 	}
 	return ""
+}
+
+func (x *LobbyArray) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *LobbyArray) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 // Chore is something to do to every task of an array.
@@ -698,7 +715,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
 	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
 	"\adoubted\x18I \x01(\rR\adoubted\x12+\n" +
-	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"\x96\x02\n" +
+	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"\xc2\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -708,7 +725,9 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12%\n" +
 	"\x04over\x18\x06 \x01(\v2\x11.tutti.rows.TallyR\x04over\x12)\n" +
 	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\x12*\n" +
-	"\x11half_cancelled_by\x18\x14 \x01(\tR\x0fhalfCancelledBy\"\xed\x01\n" +
+	"\x11half_cancelled_by\x18\x14 \x01(\tR\x0fhalfCancelledBy\x12\x12\n" +
+	"\x04user\x18\x15 \x01(\tR\x04user\x12\x16\n" +
+	"\x06weight\x18\x16 \x01(\x03R\x06weight\"\xed\x01\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.rows.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x05R\x04done\x12*\n" +

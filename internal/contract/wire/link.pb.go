@@ -3297,8 +3297,9 @@ type JobNews_Probe struct {
 	Job      uint64                 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
 	Answered bool                   `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
 	Last     uint64                 `protobuf:"varint,5,opt,name=last,proto3" json:"last,omitempty"`
-	// Ended is set in the answer if the job has ended, as in an End.
-	Ended         tuttiv1.State `protobuf:"varint,6,opt,name=ended,proto3,enum=tutti.v1.State" json:"ended,omitempty"`
+	// About has jobs of that scheduler, of which job is the highest. The answer has the ends of those that have ended.
+	About         []uint64       `protobuf:"varint,7,rep,packed,name=about,proto3" json:"about,omitempty"`
+	Ends          []*JobNews_End `protobuf:"bytes,8,rep,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3368,11 +3369,18 @@ func (x *JobNews_Probe) GetLast() uint64 {
 	return 0
 }
 
-func (x *JobNews_Probe) GetEnded() tuttiv1.State {
+func (x *JobNews_Probe) GetAbout() []uint64 {
 	if x != nil {
-		return x.Ended
+		return x.About
 	}
-	return tuttiv1.State(0)
+	return nil
+}
+
+func (x *JobNews_Probe) GetEnds() []*JobNews_End {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
 }
 
 var File_tutti_wire_link_proto protoreflect.FileDescriptor
@@ -3472,7 +3480,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x82\x03\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xa4\x03\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
@@ -3480,14 +3488,15 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x1a>\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1a\x9a\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1a\xbc\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x10\n" +
 	"\x03job\x18\x03 \x01(\x04R\x03job\x12\x1a\n" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\x04R\x04last\x12%\n" +
-	"\x05ended\x18\x06 \x01(\x0e2\x0f.tutti.v1.StateR\x05endedB\t\n" +
+	"\x04last\x18\x05 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05about\x18\a \x03(\x04R\x05about\x12+\n" +
+	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\aB\t\n" +
 	"\a_midway\"\x81\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
@@ -3738,7 +3747,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	0,  // 50: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
 	45, // 51: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
 	46, // 52: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	46, // 53: tutti.wire.JobNews.Probe.ended:type_name -> tutti.v1.State
+	38, // 53: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
 	54, // [54:54] is the sub-list for method output_type
 	54, // [54:54] is the sub-list for method input_type
 	54, // [54:54] is the sub-list for extension type_name
