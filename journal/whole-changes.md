@@ -51,7 +51,7 @@ The commands, on real processes with three replicas, all on three cores of a bus
 
 - **Many dependents.** Passes waited 1 s for them, so that no stream could stop all starts. They now wait for all, and the stream is stopped at its source: after 1 s of backlog, new dependents are asked to come again.
   An end that can let nobody in, since each dependent awaits more, stops no pass.
-- **Alternatives.** A workflow that waits to compare them is queued as its first combination, and so can be paced like any other. It still may take a later alternative on a rough estimate (bug 1528).
+- **Alternatives.** A workflow that waits to compare them is queued as its first combination, and so can be paced like any other. We did not expect that to help bug 1528, but none of 600 tasks now takes its second alternative, where a third did. Of 1,400, one piece in a hundred still does.
 - **A dependency that ended elsewhere.** Every submission now asks first, unless that end is already awaited. One probe covers up to 2,000 dependencies of a batch, so 500 jobs take two. It costs a round trip, or 1 s while that scheduler is silent.
 
 ## Two neighbours

@@ -9,3 +9,5 @@
 busy machine where the check needs eight, which we take to be why, and did not prove.
 
 **Fix and test.** None of its own.
+
+**Run again,** after [whole changes](../whole-changes.md), on three cores. All 2,150 jobs finished, and the throttle held in 324 checks. The cause stays unknown.
