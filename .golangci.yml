@@ -80,7 +80,7 @@ linters:
             - {pkg: tutti/internal, desc: &public a front end reaches a scheduler only through tutti/client}
             - {pkg: tutti/api/tuttiv1/tuttiv1connect, desc: *public}
         judges:
-          files: ["**/internal/*/{audit,record,report}/**", "!$test"]
+          files: ["**/internal/*/{audit,record,report,siteplan}/**", "!$test"]
           list-mode: lax
           allow: [
             tutti/internal/contract/wire$, tutti/internal/contract/core$, tutti/internal/contract/site$, tutti/internal/text/hostlist$,
