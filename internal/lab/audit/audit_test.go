@@ -299,12 +299,6 @@ func TestAppointments(t *testing.T) {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 30, NodeDown: "b[1-7]", For: 600}} },
 			Appointments{Broken: 1, Unexplained: 1}, false,
 		},
-		"a node lost that it did not need": {
-			func(d draft) { miss(d); d.Faults = []record.Fault{lost("b[1-6]", 90, 150)} }, Appointments{Broken: 1, Unexplained: 1}, false,
-		},
-		"nodes lost and back in time": {
-			func(d draft) { miss(d); d.Faults = []record.Fault{lost("b[1-7]", 70, 80)} }, Appointments{Broken: 1, Unexplained: 1}, false,
-		},
 		"node lost afterwards": {
 			func(d draft) { miss(d); d.Faults = []record.Fault{{At: 200, NodeDown: "b[1-7]", For: 60}} },
 			Appointments{Broken: 1, Unexplained: 1}, false,
@@ -355,5 +349,19 @@ func TestWrongAnswerInAStatusStormIsFound(t *testing.T) {
 	d.ask("two", 300, record.Missing)
 	if report := Check(d.Record); report.Promises[4].Violations != 1 {
 		t.Fatal(report)
+	}
+}
+
+func TestFailedNodesExcuseNoStartThatHadEnoughLeft(t *testing.T) {
+	for name, lost := range map[string]record.Fault{
+		"it did not need them":   {At: 90, NodeDown: "b[1-6]", For: 60},
+		"they were back in time": {At: 70, NodeDown: "b[1-7]", For: 10},
+	} {
+		d := good()
+		d.unstart("w", "a", "b")
+		d.Faults = []record.Fault{lost}
+		if got := Check(d.Record).Appointments; got.Unexplained != 1 {
+			t.Errorf("%s: got %+v", name, got)
+		}
 	}
 }
