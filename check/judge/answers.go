@@ -48,6 +48,7 @@ func (t *trial) judgeCall(call *record.Call) {
 		t.judgeQuota(call)
 	case record.Nodes:
 		t.judgeNodeListing(call)
+		t.judgeService(call)
 	}
 }
 

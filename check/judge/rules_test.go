@@ -321,6 +321,8 @@ var forgeries = []struct {
 		after.Calls = slices.DeleteFunc(after.Calls, func(call record.Call) bool { return call.Op == record.Release })
 	}},
 	{heldAgain, func(f *forge) { f.restore().note(flow).Start = 608 }},
+	{failsAtOnce, func(f *forge) { f.ask("plain").NoFolder = true }},
+	{inService, func(f *forge) { f.call(record.Nodes, 100, "").Drained = []string{"a01"} }},
 	{freshIDs, func(f *forge) { f.restore().submit("new", task1, "a") }},
 }
 

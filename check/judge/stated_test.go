@@ -167,3 +167,24 @@ func TestAWindowNeedNotNameAScriptThatIsFrozenElsewherePastItsLimit(t *testing.T
 		"its own node":           func(f *forge) { book(f, "a01", 170) },
 	})
 }
+
+func TestAJobWithNoFolderIsTriedAgainOnlyNearAFault(t *testing.T) {
+	onlyIf(t, failsAtOnce, func(f *forge) {
+		f.fault(record.Kill, 99, 101, "a-agent-1")
+		f.erase(plain, 0)
+		f.ask("plain").NoFolder, f.end(plain).State, f.end(plain).Exit, f.end(plain).Attempts = true, record.Failed, cannotStart, 2
+	}, map[string]func(*forge){
+		"no fault":     noFault,
+		"another code": func(f *forge) { f.end(plain).Exit = 1 },
+	})
+}
+
+func TestANodeIsDrainedOnlyUntilItIsResumed(t *testing.T) {
+	onlyIf(t, inService, func(f *forge) {
+		f.upkeep(record.Drain, 130, 0)
+		f.call(record.Nodes, 140, "").Drained = []string{"a01"}
+	}, map[string]func(*forge){
+		"it was resumed": func(f *forge) { f.call(record.Resume, 135, record.Drain) },
+		"another node":   func(f *forge) { f.call(record.Nodes, 140, "").Drained = []string{"a02"} },
+	})
+}

@@ -135,6 +135,9 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		if piece.Act != nil {
 			sent.Script = &tuttiv1.Script{Text: p.command(ask, piece), Dir: "/", Output: p.output(), Append: true}
 		}
+		if ask.NoFolder {
+			sent.Script.Dir = filepath.Join(p.Notes, "absent")
+		}
 		if ask.OwnOutput {
 			sent.Script.Output, sent.Script.Append, sent.Script.Patterns = p.ownOutput(ask), false, true // Patterns make its folder.
 		}

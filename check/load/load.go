@@ -90,7 +90,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Mixed {
 		roles = append(roles, p.bridged, p.natives, p.inspections, p.bookings)
 	}
-	for i, role := range append(roles, p.households) {
+	for i, role := range append(roles, p.households, p.astray) {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}
 	p.tasks.Wait()

@@ -121,6 +121,8 @@ type Ask struct {
 	Hetjob    bool    `json:"hetjob,omitempty"`
 	// OwnOutput gives the script a file of its own, which is not empty beforehand and is not opened to append.
 	OwnOutput bool `json:"own_output,omitempty"`
+	// NoFolder gives it a working folder that does not exist.
+	NoFolder bool `json:"no_folder,omitempty"`
 	// Tasks makes an array with indices from 0.
 	Tasks    int `json:"tasks,omitempty"`
 	Throttle int `json:"throttle,omitempty"`
