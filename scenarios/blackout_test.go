@@ -61,6 +61,7 @@ func TestASchedulerThatBootsWithFastClocksRecordsNoWrongTime(t *testing.T) {
 	s.blackout(parent, 5, day, hour)
 	s.blackout("a", 5, day, hour)
 	s.blackout("b", 30, 0, 0)
+	s.blackout("c", 30, 0, 0)
 	s.send(20, job("job", "ann", 1, on("a", 8)))
 	s.RunUntil(minute)
 	if got := s.get("job").Summary; got.Ended == 0 || got.Ended-s.Zero().Seconds() > minute || got.Submitted > got.Start {

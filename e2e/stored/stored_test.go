@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,7 @@ import (
 	"tutti/client"
 	"tutti/internal/cli"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/replication/replica"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/server/launch"
@@ -83,8 +85,22 @@ func resume(ctx context.Context, t *testing.T, path string) (said record, _ *cli
 	check(os.CopyFS(string(dir), archive))
 	config, text, err := dir.ReadSite("")
 	check(errors.Join(err, dir.Number(config)))
-	defer must(dir.CreateFrom(config, text, func(replica.Config) error { return nil })).Close()
+	seed := disown
+	if filepath.Base(path) < "format-6" {
+		seed = func(replica.Config) error { return nil }
+	}
+	defer must(dir.CreateFrom(config, text, seed)).Close()
 	return said, start(ctx, t, dir, time.Until(said.Written))
+}
+
+// disown has a fixture's data forget its site's authority, which the fixture lacks.
+func disown(config replica.Config) error {
+	db, identity := must(pebble.Open(config.Dir, &pebble.Options{})), &rows.ReplicaIdentity{}
+	value, closer, err := db.Get([]byte("i"))
+	check(err)
+	check(errors.Join(proto.Unmarshal(value, identity), closer.Close()))
+	identity.Authority = ""
+	return errors.Join(db.Set([]byte("i"), must(proto.Marshal(identity)), pebble.Sync), db.Close())
 }
 
 func start(ctx context.Context, t *testing.T, dir folder.Folder, wallOffset time.Duration) *client.Client {

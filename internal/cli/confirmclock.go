@@ -19,13 +19,17 @@ and run this on most of one scheduler's machines. It counts until the next boot.
 	flags := addDirFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		dir, err := flags.folder()
-		if err == nil {
-			err = dir.ConfirmClock()
+		if err != nil {
+			return err
 		}
-		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "Confirmed that it is %s.\n", time.Now().Format(time.RFC3339))
+		if _, err := dir.Processes(); err != nil && !dir.Created() {
+			return err
 		}
-		return err
+		if err := dir.ConfirmClock(); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Confirmed that it is %s.\n", time.Now().Format(time.RFC3339))
+		return nil
 	}
 	return cmd
 }

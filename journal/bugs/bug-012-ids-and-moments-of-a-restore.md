@@ -38,3 +38,5 @@ At first we passed over a dependent that had finished between the copies, since 
 **Test.** `TestNoCopyInABackupHasNewsThatIsLaterThanAnother`.
 
 **Cost.** Each backup delays messages between schedulers by 0.1 s, and by up to 1.5 s in all on a slow site.
+
+**Later.** A restore [checks its clock, and holds the job that had ended](../holding-after-a-restore.md), so no site is copied again.

@@ -17,3 +17,5 @@ That is a known issue, which `TestKnownAFolderOfTheFirstFormatLosesARowThatItsLo
 **Test.** `TestAFolderOfTheFirstFormatWithAGapIsRefused`. The stored fixtures show that sound folders of every format pass.
 
 **Cost.** The first start after an upgrade reads the log twice, which is about 64 MiB.
+
+**Later.** Replicas [compare their rows](../data-that-has-gone-back.md#beside-it) first.

@@ -11,3 +11,5 @@ The same holds for a cluster that boots with a wrong clock while the parent is o
 later workflow may be promised a time after limits that the guess put too late.
 
 **Test.** `TestASiteThatBootsWithEveryWallClockWrongKeepsTheTrueT`, which is expected to fail.
+
+**Later.** A guess now needs [a kernel or an admin to vouch for it](../vouching-for-clocks.md).

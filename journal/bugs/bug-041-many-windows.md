@@ -14,3 +14,5 @@ bounds the error of the guess, and each window is widened by that, 5 s and a tho
 
 **What stays.** If the agents have restarted too, only wall clocks have seen the outage. One of a minute and one of a month with clocks that stood still leave the same disks and clocks, and only in the second has the window begun.
 `TestKnownNodesWithADistantWindowIdleAfterABootWithoutTheParent` is expected to fail.
+
+**Later.** A guess now needs [a kernel or an admin to vouch for it](../vouching-for-clocks.md).

@@ -10,3 +10,5 @@
 That is a known issue, which `TestKnownARevocationByASlowClockMissesAReplacement` shows.
 
 **Test.** `TestARevocationEndsAReplacementOfTheSameSecond`.
+
+**Later.** A revocation [needs no clock](../vouching-for-clocks.md#revocations) to outrank a replacement.

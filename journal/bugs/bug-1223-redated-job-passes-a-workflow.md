@@ -14,3 +14,5 @@
 
 **What stays.** Each group knows the jump only to within a few seconds, so a job and a workflow that came closer together than that may swap. To mend that, the clock would have to tell every leader of its exact jump.
 `TestKnownAWorkflowAndAJobThatCameTogetherUnderFastClocksSwap` is expected to fail.
+
+**Later.** A guess now needs [a kernel or an admin to vouch for it](../vouching-for-clocks.md).

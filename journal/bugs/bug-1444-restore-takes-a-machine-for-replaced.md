@@ -7,3 +7,5 @@
 **Fix.** A restore forgets the machine, as it does the place.
 
 **Test.** `TestARestoredShareIsOnNoMachineInParticular`.
+
+**Later.** That now takes [`--machines-are-off`](../holding-after-a-restore.md#fences).

@@ -14,3 +14,5 @@
 
 **What is left.** A row of an earlier version does not say, so it is taken to have the half-life of the first leader that loads it: an edit made in the upgrade itself still counts backwards (`TestKnownAnEditOfTheHalfLifeInAnUpgradeCountsBackwards` is expected to fail).
 A leader whose clock is a guess does not save the rows afresh, so an idle user's old half-life then counts until the next leader.
+
+**Later.** Both are [fixed](../vouching-for-clocks.md#the-half-life), unless the site file was edited in place.

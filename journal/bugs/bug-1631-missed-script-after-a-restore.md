@@ -9,3 +9,5 @@
 **No fix was tried.** It looks just like a restore onto new machines, where a fence would hold back every job that was running for 12 minutes. The manual already says that a missed script's job may run again.
 
 **Test.** `TestKnownARestoredScriptOnAReplacedMachineHasNoFence` is expected to fail.
+
+**Later.** Fixed: a restored share [keeps its machine](../holding-after-a-restore.md#fences).

@@ -19,3 +19,5 @@ the future decays that part by the true time (`TestAJobThatEndsUnderAFastClockLe
 at the correction (`TestAWorkflowFromAFastParentKeepsItsPlace`). That costs another optional field.
 
 **What stays.** Jobs that finished meanwhile keep the wrong times in the history. Each is still in one period, though a later one. Moving them would need a search of the archive, and would bill twice any that a report with no end had taken, so we did not build it. `TestKnownAJobThatEndsUnderAFastClockKeepsItsTimes` is expected to fail.
+
+**Later.** A guess now needs [a kernel or an admin to vouch for it](../vouching-for-clocks.md).

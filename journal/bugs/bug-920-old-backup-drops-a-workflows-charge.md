@@ -7,3 +7,5 @@
 **Not fixed.** A cluster's copy that is older than the parent's may lack the go, or hold an earlier attempt. Keeping its rows would let the cluster start a piece of a workflow that the parent thinks is running. An old file does not say which copy was first.
 
 **Test.** `TestKnownARunningWorkflowLosesItsRunsInABackupOfSeveralMoments` is expected to fail. It shows that the runs are dropped, and restores nothing.
+
+**Later.** Fixed: it is [charged from the parent's row](../holding-after-a-restore.md).

@@ -1,0 +1,39 @@
+# Holding jobs after a restore
+
+## The problem
+
+A restore ran every unfinished job of its backup again, though most of a day-old queue has finished or been cancelled. A copy in an empty folder ran users' scripts beside the live site.
+A review of the manual found this among its caveats.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Drain every node | Stops new work too, and no owner can decide for their own jobs. Not built |
+| The first leader holds each job | A million jobs in one batch, or a pass between the slices. Not built |
+| The restore writes a hold into each job's row | Chosen |
+
+A job that was under way cannot have a closed ticket, so its ticket only names the hold that it gets when it is requeued. A release takes that away too. Otherwise a release just after the start would
+miss the very jobs that had been running, and lower ones would pass them. The hold has a cause of its own, so that `release --restored` leaves alone what people had held.
+
+That made two things needless. A cluster no longer keeps a restored workflow's place. And a slow site is no longer copied up to ten times, and then refused: the restore
+finds the jobs that another copy shows to have ended, and gives them a hold that the one command does not release. That also covers old files. In such a backup a running workflow is
+charged from the parent's row, since the clusters' rows cannot be trusted. Its clusters' fair-share lacks that charge, and it gets no fence.
+
+**A wrong turn.** We marked every promised workflow as an accepted booking, believing that only bookings read the mark. The ranking reads it too, so it passed a workflow that had been running.
+The test had only lower jobs, and we saw it in restoring a real backup by hand. It now has a lower workflow too.
+
+## Fences
+
+A restore used to forget each share's machine, so a missed script ran beside its next attempt. A fresh fence for all would hold back every running job for 12 minutes, even on one
+machine that `tutti down` had just cleared. So a share keeps its machine. The same machine can say that it has gone, and any other waits for the fence, unless the admin gives `--machines-are-off`.
+
+## Revocations
+
+A restore cannot keep a revocation that another copy of the authority made after the backup, and that only stopped replicas on other machines have: what it can read is the same as if there had been none.
+We guessed that agents, which keep their folders, would bring it back. A test showed that they are never told of users' revocations. The manual's first step fetches it.
+
+## Ids
+
+With no old disk, new ids rest on the date. The restore is then refused unless the kernel or an admin [vouches for the clock](vouching-for-clocks.md), or the backup is from this boot, and the uptime shows that the clock has lost nothing.
+A restore into an empty folder is not refused. It makes another site, which may run beside the first and can never keep its ids apart from that one's.

@@ -1,0 +1,28 @@
+# Trusting no clock that nothing vouches for
+
+## After a boot
+
+A group that had booted took its wall clocks on trust. With clocks a day fast it recorded jobs in the future, and if all groups were wrong, starts missed the true T. Several fixes moved saved times back afterwards,
+and each left something out. [We had shown](site-clock.md#power-cuts-in-a-row) that a site cannot find this out by itself, and concluded that nothing could be done. But it can ask.
+
+| Option | Verdict |
+| --- | --- |
+| Move the history back too | Bills twice what a report has taken. Not built |
+| Serve, but start and accept nothing | A new state in three state machines, and ends would still be dated wrongly. Not built |
+| The clock is not ready, so no scheduler starts | Chosen. The wait was already there, for hearing most of the group |
+
+A guess now needs most of the group to have a warrant: the kernel's word that it is synchronised, or an admin's for this boot. Then no time is kept anywhere that was not vouched for, so another group's will do.
+Waiting for an agreed one would deadlock a parent with one cluster. A site with no time server needs `tutti confirm-clock` after a full power cut, which `tutti up` does by itself.
+A synchronised clock is taken without its saved error, and is trusted for maintenance windows. Moving times back stays, for a time server or an admin that is wrong. A first start needs no warrant, since an admin is at it.
+
+## Revocations
+
+A replacement credential and a revocation both took the date as a floor, so a revocation by a slower clock missed the replacement. A record of what was issued would not reach other copies of the authority, and
+checking against site time would miss a replacement from a fast clock. Instead a generation has two halves. A revocation raises the high one, and so outranks every replacement since the last, with no clock or record.
+
+A misspelt name does need a record, which is the file `holders`. It may be incomplete, so an unlisted name is revoked all the same, and the command fails. A folder with no such file cannot tell, and succeeds.
+
+## The half-life
+
+Usage of formats 1 to 4 does not name its half-life. The roster now keeps the one from before the first edit, taken from the folder's or the backup's site file. If that file was edited in place while the old version was stopped,
+the old value is on no disk, and the site looks just like one that was never edited. A flag that every upgrade required would cover that, and break every script that upgrades.
