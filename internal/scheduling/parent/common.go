@@ -52,9 +52,9 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 }
 
 // recordAim adds a part's first joint start to its link's chain.
-func (p *Parent) recordAim(pt *part) {
-	l := pt.link
-	aim := &sentHold{start: pt.aim.start, length: l.holdLength(time.Duration(pt.wire.Limit)), aimed: pt.nodes(), firmness: pt.wire.Priority, withheld: true}
+func (p *Parent) recordAim(b bid) {
+	pt, l := b.part, b.part.link
+	aim := &sentHold{start: pt.aim.start, length: b.holdLength(), aimed: pt.nodes(), firmness: pt.wire.Priority, keptAs: b.quote.Serial, withheld: true}
 	l.lastHold.next, l.lastHold = aim, aim
 	p.env.WhenSaved(func() {
 		aim.withheld = false
@@ -62,16 +62,17 @@ func (p *Parent) recordAim(pt *part) {
 	})
 }
 
-// crossesAims reports whether a start may take the room of a joint start that its quotes did not know of.
+// crossesAims reports whether a start may take the room of an earlier quote's joint start, which its own did not know of.
 func (pl *poll) crossesAims(start core.Time) bool {
 	return slices.ContainsFunc(pl.bids, func(b bid) bool {
 		var aimed int32
 		for aim := b.seen.next; aim != nil; aim = aim.next {
-			if aim.firmness >= b.part.wire.Priority && aim.start < start.Add(b.holdLength()) && start < aim.start.Add(aim.length) {
+			earlier := aim.firmness >= b.part.wire.Priority && aim.keptAs < b.quote.Serial
+			if earlier && aim.start < start.Add(b.holdLength()) && start < aim.start.Add(aim.length) {
 				aimed += aim.aimed
 			}
 		}
-		return aimed > 0 && b.part.link.traits == nil && aimed > b.spareAt(start)
+		return aimed > 0 && aimed > b.spareAt(start)
 	})
 }
 

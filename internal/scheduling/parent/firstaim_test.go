@@ -18,7 +18,9 @@ func letInTwo(t *testing.T) *rig {
 	}
 	r.call("ann", &tuttiv1.CancelRequest{Id: first})
 	r.transcript()
-	r.quote(a, 2*first, room(0, 10))
+	earlier := room(0, 10)
+	earlier.Serial = 1
+	r.quote(a, 2*first, earlier)
 	r.quoteKept(3*first, 10)
 	r.expect("")
 	return r
@@ -28,14 +30,14 @@ func letInTwo(t *testing.T) *rig {
 func (r *rig) quoteKept(job uint64, nodes float64) {
 	for _, group := range []int{a, c} {
 		kept := room(0, nodes)
-		kept.KeptUntil = at(2)
+		kept.KeptUntil, kept.Serial = at(2), job
 		r.quote(group, job, kept)
 	}
 }
 
 func TestAWorkflowAsksAgainIfAFirstJointStartIsInItsWay(t *testing.T) {
 	r := letInTwo(t)
-	r.quote(b, 2*first, &wire.Quote{Estimate: at(10)})
+	r.quote(b, 2*first, &wire.Quote{Estimate: at(10), Serial: 1})
 	r.expect("a decline, a decline, c decline, a ask firm, c ask firm")
 	r.quoteKept(3*first, 10)
 	r.expect("a hold 1.1 at 0, c hold 1.1 at 0")
@@ -43,7 +45,7 @@ func TestAWorkflowAsksAgainIfAFirstJointStartIsInItsWay(t *testing.T) {
 
 func TestAFirstJointStartAfterAWorkflowsEndCostsItNoRound(t *testing.T) {
 	r := letInTwo(t)
-	r.quote(b, 2*first, &wire.Quote{Estimate: at(100_000)})
+	r.quote(b, 2*first, &wire.Quote{Estimate: at(100_000), Serial: 1})
 	r.expect("a decline, a hold 1.1 at 0, c hold 1.1 at 0")
 }
 

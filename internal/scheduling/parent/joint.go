@@ -87,11 +87,12 @@ func (p *Parent) aimByQuotes(w *workflow, bids []bid) {
 			}
 		}
 	}
-	unaimed := slices.DeleteFunc(slices.Clone(w.parts), func(pt *part) bool { return pt.aim.start != 0 })
+	// A joint start that rests on a rough estimate is not worth another workflow's round.
+	first := every(bids, func(b bid) bool { return b.part.aim.start == 0 && (b.quote.Serial != 0 || b.part.link.traits != nil) })
 	p.aim(w)
-	for _, pt := range unaimed {
-		if pt.aim.start != 0 && pt.aim.start != core.Never {
-			p.recordAim(pt)
+	for _, b := range bids {
+		if start := b.part.aim.start; first && start != 0 && start != core.Never && b.part.link.traits == nil {
+			p.recordAim(b)
 		}
 	}
 }

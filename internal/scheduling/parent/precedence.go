@@ -41,7 +41,7 @@ type precedence struct {
 
 func (p *Parent) noteOffer(w *workflow, b *bid) {
 	l, o := b.part.link, offer{w: w, until: p.env.Now().Add(offerPatience), turn: b.quote.Turn}
-	if w.queues() && b.part.aim.start == 0 && l.traits == nil {
+	if w.queues() && b.part.aim.start == 0 && b.quote.Serial != 0 && l.traits == nil {
 		o.unaimed, o.from = b.part.nodes(), core.Time(soonest(b.quote))
 	}
 	if (o.turn || o.unaimed > 0) && !w.decided() && l.offerOf(w) < 0 {

@@ -215,7 +215,11 @@ func (p *pass) putOff(pt *part, at int64) {
 	if !pt.ask.Dry {
 		q.Surveyed, q.Hope = at < 0 && p.planner.surveysSoon(pt), p.hopeFor(pt, at)
 		p.planner.become(pt, deferred)
-		p.planner.host.Quote(q)
+		if at >= 0 {
+			p.sendQuote(pt, q)
+		} else {
+			p.planner.host.Quote(q)
+		}
 		return
 	}
 	p.planner.become(pt, awaitingPartners)
