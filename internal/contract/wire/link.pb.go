@@ -1596,8 +1596,9 @@ type Quote struct {
 	Room []int32 `protobuf:"varint,7,rep,packed,name=room,proto3" json:"room,omitempty"`
 	// The nodes that are kept free cover any start up to kept_until. Quotes with
 	// a higher serial leave those nodes out of their room.
-	KeptUntil int64  `protobuf:"varint,8,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
-	Serial    uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
+	KeptUntil int64 `protobuf:"varint,8,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	// Serial is zero if the estimate is only a rough one.
+	Serial uint64 `protobuf:"varint,9,opt,name=serial,proto3" json:"serial,omitempty"`
 	// Surveyed says that a Survey will soon have the part's openings, which are better than the estimate.
 	Surveyed bool `protobuf:"varint,10,opt,name=surveyed,proto3" json:"surveyed,omitempty"`
 	// Refused says that the part can never run here, and reason says why. It is for a child

@@ -47,8 +47,8 @@ func (b *bounds) lower(lot int32, to cutoff) {
 	}
 }
 
-// reach returns the latest of a family's cutoffs, and whether all are blockages.
-func (b *bounds) reach(f *family) (at int64, blockages bool) {
+// lastCutoff returns the latest of a family's cutoffs, and whether all are blockages.
+func (b *bounds) lastCutoff(f *family) (at int64, blockages bool) {
 	if len(b.cutoffs) == 0 {
 		return plan.Never, false
 	}

@@ -30,6 +30,8 @@ type Hold struct {
 	doubtAt int64
 	// rousedAt is when the end of a run last had it claim room for its hope's sake.
 	rousedAt core.Time
+	// reachedAt is when it was laid, or a pass last came to it.
+	reachedAt int64
 	// slot is its index in the list of placed holds, or of armed ones.
 	slot int
 }
@@ -45,7 +47,8 @@ type holds struct {
 	ceiling int64
 	// No hold may hope from hopeUntil on.
 	hopeUntil int64
-	// unreached is set if the last whole pass stopped short of a hold that may move.
+	// The last whole pass began at passedAt. unreached is set if it stopped short of a hold that claims room.
+	passedAt  int64
 	unreached bool
 	rousing   rousing
 	// scratch is memory that coverShortfalls reuses.
@@ -92,6 +95,7 @@ func (p *Planner) Lay(h *Hold) {
 	p.lift(h)
 	p.laySpans(h)
 	p.holds.note(h)
+	h.reachedAt = int64(p.env.Now())
 	if h.Row.Committed != nil {
 		if h.Row.Tentative == nil && !h.Row.Part.FixedStart {
 			h.movesUntil = h.Committed().From - int64(core.MoveGain(0))

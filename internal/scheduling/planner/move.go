@@ -36,11 +36,16 @@ type mover struct {
 	hope *wire.Hope
 }
 
-// movers returns, by job, the holds that may hope or have yet to nudge.
+// leftToSurveys reports whether a hold has yet to nudge, and is too deep for passes.
+func (p *Planner) leftToSurveys(h *Hold, now int64) bool {
+	return h.movable(now) && h.part.state == watching && h.reachedAt < p.holds.passedAt
+}
+
+// movers returns, by job, those and the holds that may hope.
 func (p *Planner) movers(now int64) map[uint64]mover {
 	movers := map[uint64]mover{}
 	for _, h := range p.holds.placed {
-		if !h.mayHope(now) && (!h.movable(now) || h.part.state != watching) {
+		if !h.mayHope(now) && !p.leftToSurveys(h, now) {
 			continue
 		}
 		m := mover{room: slices.Concat(h.spans[:1], h.spare)}
@@ -55,7 +60,7 @@ func (p *Planner) movers(now int64) map[uint64]mover {
 // nudgeToMove follows a survey that has found room for some holds.
 func (p *Planner) nudgeToMove(jobs []uint64) {
 	for _, job := range jobs {
-		if pt := p.parts.byJob[job]; pt != nil && pt.state == watching && pt.claimsRoom(int64(p.env.Now())) {
+		if pt := p.parts.byJob[job]; pt != nil && pt.hold != nil && p.leftToSurveys(pt.hold, int64(p.env.Now())) {
 			p.nudge(pt)
 		}
 	}
@@ -83,8 +88,10 @@ func (p *pass) yieldingToMove(pt *part) []Span {
 func (p *pass) visitHeld(pt *part) (more []Span) {
 	p.ahead += float64(pt.Cost)
 	h := pt.hold
-	movable := h.movable(p.now)
-	if movable && pt.family.inFocus(p.focus) {
+	if !p.quotes {
+		h.reachedAt = p.now
+	}
+	if pt.claimsRoom(p.now) && pt.family.inFocus(p.focus) {
 		p.movable--
 		if p.isUrgent(pt) {
 			p.urgent--
@@ -99,7 +106,7 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 	if pt.state != asked && !p.mayFitEarlier(&pt.Entry, first, last, own) {
 		return nil
 	}
-	p.besideUndecided(func() { more = p.claimMove(pt, first, last, own) })
+	p.besideUndecided(pt.family, func() { more = p.claimMove(pt, first, last, own) })
 	return more
 }
 
@@ -145,7 +152,7 @@ func (p *pass) mayHideMoveToNow(pt *part) bool {
 // findMovers lists the holds that have yet to nudge, and whose begin time has come.
 func (p *pass) findMovers() {
 	for _, h := range p.planner.holds.placed {
-		if !h.movable(p.now) || !h.part.family.inFocus(p.focus) {
+		if !h.part.claimsRoom(p.now) || !h.part.family.inFocus(p.focus) {
 			continue
 		}
 		p.movable++
@@ -173,7 +180,8 @@ func (p *pass) seeksMoves() bool {
 func (p *pass) anyHoldFitsNow() bool {
 	for p.movable > 0 && len(p.movers) > 0 {
 		h := p.movers[len(p.movers)-1]
-		if pt := h.part; pt.state == watching && p.line.Fits(pt.Needs, p.now, min(pt.Length, h.spans[0].From-p.now)) {
+		pt, length := h.part, min(h.part.Length, h.spans[0].From-p.now)
+		if pt.state == watching && p.line.Fits(pt.Needs, p.now, length) && !p.vetoes.forbid(pt.family, pt.Nodes, p.now+length) {
 			return true
 		}
 		p.movers, p.work = p.movers[:len(p.movers)-1], p.work+lookWork

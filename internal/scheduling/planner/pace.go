@@ -205,7 +205,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 	cost := time.Duration(work) * workTime
 	if s.focus == nil {
 		c.wholeCost += (cost - c.wholeCost) / 4
-		p.holds.unreached = pass.movable > 0 || pass.detached && len(p.holds.placed) > 0
+		p.holds.passedAt, p.holds.unreached = int64(now), pass.movable > 0 || pass.detached && len(p.holds.placed) > 0
 	}
 	if !s.quotes {
 		// In a large queue, cache misses make a pass take several times what it counts. A simulated one takes no time.

@@ -50,7 +50,7 @@ type pass struct {
 	answered int
 	// movers are the holds that may yet have room to start now.
 	movers []*Hold
-	// movable counts the holds that could move and have not been visited.
+	// movable counts the holds that claim room and have not been visited.
 	movable int
 	// urgent counts those of them that have an admin priority, and lifts is how many lower spans they may yet lift.
 	urgent, lifts int

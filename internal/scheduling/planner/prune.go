@@ -35,12 +35,12 @@ type pruning struct {
 	lots []lotPlan
 	all  []int32
 	// active has every family in the queue. No contender fits now of a family that is before
-	// hopes[next] or is not among them, or if it does, that is for another pass.
-	active []*family
-	hopes  []hope
-	next   int
-	// hopeOf gives the position of each active family among the hopes, or -1.
-	hopeOf []int32
+	// prospects[next] or is not among them, or if it does, that is for another pass.
+	active    []*family
+	prospects []prospect
+	next      int
+	// prospectOf gives the position of each active family among the prospects, or -1.
+	prospectOf []int32
 	// leg is the work between tries at narrowing the walk.
 	leg   int
 	items []*fairshare.Item[*Entry]
@@ -58,8 +58,8 @@ const (
 	whereDense
 )
 
-// A hope is a family that may have a contender that fits now. None with under smallest nodes does.
-type hope struct {
+// A prospect is a family that may have a contender that fits now. None with under smallest nodes does.
+type prospect struct {
 	*family
 	smallest int32
 	// counted is set while it keeps its lots open.
@@ -71,22 +71,22 @@ type lotPlan struct {
 	// no earlier than wantedTo.
 	exactTo, wantedTo int64
 	wanted            bool
-	// open counts the hopes, asks and holds that may yet start on the lot.
+	// open counts the prospects, asks and holds that may yet start on the lot.
 	open int32
 	// latest is the latest start of the count of reservations since the lot was last cut.
 	count  int
 	latest int64
 }
 
-// reset has hopes for the families that can use a lot in focus, or for all if that is nil.
+// reset has prospects for the families that can use a lot in focus, or for all if that is nil.
 func (r *pruning) reset(x *index, focus []bool) {
-	r.caution, r.lots, r.hopes, r.next, r.leg = 0, r.lots[:0], r.hopes[:0], 0, firstLeg
+	r.caution, r.lots, r.prospects, r.next, r.leg = 0, r.lots[:0], r.prospects[:0], 0, firstLeg
 	r.active = append(r.active[:0], x.active...)
-	r.hopeOf = slices.Grow(r.hopeOf[:0], len(x.families))[:len(x.families)]
+	r.prospectOf = slices.Grow(r.prospectOf[:0], len(x.families))[:len(x.families)]
 	for _, f := range r.active {
-		r.hopeOf[f.number] = -1
+		r.prospectOf[f.number] = -1
 		if f.inFocus(focus) {
-			r.hopeOf[f.number], r.hopes = int32(len(r.hopes)), append(r.hopes, hope{family: f})
+			r.prospectOf[f.number], r.prospects = int32(len(r.prospects)), append(r.prospects, prospect{family: f})
 		}
 	}
 }
@@ -98,8 +98,8 @@ func (f *family) inFocus(focus []bool) bool {
 // anyFitsNow reports whether any contender has room now. Room only shrinks, so it never
 // looks again at one that had none.
 func (p *pass) anyFitsNow() bool {
-	for r := &p.pruning; r.next < len(r.hopes); r.next++ {
-		if p.fitsNow(&r.hopes[r.next]) != nil {
+	for r := &p.pruning; r.next < len(r.prospects); r.next++ {
+		if p.fitsNow(&r.prospects[r.next]) != nil {
 			return true
 		}
 	}
@@ -107,7 +107,7 @@ func (p *pass) anyFitsNow() bool {
 }
 
 // fitsNow returns a family's smallest shape with a contender that may fit now, or nil.
-func (p *pass) fitsNow(h *hope) *shape {
+func (p *pass) fitsNow(h *prospect) *shape {
 	f, smallest := h.family, &h.smallest
 	tooLong := int64(plan.Never)
 	for _, s := range f.shapes[f.shapeFrom(*smallest):] {
@@ -118,7 +118,7 @@ func (p *pass) fitsNow(h *hope) *shape {
 		}
 		p.work += lookWork * f.breadth()
 		switch {
-		case p.line.Fits(s.needs, p.now, length):
+		case p.line.Fits(s.needs, p.now, length) && !p.vetoes.forbid(f, s.nodes, p.now+length):
 			return s
 		case !f.single:
 		case !p.line.Fits(s.needs, p.now, 1):
@@ -150,10 +150,10 @@ func (p *pass) takeStock() {
 			want(pt.family, p.askedUpTo(pt), pt.Length)
 		}
 	}
-	for i := r.next; i < len(r.hopes); i++ {
-		if s := p.fitsNow(&r.hopes[i]); s != nil {
-			r.hopes[i].counted = true
-			want(r.hopes[i].family, p.now, s.bands[0].shortest)
+	for i := r.next; i < len(r.prospects); i++ {
+		if s := p.fitsNow(&r.prospects[i]); s != nil {
+			r.prospects[i].counted = true
+			want(r.prospects[i].family, p.now, s.bands[0].shortest)
 		}
 	}
 	for _, h := range p.movers {
@@ -234,8 +234,8 @@ func (p *pass) closeIfUnwanted(lot int32) {
 	}
 }
 
-// giveUpHope lets go of a family's lots once none of its contenders fits now.
-func (p *pass) giveUpHope(h *hope) {
+// dropProspect lets go of a family's lots once none of its contenders fits now.
+func (p *pass) dropProspect(h *prospect) {
 	if !h.counted || p.fitsNow(h) != nil {
 		return
 	}
@@ -255,8 +255,8 @@ func (p *pass) pruneAfter(f *family, s Span) {
 	if r.style != byLot {
 		return
 	}
-	if i := r.hopeOf[f.number]; i >= 0 {
-		p.giveUpHope(&r.hopes[i])
+	if i := r.prospectOf[f.number]; i >= 0 {
+		p.dropProspect(&r.prospects[i])
 	}
 	for lot, n := range s.Take {
 		l := &r.lots[lot]
@@ -299,16 +299,16 @@ func (p *pass) cutAtSharedBlockage(from, until int64) {
 // lastStart is the latest start of e that comes before a cutoff. It tells the skip table what the
 // cutoffs rule out for e's family.
 func (p *pass) lastStart(f *family) int64 {
-	reach, blockages := p.reach(f)
+	cut, blockages := p.lastCutoff(f)
 	switch {
-	case reach == plan.Never:
+	case cut == plan.Never:
 		return p.limit()
-	case reach <= p.now:
+	case cut <= p.now:
 		p.skips.limit(f, 1, 0)
 	case blockages && (len(f.lots) == 1 || p.pruning.style == atSharedBlockages):
-		p.skips.limit(f, 1, reach-p.now)
+		p.skips.limit(f, 1, cut-p.now)
 	}
-	return reach - 1
+	return cut - 1
 }
 
 // narrow has the walk go straight to the entries that can start before the cutoffs, if there are
@@ -316,8 +316,8 @@ func (p *pass) lastStart(f *family) int64 {
 func (p *pass) narrow(most int) {
 	r := &p.pruning
 	r.items = r.items[:0]
-	for i := range r.hopes {
-		p.giveUpHope(&r.hopes[i])
+	for i := range r.prospects {
+		p.dropProspect(&r.prospects[i])
 	}
 	var last int64
 	for _, f := range r.active {

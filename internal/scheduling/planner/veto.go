@@ -28,6 +28,35 @@ type margin struct {
 	left int32
 }
 
+// limit adds a margin, unless another is as strict.
+func (v *vetoes) limit(m margin) {
+	if v.left(m.lot, m.from+1) > max(0, m.left) {
+		v.margins = append(v.margins, m)
+	}
+}
+
+// left returns how many of a lot's nodes the margins leave for a job that ends at a time.
+func (v *vetoes) left(lot int32, until int64) int32 {
+	left := int32(math.MaxInt32)
+	for _, m := range v.margins {
+		if m.lot == lot && m.from < until {
+			left = min(left, max(0, m.left))
+		}
+	}
+	return left
+}
+
+// forbid reports whether the margins leave a family too few nodes until a time. A pass need not go on for such entries.
+func (v *vetoes) forbid(f *family, nodes int32, until int64) bool {
+	for _, lot := range f.lots {
+		if nodes -= v.left(lot, until); nodes <= 0 {
+			return false
+		}
+	}
+	v.cast = true
+	return true
+}
+
 // eachStep calls f for every stretch of [from, until) in which a lot has undecided nodes.
 func (v *vetoes) eachStep(lot int32, from, until int64, f func(from, until int64, nodes int32)) {
 	for v.room != nil && from < until {
@@ -78,7 +107,8 @@ func (p *pass) noteMargins(lot int32, s Span) {
 	for from := s.From; from < s.Until && least > nodes; p.work += lookWork {
 		until := min(s.Until, p.line.StepEnd(lot, from))
 		if room := min(p.line.Lowest(lot, from, until), p.leftBeside(lot, from, until, nodes)); room < least {
-			least, p.vetoes.margins = room, append(p.vetoes.margins, margin{lot, from, room - nodes})
+			least = room
+			p.vetoes.limit(margin{lot, from, room - nodes})
 		}
 		from = until
 	}
@@ -97,10 +127,10 @@ func (p *pass) leftBeside(lot int32, from, until int64, least int32) int32 {
 	return fewest
 }
 
-// besideUndecided runs look while the line has the undecided room.
-func (p *pass) besideUndecided(look func()) {
+// besideUndecided runs look while the line has the undecided room on a family's lots.
+func (p *pass) besideUndecided(f *family, look func()) {
 	lay := func(sign int32) {
-		for lot := range int32(len(p.capacity)) {
+		for _, lot := range f.lots {
 			p.vetoes.eachStep(lot, p.now, plan.Never, func(from, until int64, nodes int32) {
 				p.line.Add(lot, from, until, sign*nodes)
 				p.work += lookWork
@@ -121,12 +151,7 @@ func (p *pass) allowedNow(e *Entry, due Span) (Span, bool) {
 	}
 	free := make([]int32, len(due.Take))
 	for _, lot := range e.family.lots {
-		free[lot] = min(p.line.Lowest(lot, due.From, due.Until), p.leftBeside(lot, due.From, due.Until, 0))
-	}
-	for _, m := range v.margins {
-		if m.from < due.Until {
-			free[m.lot] = min(free[m.lot], max(0, m.left))
-		}
+		free[lot] = min(p.line.Lowest(lot, due.From, due.Until), p.leftBeside(lot, due.From, due.Until, 0), v.left(lot, due.Until))
 	}
 	p.work += len(v.margins)
 	if !within(due.Take, free) {
@@ -151,7 +176,7 @@ func (p *pass) vetoLater(e *Entry, due Span) {
 	for _, lot := range e.family.lots {
 		p.vetoes.eachStep(lot, due.From, due.Until, func(from, until int64, nodes int32) {
 			if left := p.line.Lowest(lot, from, until) - nodes; left >= 0 && left < e.Nodes {
-				p.vetoes.margins = append(p.vetoes.margins, margin{lot, from, left})
+				p.vetoes.limit(margin{lot, from, left})
 			}
 		})
 	}
