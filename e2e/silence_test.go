@@ -104,7 +104,11 @@ func TestAWorkflowLosesAMachine(t *testing.T) {
 	if job := s.await(id, "the requeue", inState(tuttiv1.State_STATE_WAITING)); !strings.Contains(job.Summary.Reason, lost.node) {
 		t.Errorf("it waits, because %q", job.Summary.Reason)
 	}
-	s.finish(s.submit(s.spec(3, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	wide := s.submit(s.spec(3, time.Minute, "true")).Id
+	s.finish(s.submit(simulated(int32(len(s.Config.Cluster("birch").Nodes)), 2*time.Second, "birch")).Id, tuttiv1.State_STATE_COMPLETED)
+	if job := must(s.client.Peek(s.ctx, wide))(t); job.Summary.State != tuttiv1.State_STATE_PENDING {
+		t.Errorf("another job has had the silent script's other node: %v", job)
+	}
 	if s.ran(0, 2) {
 		t.Error("it ran again within its fence")
 	}
@@ -112,6 +116,7 @@ func TestAWorkflowLosesAMachine(t *testing.T) {
 		t.Fatal(said)
 	}
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.finish(wide, tuttiv1.State_STATE_COMPLETED)
 }
 
 func TestAScriptThatFailsForWantOfADeadMachineIsRequeued(t *testing.T) {
