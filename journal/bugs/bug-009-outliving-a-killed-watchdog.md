@@ -24,3 +24,5 @@ The package's units delegate a control group, which has no such gap.
 **Tests.** `TestADaemonThatSetsItsLimitOnLocksDoesNotOutliveItsWatchdog`. `TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog`. `TestADaemonThatHasJustShedEveryMarkDoesNotOutliveItsWatchdog` is expected to fail.
 
 **Cost.** `ulimit -R` shows a large number in place of `unlimited`. The looks take up to 1% of a core, unless one takes over 0.15 s.
+
+**Later.** `tutti clusters` now names the nodes that have no control group, and `TestNoDaemonOutlivesItsWatchdogInAControlGroup` covers the others.

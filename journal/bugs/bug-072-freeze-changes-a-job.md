@@ -47,3 +47,5 @@ The cut case of `TestANodeThatStandsByOutwaitsAScriptThatFrozeFirst` and `TestKn
 **Tests.** `TestAJobsNodesFreezeTogetherInAnOutage`, `TestOnlyANearFenceIsSharedAndOnlyUntilARenewal`.
 
 **Cost.** One or two handshakes for each other agent, after ten minutes with no renewal.
+
+**Later.** Nodes that cannot reach each other now [give the job the benefit of the doubt](../a-doubt-about-a-limit.md).

@@ -11,3 +11,5 @@
 **Test.** `TestALateLauncherSaysThatNothingStarted` now looks at the file too. Without the fix it failed one run in ten, since a timer that ends a late launcher usually wins the race.
 
 The same tester ran the manual's example of a checkpoint. It ended as `failed` after a signal, and would have hidden a failure without one, since a bare `wait` returns neither status. The example now waits for `srun` by its id.
+
+**Later.** A later attempt now [takes a new file](../what-a-node-keeps-of-a-job.md) if a launcher may be in that call.

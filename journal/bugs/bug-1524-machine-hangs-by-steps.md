@@ -15,3 +15,5 @@
 A whole fix needs a much faster heartbeat in each watchdog, and there was no time to try that under load.
 
 **Test.** `TestKnownAnAgentsLastWordVouchesForAWatchdogThatHasJustStalled` is expected to fail.
+
+**Later.** It is fixed by [a faster heartbeat](../a-doubt-about-a-limit.md).

@@ -23,3 +23,5 @@ Giving every such node the whole 4 s was simpler. But in an outage, tasks of a j
 **Tests.** `TestALateScriptsTasksHaveItsWholeLimitOnANodeThatHearsNothing`, which now uses real watchdogs, and `TestNoWordOfALateScriptTakesANodePastItsWindow`.
 
 **Cost.** A handshake for each other agent, only for a late script that comes so near its limit.
+
+**Later.** A node that is cut off now [allows for the latest start](../a-doubt-about-a-limit.md).

@@ -9,3 +9,5 @@
 **Test.** `TestADamagedRecordWithNoWatchdogKeepsTheAgentFromStarting`.
 
 **What is left.** If the record is lost altogether and the watchdog is killed too, the node is shared, as in the last release. Nothing then shows that a script was there. `TestKnownAScriptOutlivesTheLossOfBothItsRecordAndItsWatchdog` is expected to fail.
+
+**Later.** A new agent now [kills what it has no record of](../what-a-node-keeps-of-a-job.md).

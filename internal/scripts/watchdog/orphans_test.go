@@ -121,3 +121,19 @@ func TestNothingOutlivesTheLossOfBothItsRecordAndItsWatchdog(t *testing.T) {
 		})
 	}
 }
+
+// What a script starts by ssh looks just like this.
+func TestAProcessOfTheOwnersThatTheScriptDidNotMakeIsSpared(t *testing.T) {
+	r := newRig(t, "sleep 600")
+	r.scripts.Start(r.order)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	login := exec.CommandContext(t.Context(), "sleep", "600")
+	if err := login.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = login.Wait() })
+	r.send(syscall.SIGKILL, r.watchdogPid())
+	if r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE); !alive(login.Process.Pid) {
+		t.Error("it was killed")
+	}
+}
