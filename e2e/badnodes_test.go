@@ -17,8 +17,8 @@ import (
 	"tutti/api/tuttiv1"
 )
 
-// newSiteWithBadNode has an agent for each node, and runs that of ash1 under a command, in which $WORK is the scripts' folder.
-func newSiteWithBadNode(t *testing.T, under string) *site {
+// newSiteWithBadNode has an agent for each node, and runs one of ash's under a command, in which $WORK is the scripts' folder.
+func newSiteWithBadNode(t *testing.T, agent int, under string) *site {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
@@ -27,7 +27,7 @@ func newSiteWithBadNode(t *testing.T, under string) *site {
 	if said, err := exec.Command("sh", "-c", under+" true").CombinedOutput(); err != nil {
 		t.Skipf("%v: %s", err, said)
 	}
-	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1 $2 $3\" = 'agent ash 1' ]; then %s %[2]q \"$@\"; fi\nexec %[2]q \"$@\"\n", under, must(os.Executable())(t))
+	script := fmt.Sprintf("#!/bin/sh\nif [ \"$1 $2 $3\" = 'agent ash %[3]d' ]; then %[1]s %[2]q \"$@\"; fi\nexec %[2]q \"$@\"\n", under, must(os.Executable())(t), agent)
 	// A file that this process had open for writing could be busy in one of its forks.
 	check(t, exec.Command("sh", "-c", `printf %s "$1" > "$0" && chmod +x "$0"`, s.binary, script).Run())
 	s.up(strings.Replace(smallSite, "[[cluster.nodes]]", "nodes_per_agent = 1\n[[cluster.nodes]]", 1))
@@ -44,15 +44,17 @@ func (s *site) drainsOfAsh() (drains []string) {
 	return drains
 }
 
-func (s *site) wantBadNodeDrained(why string) {
+func (s *site) wantDrained(node, why string) {
 	s.Helper()
-	if drains := s.drainsOfAsh(); len(drains) != 1 || !strings.HasPrefix(drains[0], "ash1: ") || !strings.Contains(drains[0], why) {
+	if drains := s.drainsOfAsh(); len(drains) != 1 || !strings.HasPrefix(drains[0], node+": ") || !strings.Contains(drains[0], why) {
 		s.Errorf("the drains are %q", drains)
 	}
 }
 
+const withoutMount = `unshare -m sh -c 'mount -t tmpfs none "$WORK" && exec "$@"' -`
+
 func TestANodeThatLacksAMountFailsNoJobAndAWrongPathDrainsNoNode(t *testing.T) {
-	s := newSiteWithBadNode(t, `unshare -m sh -c 'mount -t tmpfs none "$WORK" && exec "$@"' -`)
+	s := newSiteWithBadNode(t, 1, withoutMount)
 	dir := filepath.Join(s.work, "run")
 	check(t, os.Mkdir(dir, 0o700))
 	play := func(dir string, want tuttiv1.State) {
@@ -70,13 +72,22 @@ func TestANodeThatLacksAMountFailsNoJobAndAWrongPathDrainsNoNode(t *testing.T) {
 		t.Errorf("a wrong path drained %q", s.drainsOfAsh())
 	}
 	play(dir, tuttiv1.State_STATE_COMPLETED)
-	s.wantBadNodeDrained("cannot enter the working folder")
+	s.wantDrained("ash1", "cannot enter the working folder")
+}
+
+func TestANodeThatLacksAMountFailsNoJobWhoseTasksItWasToRun(t *testing.T) {
+	s := newSiteWithBadNode(t, 2, withoutMount)
+	spec := s.spec(2, time.Minute, "srun true")
+	spec.Pieces[0].Script.Dir = filepath.Join(s.work, "run")
+	check(t, os.Mkdir(spec.Pieces[0].Script.Dir, 0o700))
+	s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+	s.wantDrained("ash2", "cannot enter the working folder")
 }
 
 func TestAWorkflowLeavesANodeWhoseDiskIsTooSlowForItsStarts(t *testing.T) {
-	s := newSiteWithBadNode(t, "strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=2500ms")
+	s := newSiteWithBadNode(t, 1, "strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=2500ms")
 	s.finish(s.submit(s.spec(1, time.Minute, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
-	s.wantBadNodeDrained("takes over 2s")
+	s.wantDrained("ash1", "takes over 2s")
 }
 
 // smallMemory makes a control group of version 1 with little memory, below this process's own.
@@ -96,7 +107,7 @@ func smallMemory(t *testing.T) string {
 func TestAJobThatFillsMemoryDiesAloneAndSaysSo(t *testing.T) {
 	// Each of these 120 processes fills 2 MB, and so is smaller than any of Tutti's.
 	const hog = `for i in $(seq 120); do (dd if=/dev/zero bs=2M count=1; [ $? != 137 ] || kill -9 $$) | sleep 3 & sleep 0.01; done; wait`
-	s := newSiteWithBadNode(t, fmt.Sprintf(`sh -c 'echo $$ >%s/cgroup.procs && exec "$@"' -`, smallMemory(t)))
+	s := newSiteWithBadNode(t, 1, fmt.Sprintf(`sh -c 'echo $$ >%s/cgroup.procs && exec "$@"' -`, smallMemory(t)))
 	agent := s.pids()["ash-agent-1"]
 	check(t, os.WriteFile(filepath.Join(s.work, "hog"), []byte(`grep -q tutti-test- /proc/self/cgroup || exit 0; `+hog), 0o600))
 	remote := s.spec(1, time.Minute, "true", "srun --het-group 1 sh hog")
@@ -119,7 +130,7 @@ func TestScriptsGetControlGroupsWhereClone3IsForbidden(t *testing.T) {
 	}
 	t.Cleanup(func() { check(t, os.Remove(group)) })
 	check(t, unix.Setxattr(group, "user.delegate", []byte("1"), 0))
-	s := newSiteWithBadNode(t, fmt.Sprintf(
+	s := newSiteWithBadNode(t, 1, fmt.Sprintf(
 		`strace -D -f --seccomp-bpf -o /dev/null -e trace=clone3 -e inject=clone3:error=ENOSYS sh -c 'echo $$ >%s/cgroup.procs && exec "$@"' -`, group))
 	s.finish(s.submit(s.spec(1, time.Minute, "grep "+filepath.Base(group)+"/tutti- /proc/self/cgroup")).Id, tuttiv1.State_STATE_COMPLETED)
 	if none := must(s.client.Status(s.ctx, "ash"))(t).NoCgroup; none != "ash[2-4]" {

@@ -598,6 +598,8 @@ type Setting struct {
 	Cpus []int32 `protobuf:"varint,5,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	// Host is where other programs reach the share's agent.
 	Host string `protobuf:"bytes,6,opt,name=host,proto3" json:"host,omitempty"`
+	// Dir is the script's working folder, if it names one.
+	Dir string `protobuf:"bytes,7,opt,name=dir,proto3" json:"dir,omitempty"`
 	// Gpus is how many the first node has.
 	Gpus int32 `protobuf:"varint,50,opt,name=gpus,proto3" json:"gpus,omitempty"`
 	// NodeGpus has the count of each node, if they are not all alike.
@@ -676,6 +678,13 @@ func (x *Setting) GetCpus() []int32 {
 func (x *Setting) GetHost() string {
 	if x != nil {
 		return x.Host
+	}
+	return ""
+}
+
+func (x *Setting) GetDir() string {
+	if x != nil {
+		return x.Dir
 	}
 	return ""
 }
@@ -1618,7 +1627,8 @@ type ShareState struct {
 	// Unfit says why its machine could then launch nobody's script, if it could not.
 	Unfit string `protobuf:"bytes,71,opt,name=unfit,proto3" json:"unfit,omitempty"`
 	// Misfired says that its launch failed, hung or was too late, and that the agent cannot tell
-	// whether the job or the machine is to blame. The outcome assumes the job.
+	// whether the job or the machine is to blame. The outcome assumes the job. A share that stands by
+	// starts all the same if it only lacks the owner's account or folder, which its job may not need there.
 	Misfired bool `protobuf:"varint,72,opt,name=misfired,proto3" json:"misfired,omitempty"`
 	// OutOfMemory says that its machine's kernel killed some process for lack of memory, between its launch and stopped.
 	OutOfMemory bool `protobuf:"varint,73,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
@@ -1949,14 +1959,15 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
-	"\x05fence\x18( \x01(\x03R\x05fence\"\xf4\x01\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\"\x86\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05start\x18\x03 \x01(\x03R\x05start\x12-\n" +
 	"\ameeting\x18\x04 \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12\x12\n" +
 	"\x04cpus\x18\x05 \x03(\x05R\x04cpus\x12\x12\n" +
-	"\x04host\x18\x06 \x01(\tR\x04host\x12\x12\n" +
+	"\x04host\x18\x06 \x01(\tR\x04host\x12\x10\n" +
+	"\x03dir\x18\a \x01(\tR\x03dir\x12\x12\n" +
 	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
 	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x1b\n" +
 	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"h\n" +

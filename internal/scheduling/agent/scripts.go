@@ -63,7 +63,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		return
 	}
 	s.state.Lease, s.state.Output, s.state.Error, s.state.Endpoint = news.Lease, news.Output, news.Error, news.Endpoint
-	s.state.Told, s.state.Exit = news.Told, news.Exit
+	s.state.Told, s.state.Exit, s.state.Misfired = news.Told, news.Exit, news.Misfired
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}
@@ -75,7 +75,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		s.state.ExitCode, s.state.Detail, s.state.OutOfMemory = news.ExitCode, cmp.Or(news.Detail, s.state.Detail), news.OutOfMemory
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
-		s.state.CostsTry, s.state.Unfit, s.state.Misfired, s.state.Inferred = news.CostsTry, news.Unfit, news.Misfired, news.Inferred
+		s.state.CostsTry, s.state.Unfit, s.state.Inferred = news.CostsTry, news.Unfit, news.Inferred
 		a.end(s, core.Time(news.Ended), news.Outcome)
 	}
 	a.mention(s)

@@ -31,6 +31,7 @@ const (
 
 // An inquiry finds who is to blame for a share's misfire.
 type inquiry struct {
+	// end is the share's latest state. One that stands by may be running, but no step is told of it yet.
 	end    *wire.ShareState
 	launch *wire.StartShare
 	// awaited have yet to answer: first the jury, and then perhaps the share's own agent.
@@ -50,8 +51,9 @@ type misfire struct {
 func (f *Fleet) screen(s *share, state *wire.ShareState) *wire.ShareState {
 	switch {
 	case s != nil && s.inquiry != nil:
+		s.inquiry.end = state
 		return nil
-	case !state.Misfired:
+	case !state.Misfired || s != nil && s.started:
 		return state
 	case s == nil || s.row.Kept || !s.mayStart():
 		return retried(state)
@@ -67,17 +69,17 @@ func (f *Fleet) screen(s *share, state *wire.ShareState) *wire.ShareState {
 	case asked == nil:
 		return retried(state)
 	}
-	s.inquiry = &inquiry{end: proto.CloneOf(state), launch: f.startOrder(s)}
-	s.inquiry.end.Misfired = false
+	s.inquiry = &inquiry{end: state, launch: f.startOrder(s)}
 	f.askToRehearse(s, asked, func() { f.weighJury(s) })
 	return nil
 }
 
 // retried returns an end that has the job tried again. What would have failed it uses a try.
 func retried(end *wire.ShareState) *wire.ShareState {
-	end = proto.CloneOf(end)
-	end.CostsTry = end.CostsTry || end.Outcome == wire.Outcome_OUTCOME_FAILED
-	end.Outcome, end.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
+	if end = proto.CloneOf(end); !end.Ran {
+		end.CostsTry = end.CostsTry || end.Outcome == wire.Outcome_OUTCOME_FAILED
+		end.Outcome, end.ExitCode = wire.Outcome_OUTCOME_NOT_STARTED, 0
+	}
 	return end
 }
 
@@ -150,6 +152,9 @@ func (f *Fleet) weighSuspect(s *share, answer *wire.Checked) {
 	whose := r.row.Task.User + "'s job "
 	if answer.Trouble != "" && (!r.row.Scripted || f.mayDrainFor(whose, s.agent)) {
 		end.CostsTry, end.Detail = false, agent.CannotLaunch+answer.Trouble
+		if end.Ran {
+			f.miss(r, end.Detail)
+		}
 		if r.row.Scripted {
 			answer = &wire.Checked{Nodes: answer.Nodes, Trouble: fmt.Sprintf("%s%d can start elsewhere, but not here (%s)", whose, r.ID.Job, answer.Trouble)}
 		}
@@ -173,13 +178,21 @@ func (f *Fleet) mayDrainFor(whose string, p *peer) bool {
 
 // closeInquiry lets the run hear of the end. An agent that has fallen silent will tell it again.
 func (f *Fleet) closeInquiry(s *share, end *wire.ShareState) {
-	f.timers.Stop(&s.inquiry.timer)
-	s.inquiry = nil
+	f.dropInquiry(s)
 	if end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && s.run.row.Scripted {
 		f.misfires = append(f.misfires[max(0, len(f.misfires)+1-misfiresKept):], misfire{s.row.Job, s.agent})
 	}
 	if s.agent.state == present {
+		end = proto.CloneOf(end)
+		end.Misfired = false
 		f.hearAll(s.agent, []*wire.ShareState{end})
+	}
+}
+
+func (f *Fleet) dropInquiry(s *share) {
+	if s.inquiry != nil {
+		f.timers.Stop(&s.inquiry.timer)
+		s.inquiry = nil
 	}
 }
 

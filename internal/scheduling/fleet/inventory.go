@@ -55,6 +55,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	shares := f.sharesOn(p)
 	for _, s := range shares {
 		s.asked = 0 // The inventory answers no order to arm.
+		f.dropInquiry(s)
 	}
 	f.hearAll(p, inventory.Shares)
 	f.reconcileLost(p, states)
@@ -62,7 +63,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		if s.run.Status.Silence != nil {
 			f.reviewSoon(s.run)
 		}
-		if f.shares[s.row.Id] != s || s.row.Kept || s.inquiry != nil {
+		if f.shares[s.row.Id] != s || s.row.Kept || s.inquiry != nil && states[s.row.Id] == nil {
 			continue
 		}
 		if !s.counted {

@@ -12,7 +12,7 @@ import (
 // addScript completes the order to start a share of a run that has a script.
 func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	r := s.run
-	order.Setting = &wire.Setting{Host: f.cluster.Agents[s.agent.number-1].Host}
+	order.Setting = &wire.Setting{Host: f.cluster.Agents[s.agent.number-1].Host, Dir: r.script.Dir}
 	if !s.row.Lead {
 		task := r.row.Task
 		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts, Gid: task.Gid}

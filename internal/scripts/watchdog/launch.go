@@ -21,9 +21,10 @@ import (
 )
 
 var (
-	errTooLate = errors.New(agent.TooLate)
-	errUnsaved = errors.New("cannot save the script")
-	errNoGroup = errors.New("cannot make a control group")
+	errTooLate  = errors.New(agent.TooLate)
+	errUnsaved  = errors.New("cannot save the script")
+	errNoFolder = errors.New("cannot enter the working folder")
+	errNoGroup  = errors.New("cannot make a control group")
 )
 
 // launch turns this process into the script, or into what stands by for it. It
@@ -104,7 +105,7 @@ func moveIn(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err er
 	syscall.Umask(jobenv.UmaskOf(script))
 	launcher.enter("entering the working folder")
 	if err := os.Chdir(dir); err != nil {
-		return "", "", fmt.Errorf("cannot enter the working folder: %w", withoutPath(err))
+		return "", "", fmt.Errorf("%w: %w", errNoFolder, withoutPath(err))
 	}
 	return file, dir, nil
 }

@@ -71,8 +71,11 @@ func (s *Scripts) stage(ctx context.Context, spec *rows.WatchdogSpec) error {
 // playLaunch is the launcher's part.
 func playLaunch(spec *rows.WatchdogSpec) error {
 	owner, err := becomeOwner(spec.Order.Task)
-	if err != nil || standsBy(spec.Order) {
+	if err != nil {
 		return err
+	}
+	if standsBy(spec.Order) {
+		return findFolder(spec.Order)
 	}
 	_, dir, err := moveIn(spec, owner)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"os/signal"
 	"strconv"
@@ -13,6 +14,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -41,7 +44,8 @@ func standBy(spec *rows.WatchdogSpec) error {
 	} else if err != nil {
 		endpoint = &wire.Endpoint{Trouble: strings.ToValidUTF8(err.Error(), "?")}
 	}
-	if err := cmp.Or(tell(&wire.ShareState{Endpoint: endpoint}), begin(order)); err != nil {
+	word := &wire.ShareState{Endpoint: endpoint, Misfired: err != nil || findFolder(order) != nil}
+	if err := cmp.Or(tell(word), begin(order)); err != nil {
 		return err // The pipe is still open, to say why.
 	}
 	if err := syscall.Close(inherited); err != nil {
@@ -74,6 +78,20 @@ func standBy(spec *rows.WatchdogSpec) error {
 		})
 	}
 	callers.Wait()
+	return nil
+}
+
+// findFolder returns why the script's tasks could not work in its folder, if that shows at once.
+func findFolder(order *wire.StartShare) error {
+	found := make(chan error, 1)
+	go func() { found <- unix.Access(cmp.Or(order.Setting.Dir, "/"), unix.X_OK) }()
+	select {
+	case err := <-found:
+		if err != nil {
+			return fmt.Errorf("%w: %w", errNoFolder, err)
+		}
+	case <-time.After(longestNap): // It may be being mounted.
+	}
 	return nil
 }
 

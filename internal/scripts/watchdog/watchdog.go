@@ -329,7 +329,7 @@ func (w *watchdog) launched(news *wire.ShareState) {
 		return
 	}
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, news.Started
-	w.state.Told = news.Told
+	w.state.Told, w.state.Misfired = news.Told, news.Misfired
 	go w.signaller.run(w.child.Pid)
 	w.recorder.publish(w.report)
 }
