@@ -26,8 +26,9 @@ type retest struct {
 // checkMachine answers an order to check, whose launch may be nil.
 func (a *Agent) checkMachine(launch *wire.StartShare) {
 	answer, own := &wire.Checked{}, false
+	tried := slices.Sorted(maps.Keys(a.nodes))
 	if launch != nil {
-		answer.Share, own = new(launch.Share), a.shares[launch.Share] != nil
+		answer.Share, own, tried = new(launch.Share), a.shares[launch.Share] != nil, launch.Nodes
 	} else if a.env.Now() < a.retest.until {
 		launch = a.retest.launch
 	}
@@ -38,7 +39,7 @@ func (a *Agent) checkMachine(launch *wire.StartShare) {
 		answer.Trouble = trouble
 		a.send(&wire.FromAgent{Checked: answer})
 	}
-	switch answer.Nodes = a.sickAmong(slices.Sorted(maps.Keys(a.nodes))); {
+	switch answer.Nodes = a.sickAmong(tried); {
 	case answer.Nodes != nil:
 		own = false // It has no script to rehearse.
 		done(sickness)
@@ -62,7 +63,7 @@ func (a *Agent) SetSick(nodeNames []string, sick bool) {
 
 func (a *Agent) sickAmong(nodes []int32) (sick []int32) {
 	for _, i := range nodes {
-		if a.nodes[i].sick {
+		if n := a.nodes[i]; n != nil && n.sick {
 			sick = append(sick, i)
 		}
 	}
