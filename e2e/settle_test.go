@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -53,4 +54,31 @@ func (s *site) pauseAgentOf(job *tuttiv1.Job) {
 	}
 	check(s, syscall.Kill(pid, syscall.SIGSTOP))
 	s.Cleanup(func() { check(s, syscall.Kill(pid, syscall.SIGCONT)) })
+}
+
+func TestAHetjobKeepsItsOtherNodesUnchargedUntilItsScriptsMachineIsDeclaredDead(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	spec := s.spec(1, time.Hour, signs+"exec sleep 600", signs+"exec sleep 600")
+	nodes := int32(len(s.Config.Cluster("birch").Nodes))
+	spec.NoRequeue, spec.Pieces[1].Nodes = true, nodes
+	for _, piece := range spec.Pieces {
+		piece.Script.Hetjob = true
+	}
+	id := s.submit(spec).Id
+	lost := s.machineOf(0)
+	started := timeOf(s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING)).Summary.Start)
+	time.Sleep(3 * time.Second) // Its lease grows.
+	ran := s.die(lost).Sub(started)
+	next := s.submit(simulated(nodes, time.Second, "birch")).Id
+	s.await(id, "its hold", func(job *tuttiv1.Job) bool { return jobspec.Held(job.Summary.Cause) })
+	time.Sleep(3 * time.Second)
+	if job := must(s.client.Peek(s.ctx, next))(t); job.Summary.State != tuttiv1.State_STATE_PENDING {
+		t.Errorf("another job has had its nodes: %v", job)
+	}
+	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: lost.node, Dead: true}))
+	s.finish(next, tuttiv1.State_STATE_COMPLETED)
+	most := float64(1+nodes) * (ran + core.KillGrace + time.Second).Seconds()
+	if job := s.finish(id, tuttiv1.State_STATE_FAILED); job.Summary.NodeSeconds > most {
+		t.Errorf("it ran for %v, and is %v", ran, job)
+	}
 }
