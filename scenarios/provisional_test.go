@@ -113,3 +113,14 @@ func TestAWorkflowForAClusterThatIsDownLetsNoLowerJobPass(t *testing.T) {
 		t.Error("the lower job has started")
 	}
 }
+
+// The urgent job puts the workflow off, which leaves the lower job a gap on a.
+func TestAJointStartCountsAsSoonAsTheSiteHasSettled(t *testing.T) {
+	s := replicated(t)
+	s.send(0, job("busy", "zed", hour, on("b", 8)))
+	s.send(1, ranked(9, job("next", "zed", hour, on("b", 8))))
+	s.send(2, job("w", "ann", hour, on("a", 8), on("b", 8)))
+	s.send(3, job("low", "ann", 5*hour, on("a", 1)))
+	s.send(10, ranked(9, job("urgent", "zed", 9*hour, on("b", 8))))
+	s.finish(15).wantStart("low", 10, 10.5)
+}

@@ -34,6 +34,12 @@ func (p *Parent) followHope(w *workflow, pt *part, o *wire.Openings) {
 		return
 	}
 	pt.hoped = openings{edges: o.Edges, expires: core.Never}
+	for _, other := range w.parts {
+		if other.link.traits != nil && other.hoped.expires == 0 {
+			// Its quote went with an earlier leader.
+			other.hoped = openings{edges: []int64{0}, expires: core.Never}
+		}
+	}
 	start, known := p.firstInAll(w.parts, func(pt *part) *openings { return &pt.hoped })
 	if !known || !(aim{start: start}).differs(aim{start: w.hopedFor}, p.env.Now()) {
 		return

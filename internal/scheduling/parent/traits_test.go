@@ -55,3 +55,16 @@ func TestRefusedPartFailsItsWorkflow(t *testing.T) {
 	r.wantSummary(response[*tuttiv1.SubmitResponse](t, answer).Job, tuttiv1.State_STATE_FAILED, "b: too wide")
 	r.expect("a decline, a withdraw, b withdraw")
 }
+
+func TestAHopeWithAPartOnABridgeMovesUnderANewLeader(t *testing.T) {
+	r := promised(t)
+	r.failOver()
+	r.describe(b, &wire.Traits{})
+	r.open(a, reportIn(wire.Phase_PHASE_COMMITTED))
+	r.open(b, reportIn(wire.Phase_PHASE_COMMITTED))
+	r.transcript()
+	r.hear(a, &wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Parts: []*wire.Openings{{Job: first, Held: true, Edges: []int64{at(30)}}}}}})
+	if sent := r.drain(); len(sent) != 1 || sent[0].Message.GetToChild().GetCommit().GetHope().GetStart() != at(30) {
+		t.Errorf("the parent sent %v", sent)
+	}
+}

@@ -61,7 +61,7 @@ func (p *Planner) movers(now int64) map[uint64]mover {
 func (p *Planner) nudgeToMove(jobs []uint64) {
 	for _, job := range jobs {
 		if pt := p.parts.byJob[job]; pt != nil && pt.hold != nil && p.leftToSurveys(pt.hold, int64(p.env.Now())) {
-			p.nudge(pt)
+			p.host.Nudge(p.offerTurn(pt))
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 	case !pt.gainsEnough(held, at, p.now):
 		more = nil // No nudge follows, so nothing would end the claim.
 	case pt.state == watching:
-		p.planner.nudge(pt)
+		p.nudges = append(p.nudges, p.planner.offerTurn(pt))
 	}
 	p.ownHold = Span{}
 	held.reserve(line)

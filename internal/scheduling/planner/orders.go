@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -67,6 +68,9 @@ func (p *Planner) Decline(m *wire.Decline) {
 		return
 	case pt.hold != nil:
 		p.MoveFailed(pt.hold)
+	case m.Apart && pt.aimed && pt.From <= int64(p.env.Now().Add(core.StartWindow)):
+		// Its joint start is due, so only undecided room can have kept the quotes apart.
+		p.become(pt, deferred)
 	case m.Apart:
 		pt.apart = true
 		p.become(pt, resting)

@@ -184,6 +184,7 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 	}
 	p.parts.lapsed = p.parts.lapsed && (end != finished || s.focus != nil)
 	pass.putOffAsks()
+	pass.send()
 	p.dropAnsweredAsks()
 	// Starts and decay change the order, which may let a job into room that others kept.
 	switch {

@@ -252,11 +252,12 @@ func (p *Planner) setHold(pt *part, h *Hold) {
 	p.become(pt, offered)
 }
 
-func (p *Planner) nudge(pt *part) {
+// offerTurn has a part keep its start for the parent, and returns the nudge that says so.
+func (p *Planner) offerTurn(pt *part) *wire.Nudge {
 	nudge := &wire.Nudge{Job: pt.ID}
 	if pt.hold != nil {
 		nudge.Revision = pt.hold.Row.Committed.Revision
 	}
-	p.host.Nudge(nudge)
 	p.become(pt, offered)
+	return nudge
 }

@@ -65,7 +65,7 @@ type pass struct {
 	unsure bool
 	vetoes vetoes
 
-	starts []Start
+	findings
 	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
 	arrivals    []*Entry
 	lastStarted fairshare.Mark
@@ -198,48 +198,11 @@ func (p *pass) detach() {
 	p.walk.Detach()
 }
 
-// carryOut launches the starts so far. Any that must wait are contenders again.
-func (p *pass) carryOut() {
-	if p.detached {
-		p.starts = slices.DeleteFunc(p.starts, p.planner.overtaken)
-	}
-	left := p.starts
-	if frozen := slices.ContainsFunc(p.planner.parts.pinned, func(pt *part) bool { return pt.firm }); !frozen && len(left) > 0 {
-		left = p.launch()
-	}
-	for _, s := range left {
-		p.planner.offer(s.Entry)
-	}
-	p.starts = p.starts[:0]
-}
-
-// launch returns the starts that the host has put off.
-func (p *pass) launch() (left []Start) {
-	sample := p.sample()
-	left = p.planner.host.Launch(p.starts)
-	if sample != nil && len(left) == 0 {
-		sample()
-	}
-	return left
-}
-
 func (p *pass) isOld() bool { return p.planner.env.Now().Sub(core.Time(p.now)) > oldestCopy }
 
 // mayPassArrival reports whether an old copy lacks a job that may rank before some place in the order.
 func (p *pass) mayPassArrival(place fairshare.Mark) bool {
 	return p.isOld() && slices.ContainsFunc(p.arrivals, func(e *Entry) bool { return !e.Queued() || !e.SurelyAfter(place) })
-}
-
-// overtaken reports whether a start that was planned on a copy no longer has its nodes.
-func (p *Planner) overtaken(s Start) bool {
-	now := int64(p.env.Now())
-	for lot, n := range s.Take {
-		if n > 0 && p.padded.Lowest(int32(lot), now, now+s.Entry.Length) < n {
-			p.offer(s.Entry)
-			return true
-		}
-	}
-	return false
 }
 
 // inFront reports whether a part that came next would be in the front of the queue.

@@ -94,7 +94,7 @@ func (p *pass) putOffAsks() {
 		switch found := pt.found; {
 		case pt.state != asked:
 		case pt.hold != nil:
-			p.planner.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "it is too far down the queue to move"})
+			p.addQuote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "it is too far down the queue to move"})
 			p.planner.MoveFailed(pt.hold)
 		// That pass did not count an owner's other alternatives against this one.
 		case found != nil && int64(found.until) > p.now && (!pt.isAlternative() || p.now > p.planner.parts.foundAt+int64(keepFor)):
@@ -102,7 +102,7 @@ func (p *pass) putOffAsks() {
 			if pt.isAlternative() {
 				p.planner.parts.foundAt = p.now
 			}
-			p.sendQuote(pt, found.Quote)
+			p.addExactQuote(pt, found.Quote)
 			p.planner.become(pt, offered)
 		default:
 			p.putOff(pt, leftOut)
@@ -135,13 +135,13 @@ func (p *pass) yieldingTo(pt *part) []Span {
 	return spans
 }
 
-// answer quotes a waiting part that the pass has reached.
-func (p *pass) answer(pt *part, at int64) {
+// answerAsk quotes a waiting part that the pass has reached.
+func (p *pass) answerAsk(pt *part, at int64) {
 	switch {
 	case !p.turnHasCome(pt, at):
 		p.putOff(pt, at)
 	case pt.ask.Dry:
-		p.sendQuote(pt, p.roomFor(pt, at, p.lastStart(pt.family)))
+		p.addExactQuote(pt, p.roomFor(pt, at, p.lastStart(pt.family)))
 		p.planner.become(pt, awaitingPartners)
 	default:
 		p.quoteAndPin(pt, at, p.lastStart(pt.family))
@@ -175,14 +175,16 @@ func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 	return q
 }
 
-func (p *pass) sendQuote(pt *part, q *wire.Quote) {
+func (p *pass) addQuote(q *wire.Quote) { p.answers = append(p.answers, answer{quote: q}) }
+
+func (p *pass) addExactQuote(pt *part, q *wire.Quote) {
 	p.planner.parts.quotes++
 	q.Id, q.Serial = pt.ask.Id, p.planner.parts.quotes
-	p.planner.host.Quote(q)
+	p.addQuote(q)
 }
 
 func (p *pass) quoteAndPin(pt *part, at, last int64) {
-	p.sendQuote(pt, p.roomFor(pt, at, last))
+	p.addExactQuote(pt, p.roomFor(pt, at, last))
 	p.planner.become(pt, pinned)
 	pt.firm, pt.view, p.stale = pt.ask.Firm, nil, true
 	if len(pt.family.lots) > 1 || p.lifted != nil || pt.Nodes+Total(pt.extras()) >= spareFrom {
@@ -200,7 +202,7 @@ func (p *pass) putOff(pt *part, at int64) {
 		} else {
 			p.planner.become(pt, deferred)
 		}
-		p.planner.quoteBookingLater(pt, pt.ask)
+		p.answers = append(p.answers, answer{part: pt})
 		return
 	}
 	q := &wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job}
@@ -216,18 +218,18 @@ func (p *pass) putOff(pt *part, at int64) {
 		q.Surveyed, q.Hope = at < 0 && p.planner.surveysSoon(pt), p.hopeFor(pt, at)
 		p.planner.become(pt, deferred)
 		if at >= 0 {
-			p.sendQuote(pt, q)
+			p.addExactQuote(pt, q)
 		} else {
-			p.planner.host.Quote(q)
+			p.addQuote(q)
 		}
 		return
 	}
 	p.planner.become(pt, awaitingPartners)
 	if !pt.ask.Precise {
-		p.planner.host.Quote(q)
+		p.addQuote(q)
 		return
 	}
-	p.planner.host.QuoteLater(q, &pt.Entry, true)
+	p.answers = append(p.answers, answer{q, pt})
 }
 
 func (p *Planner) dropAnsweredAsks() {

@@ -52,7 +52,7 @@ func (p *Planner) nudgeIfDue(pt *part) {
 	now := p.env.Now()
 	near := pt.aimed && pt.slipsUntil == 0 && pt.From <= int64(now.Add(p.policy.Horizon))
 	if near && pt.clout() > p.holds.floor && len(p.holds.placed) > 0 || p.inReach(pt, int64(now)) {
-		p.nudge(pt)
+		p.host.Nudge(p.offerTurn(pt))
 		p.ReplanSoon()
 	}
 }

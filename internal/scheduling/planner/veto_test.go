@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 )
 
 func plain(nodes int32) *tuttiv1.Piece {
@@ -139,5 +141,23 @@ func findHoldBehindCostlyEntries(t *testing.T, priority int64, queue int, anothe
 	h.part.Owner.Spend(1e12)
 	if r.until(25); h.part.state == watching {
 		t.Error("it has not nudged")
+	}
+}
+
+// The part has no joint start, and may begin with the job of seven nodes. That leaves one node over.
+func TestAJobDoesNotPassAnEqualOneThatIsVetoed(t *testing.T) {
+	r := newRig(t, twoKinds)
+	spec := r.partOf(1_000_000, "w", 0, time.Hour)
+	spec.Pieces[0], spec.Priority, spec.Begin = plain(4), 1, at(2000)
+	r.Watch(spec)
+	r.add("", "u", plain(7), core.Time(at(2000)), 1000, 1000)
+	first, second := r.add("", "u", plain(2), 0, 2500, 2500), r.add("", "u", plain(2), 0, 2500, 2500)
+	if r.until(1); r.started[first.ID] != 0 || r.started[second.ID] != 0 {
+		t.Fatalf("they started at %v and %v", r.started[first.ID], r.started[second.ID])
+	}
+	r.Aims(&wire.Aims{Parts: []*wire.Aim{{Job: spec.Job, Start: at(9000)}}, Number: 1})
+	r.Aims(&wire.Aims{Number: 1, Settled: true})
+	if r.until(1.2); r.started[first.ID] == 0 || r.started[second.ID] == 0 {
+		t.Error("they still wait, though the part is out of their way")
 	}
 }

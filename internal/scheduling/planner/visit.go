@@ -227,7 +227,7 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 			p.beCautious(p.spanAt(&pt.Entry, at))
 		}
 	case pt.state == asked:
-		p.answer(pt, at)
+		p.answerAsk(pt, at)
 	case p.worthANudge(pt, at) && !p.standsBack(pt, at):
 		p.nudge(pt, at)
 	}
@@ -241,7 +241,7 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 // nudge has a part keep its start for the parent, since its joint start may be out of date. But room that has just been
 // kept in vain is not kept again for a start that the joint one rules out. A long line of parts would idle it for a second each.
 func (p *pass) nudge(pt *part, at int64) {
-	p.planner.nudge(pt)
+	p.nudges = append(p.nudges, p.planner.offerTurn(pt))
 	if p.planner.parts.lapsed && !pt.spec.AtOnce && pt.From > at+int64(core.StartWindow) {
 		p.planner.become(pt, awaitingPartners)
 	}
