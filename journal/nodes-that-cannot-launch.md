@@ -41,6 +41,7 @@ A rehearsal needs no free node, no change to the planner, no new outcome and no 
 
 - With nobody to ask, the job was at first blamed. A test that cut off the other agents showed that this fails sound jobs. It is now blamed only if the cluster has no other machine.
 - We first looked only at the script's node. That is the lowest of a job's, so a bad node with a high number would have failed the steps of wide jobs for ever. A node that stands by now looks for the folder too. It starts in any case, since its job may not need the folder there.
+- Such a drain dropped promises at once, as an admin's does. The explorer's seed 67109013 lost one for a node that was back 20 s before its start. The plan now treats the node as a failed one.
 
 ## What is left
 

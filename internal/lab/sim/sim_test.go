@@ -182,6 +182,17 @@ func TestASickNodeFailsOneLaunchAndReturnsWhenItHasMended(t *testing.T) {
 	}
 }
 
+func TestANodeThatMendsInTimeCostsNoPromise(t *testing.T) {
+	const lines = `{"at":0,"node_sick":"a3","how":"launch","for":20}
+{"at":1,"id":"w","user":"u","limit":20,"runtime":10,"begin":100,"fixed_start":true,"pieces":[{"cluster":"a","nodes":4},{"cluster":"b","nodes":1}]}
+{"at":5,"id":"short","user":"u","limit":20,"runtime":10,"pieces":[{"cluster":"a","nodes":1}]}
+{"at":10,"id":"long","user":"u","limit":200,"runtime":200,"pieces":[{"cluster":"a","nodes":1}]}`
+	r := play(t, lines, 400, sim.Options{})
+	if start := runsOf(r, "w")[0].Start; len(r.Misfires) != 1 || start > 105 {
+		t.Errorf("it started at %v, after %+v", start, r.Misfires)
+	}
+}
+
 func TestMachinesFailWithoutAWord(t *testing.T) {
 	const job = `{"at":-1,"id":"wide","user":"u","limit":20,"runtime":10,"pieces":[{"cluster":"a","nodes":4}]}` + "\n"
 	for failure, want := range map[string]string{

@@ -77,12 +77,6 @@ func (l listener) RunChanged(run *fleet.Run) {
 	l.noteNews(o)
 }
 
-// NodesDrained implements fleet.Listener.
-func (l listener) NodesDrained() {
-	l.countCapacity()
-	l.book.rebook(nil, "the nodes that it needed were drained")
-}
-
 // occupy counts a run in the plan until the given time, and in full against its
 // owner.
 func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {

@@ -38,8 +38,6 @@ type Listener interface {
 	RunChanged(r *Run)
 	// RunCorrected follows it if Status has changed since the run's end was told. was is the status before.
 	RunCorrected(r *Run, was *wire.RunStatus)
-	// NodesDrained follows those calls if the fleet has drained nodes of its own accord.
-	NodesDrained()
 }
 
 // A Fleet is the nodes, agents and runs of one cluster. It counts free nodes by
@@ -85,8 +83,6 @@ type Fleet struct {
 	// welcomedAt is when an agent's inventory last came.
 	welcomedAt core.Time
 
-	// newlyUnfit is set until the listener has been told of such nodes.
-	newlyUnfit bool
 	unfitTimer timers.Timer
 	// misfires has the latest, oldest first.
 	misfires []misfire
@@ -245,7 +241,6 @@ func (f *Fleet) finish() {
 		}
 	}
 	f.changed = f.changed[:0]
-	f.announceUnfit()
 }
 
 func (f *Fleet) tell(r *Run) {

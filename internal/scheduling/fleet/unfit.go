@@ -29,19 +29,11 @@ func (f *Fleet) hearUnfit(s *share, end *wire.ShareState) {
 func (f *Fleet) drainUnfit(p *peer, answer *wire.Checked) {
 	nodes := f.nodesOf(p, func(reason string) bool { return reason == "" })
 	f.drain(slices.DeleteFunc(nodes, func(n int32) bool { return !fails(answer, n) }), unfitReason+answer.Trouble)
-	f.newlyUnfit = true
 	f.checkUnfitSoon()
 }
 
 func fails(answer *wire.Checked, node int32) bool {
 	return answer.Trouble != "" && (answer.Nodes == nil || slices.Contains(answer.Nodes, node))
-}
-
-func (f *Fleet) announceUnfit() {
-	if f.newlyUnfit {
-		f.newlyUnfit = false
-		f.listener.NodesDrained()
-	}
 }
 
 // hearChecked passes an answer to its inquiry, or else resumes the nodes that have mended. An admin's drain stays.

@@ -174,11 +174,12 @@ func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
 	}
 }
 
-// InService returns, for each lot, the nodes that are not drained, up or not.
+// InService returns, for each lot, the nodes that no admin has drained, up or not. One that is
+// unfit may mend by itself, so like a failed one it costs no promise before that is due.
 func (f *Fleet) InService() []int32 {
 	counts := make([]int32, len(f.pool.free))
 	for _, n := range f.pool.nodes {
-		if n.drained == "" {
+		if n.drained == "" || IsUnfit(n.drained) {
 			counts[n.bin.lot]++
 		}
 	}

@@ -122,7 +122,6 @@ func newWorld(t testing.TB, cluster *site.Cluster) *world {
 
 func (w *world) RunChanged(r *Run)                      { w.changed(r) }
 func (w *world) RunCorrected(r *Run, _ *wire.RunStatus) { w.changed(r) }
-func (w *world) NodesDrained()                          {}
 
 func (w *world) at(t core.Time, f func())        { w.timers.Set(new(timers.Timer), t, f) }
 func (w *world) after(d time.Duration, f func()) { w.at(w.now.Add(d), f) }
