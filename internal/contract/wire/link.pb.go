@@ -1228,8 +1228,6 @@ type Aim struct {
 	// Tier is the workflow's place in the site's order, after its priority and before its id: the greatest of its parts'.
 	// It is zero while the clusters' own ranks agree on the workflow, and the part then keeps its rank.
 	Tier int64 `protobuf:"varint,6,opt,name=tier,proto3" json:"tier,omitempty"`
-	// Soonest is set if this part alone sets Start. All the others have room for any start from then until Start.
-	Soonest int64 `protobuf:"varint,7,opt,name=soonest,proto3" json:"soonest,omitempty"`
 	// SlipsUntil is the latest of the parts'. The start may slip that far, so the part keeps room for it.
 	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
 	// Reach asks that the part have its turn once Start is within this time, though that is past the site's horizon.
@@ -1285,13 +1283,6 @@ func (x *Aim) GetStart() int64 {
 func (x *Aim) GetTier() int64 {
 	if x != nil {
 		return x.Tier
-	}
-	return 0
-}
-
-func (x *Aim) GetSoonest() int64 {
-	if x != nil {
-		return x.Soonest
 	}
 	return 0
 }
@@ -3477,12 +3468,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Aims\x12%\n" +
 	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"\x98\x01\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\"~\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
-	"\x04tier\x18\x06 \x01(\x03R\x04tier\x12\x18\n" +
-	"\asoonest\x18\a \x01(\x03R\asoonest\x12\x1f\n" +
+	"\x04tier\x18\x06 \x01(\x03R\x04tier\x12\x1f\n" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\x03R\x05reachJ\x04\b\x03\x10\x04\"\x1c\n" +

@@ -33,7 +33,6 @@ type aim struct {
 	tier       int64
 	slipsUntil int64
 	reach      time.Duration
-	soonest    core.Time
 }
 
 // imminent is how near a joint start must be to count as now. Telling the children of each
@@ -42,7 +41,7 @@ const imminent = core.ArmAhead + core.Slack + 3*time.Second
 
 func (a aim) differs(told aim, now core.Time) bool {
 	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))
-	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || a.tier != told.tier || a.soonest != told.soonest
+	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || a.tier != told.tier
 }
 
 // surveyed takes a child's openings.
@@ -112,29 +111,13 @@ func (p *Parent) aim(w *workflow) {
 		a.slipsUntil = max(a.slipsUntil, pt.openings.slipsUntil)
 	}
 	for _, pt := range w.parts {
-		a.soonest = soonestBut(pt, w.parts, start, p.env.Now())
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, p.env.Now()) {
 			pt.aim = a
 			pt.link.aims.unsent = append(pt.link.aims.unsent, &wire.Aim{
-				Job: w.id, Start: int64(a.start), Tier: a.tier, Soonest: int64(a.soonest), SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
+				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
 			})
 		}
 	}
-}
-
-// soonestBut returns wire.Aim's Soonest for one of some parts. It is the same for any time that counts as now.
-func soonestBut(own *part, parts []*part, start, now core.Time) core.Time {
-	soonest := core.Time(1)
-	for _, pt := range parts {
-		edges := pt.openings.edges
-		if passed, _ := slices.BinarySearch(edges, int64(start)+1); pt != own && passed > 0 && core.Time(edges[passed-1]) > now.Add(imminent) {
-			soonest = max(soonest, core.Time(edges[passed-1]))
-		}
-	}
-	if soonest >= start || start == core.Never {
-		return 0
-	}
-	return soonest
 }
 
 // jointStart returns core.Never for a workflow that cannot start as things are.

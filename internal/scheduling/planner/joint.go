@@ -23,7 +23,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 	pt.aimed = from != plan.Never
 	p.unsettle(pt)
 	p.reserveFrom(pt, from)
-	pt.slipsUntil, pt.reach, pt.soonest = m.SlipsUntil, m.Reach, m.Soonest
+	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)
 	p.refile(pt)
 	p.setTier(pt, m.Tier)

@@ -57,7 +57,7 @@ func (s *survey) run() {
 
 func (s *survey) reserve(w waiter) {
 	reserved := s.reserveFrom(w)
-	if gaveWay := w.Entry != s.item.Value; gaveWay {
+	if gaveWay := w.Entry != s.item.Value; gaveWay && len(w.family.classes) > 1 {
 		s.takes[w.ID] = slices.Clone(reserved.Take)
 	}
 	if reserved.Take != nil && reserved.From == s.now && len(s.lineUp.met) > 0 {

@@ -95,9 +95,8 @@ type part struct {
 	apart bool
 	// presumed is set while the part is queued only in case its workflow is requeued.
 	presumed bool
-	// tier and soonest are from its aim. gaveWay is set if the last survey did not plan it at its rank.
-	tier, soonest int64
-	gaveWay       bool
+	// tier is from its aim.
+	tier int64
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
 	slipsUntil int64
 	// aimed is set while the parent has given it a joint start.

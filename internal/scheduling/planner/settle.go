@@ -65,12 +65,6 @@ func (p *pass) reserveSettled(pt *part, w waiter) visit {
 	}
 	v, reserved, kept := visit{w.Entry, 0, unplanned}, Span{}, len(p.extra)
 	if from := pt.settledFrom(w.from, p.now); from == w.from {
-		if pt.soonest != 0 && !pt.gaveWay {
-			last := min(w.from-int64(core.StartWindow), p.lastStart(w.family))
-			if sooner := p.spanAt(w.Entry, p.earliest(w.Entry, pt.soonest-pt.Lead(), last)); p.sure(sooner) {
-				wanted = append(wanted, sooner.beyond(wanted...)...)
-			}
-		}
 		v, reserved = p.reserveJoint(w, nil)
 	} else {
 		own := wanted

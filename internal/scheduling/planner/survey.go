@@ -119,9 +119,6 @@ func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
 		count := min(len(found), openingsSlice)
 		unsavedFrom = earlierOf(unsavedFrom, p.saveFront(found[:count], sent))
 		for _, o := range found[:count] {
-			if pt := p.parts.byJob[o.Job]; pt != nil {
-				pt.gaveWay = o.Unreached || s.takes[o.Job] != nil
-			}
 			if !o.Unreached {
 				p.noteTake(o.Job, s.takes[o.Job])
 			}
