@@ -8,13 +8,13 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-func (r *rig) describe(group int, traits *wire.Traits) {
-	r.hear(group, &wire.ToParent{Body: &wire.ToParent_Traits{Traits: traits}})
+func (r *rig) describeB(traits *wire.Traits) {
+	r.hear(b, &wire.ToParent{Body: &wire.ToParent_Traits{Traits: traits}})
 }
 
 func TestSubmitterDoesNotWaitForASlowCommit(t *testing.T) {
 	r := newRig(t)
-	r.describe(b, &wire.Traits{CommitDelay: int64(6 * time.Second)})
+	r.describeB(&wire.Traits{CommitDelay: int64(6 * time.Second)})
 	answer := r.decided(spec("a", "b"))
 	r.wantSummary(response[*tuttiv1.SubmitResponse](t, answer).Job, tuttiv1.State_STATE_WAITING, "b is making sure of its hold")
 	r.report(a, reportIn(wire.Phase_PHASE_COMMITTED))
@@ -25,7 +25,7 @@ func TestSubmitterDoesNotWaitForASlowCommit(t *testing.T) {
 
 func TestSlowChildIsGivenTimeToHold(t *testing.T) {
 	r := newRig(t)
-	r.describe(b, &wire.Traits{HoldDelay: int64(6 * time.Second)})
+	r.describeB(&wire.Traits{HoldDelay: int64(6 * time.Second)})
 	r.holding(spec("a", "b"))
 	r.answerHold(a, 1, true)
 	r.until(5)
@@ -35,7 +35,7 @@ func TestSlowChildIsGivenTimeToHold(t *testing.T) {
 
 func TestHoldsAreKeptApartByTheChildsOverhead(t *testing.T) {
 	r := newRig(t)
-	r.describe(b, &wire.Traits{Overhead: int64(100 * time.Second)})
+	r.describeB(&wire.Traits{Overhead: int64(100 * time.Second)})
 	r.submit(spec("a", "b"))
 	r.submit(spec("a", "b"))
 	r.expect("a ask, b ask, a ask, b ask")
@@ -59,7 +59,7 @@ func TestRefusedPartFailsItsWorkflow(t *testing.T) {
 func TestAHopeWithAPartOnABridgeMovesUnderANewLeader(t *testing.T) {
 	r := promised(t)
 	r.failOver()
-	r.describe(b, &wire.Traits{})
+	r.describeB(&wire.Traits{})
 	r.open(a, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.open(b, reportIn(wire.Phase_PHASE_COMMITTED))
 	r.transcript()
