@@ -53,10 +53,10 @@ func (f folder) create(spec *rows.WatchdogSpec) error {
 			return &os.PathError{Op: "mkfifo", Path: f.path(name), Err: err}
 		}
 	}
-	if err := f.write(specFile, spec, true); err != nil {
-		return err
-	}
-	return syncPath(filepath.Dir(string(f)))
+	// The launch waits for each flush, and only the spec's own need an order.
+	listed := make(chan error, 1)
+	go func() { listed <- syncPath(filepath.Dir(string(f))) }()
+	return cmp.Or(f.write(specFile, spec, true), <-listed)
 }
 
 // remove outlasts a watchdog that is still writing there.
