@@ -95,8 +95,12 @@ func runCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		err = play(command.Context(), config, site, plan)
-		return errors.Join(err, site.Stop(), judgeRun(config.Out, shown), requireFaults(*name, config.Out))
+		playing, done := context.WithCancel(command.Context())
+		timed := make(chan error, 1)
+		go func() { timed <- timeDisk(playing, config.Out) }()
+		err = play(playing, config, site, plan)
+		done()
+		return errors.Join(err, <-timed, site.Stop(), judgeRun(config.Out, shown), requireFaults(*name, config.Out))
 	}
 	return command
 }
