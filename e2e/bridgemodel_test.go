@@ -16,7 +16,6 @@ import (
 	"tutti/internal/lab/slurmlocal"
 	"tutti/internal/lab/slurmsim"
 	"tutti/internal/scheduling/bridge"
-	"tutti/internal/scheduling/pilot"
 	"tutti/internal/server/slurmcli"
 )
 
@@ -132,7 +131,7 @@ func (s *subject) examinePilot() {
 func TestBridgeModelAnswersAsSlurmDoes(t *testing.T) {
 	t.Parallel()
 	clock := slurmsim.NewTime(core.Time(time.Now().UnixNano()))
-	sim := slurmsim.New(slurmsim.Config{Name: "ash", Nodes: 3, Clock: clock, Pilot: func(*wire.PilotTicket, string, func(*wire.PilotReceipt) pilot.Filing) slurmsim.Program {
+	sim := slurmsim.New(slurmsim.Config{Name: "ash", Nodes: 3, Clock: clock, Pilot: func(*wire.PilotTicket, slurmsim.Surroundings) slurmsim.Program {
 		return func(exit func(int32)) func(bool) {
 			clock.After(10*time.Second, func() { exit(7) })
 			return func(bool) {}

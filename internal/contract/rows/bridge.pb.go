@@ -512,8 +512,12 @@ type BridgeHold_Piece struct {
 	// Slurm has yet to show whether it ended the job itself.
 	Provisional bool `protobuf:"varint,7,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// GivenUp is when the piece was given an outcome for its pilot's silence, unless Slurm had ended its job by then.
-	GivenUp       int64                `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Shrinks       []*BridgeHold_Shrink `protobuf:"bytes,9,rep,name=shrinks,proto3" json:"shrinks,omitempty"`
+	GivenUp int64                `protobuf:"varint,8,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Shrinks []*BridgeHold_Shrink `protobuf:"bytes,9,rep,name=shrinks,proto3" json:"shrinks,omitempty"`
+	// Explained goes with the ending, as in the pilot's findings.
+	Explained bool `protobuf:"varint,10,opt,name=explained,proto3" json:"explained,omitempty"`
+	// FellSilent says that the pilot stopped calling while the bridge was there, and could reach Slurm.
+	FellSilent    bool `protobuf:"varint,11,opt,name=fell_silent,json=fellSilent,proto3" json:"fell_silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +615,20 @@ func (x *BridgeHold_Piece) GetShrinks() []*BridgeHold_Shrink {
 	return nil
 }
 
+func (x *BridgeHold_Piece) GetExplained() bool {
+	if x != nil {
+		return x.Explained
+	}
+	return false
+}
+
+func (x *BridgeHold_Piece) GetFellSilent() bool {
+	if x != nil {
+		return x.FellSilent
+	}
+	return false
+}
+
 // Shrink says that a piece gave nodes back to Slurm, and how many it had left.
 type BridgeHold_Shrink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -674,8 +692,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
 	"hand_overs\x18\x02 \x01(\rR\thandOvers\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x04R\x03era\"\xe2\n" +
-	"\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era\"\xa1\v\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -706,7 +723,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
-	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\xc3\x02\n" +
+	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x82\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -716,7 +733,11 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\tsubmitted\x18\x06 \x01(\x03R\tsubmitted\x12 \n" +
 	"\vprovisional\x18\a \x01(\bR\vprovisional\x12\x19\n" +
 	"\bgiven_up\x18\b \x01(\x03R\agivenUp\x127\n" +
-	"\ashrinks\x18\t \x03(\v2\x1d.tutti.rows.BridgeHold.ShrinkR\ashrinks\x1a.\n" +
+	"\ashrinks\x18\t \x03(\v2\x1d.tutti.rows.BridgeHold.ShrinkR\ashrinks\x12\x1c\n" +
+	"\texplained\x18\n" +
+	" \x01(\bR\texplained\x12\x1f\n" +
+	"\vfell_silent\x18\v \x01(\bR\n" +
+	"fellSilent\x1a.\n" +
 	"\x06Shrink\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\"O\n" +

@@ -163,8 +163,9 @@ type PilotCall struct {
 	Lease int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
 	Kill  Outcome `protobuf:"varint,9,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
 	// Signals counts those that it has had, and alerted is set once it has had that order.
-	Signals       uint32 `protobuf:"varint,10,opt,name=signals,proto3" json:"signals,omitempty"`
-	Alerted       bool   `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
+	Signals       uint32    `protobuf:"varint,10,opt,name=signals,proto3" json:"signals,omitempty"`
+	Alerted       bool      `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
+	Findings      *Findings `protobuf:"bytes,14,opt,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +284,93 @@ func (x *PilotCall) GetAlerted() bool {
 	return false
 }
 
+func (x *PilotCall) GetFindings() *Findings {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+// Findings is what a pilot has learnt of its share's end, beyond its own node.
+type Findings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Explained says that the pilot saw a node fail, or a preemption. Otherwise a loss may be anything that Slurm does to a job.
+	Explained bool `protobuf:"varint,1,opt,name=explained,proto3" json:"explained,omitempty"`
+	// Basis and exited_with_zero are as in a RunStatus.
+	Basis          Basis `protobuf:"varint,2,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
+	ExitedWithZero bool  `protobuf:"varint,3,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
+	// Silent names a node that may have tasks of the job for as long after the end as lingers says.
+	Silent        string `protobuf:"bytes,4,opt,name=silent,proto3" json:"silent,omitempty"`
+	Lingers       int64  `protobuf:"varint,5,opt,name=lingers,proto3" json:"lingers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Findings) Reset() {
+	*x = Findings{}
+	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Findings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Findings) ProtoMessage() {}
+
+func (x *Findings) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Findings.ProtoReflect.Descriptor instead.
+func (*Findings) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Findings) GetExplained() bool {
+	if x != nil {
+		return x.Explained
+	}
+	return false
+}
+
+func (x *Findings) GetBasis() Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return Basis_BASIS_UNSPECIFIED
+}
+
+func (x *Findings) GetExitedWithZero() bool {
+	if x != nil {
+		return x.ExitedWithZero
+	}
+	return false
+}
+
+func (x *Findings) GetSilent() string {
+	if x != nil {
+		return x.Silent
+	}
+	return ""
+}
+
+func (x *Findings) GetLingers() int64 {
+	if x != nil {
+		return x.Lingers
+	}
+	return 0
+}
+
 // PilotOrders answers a call with what the pilot lacks. If that is nothing, the answer
 // waits until there is something, or the next call comes.
 type PilotOrders struct {
@@ -304,7 +392,7 @@ type PilotOrders struct {
 
 func (x *PilotOrders) Reset() {
 	*x = PilotOrders{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +404,7 @@ func (x *PilotOrders) String() string {
 func (*PilotOrders) ProtoMessage() {}
 
 func (x *PilotOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +417,7 @@ func (x *PilotOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PilotOrders.ProtoReflect.Descriptor instead.
 func (*PilotOrders) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PilotOrders) GetStart() *StartShare {
@@ -389,14 +477,15 @@ type PilotReceipt struct {
 	Share *ShareState `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
 	Swept bool        `protobuf:"varint,2,opt,name=swept,proto3" json:"swept,omitempty"`
 	// Job is Slurm's number for the pilot's job, whose name its owner may have changed.
-	Job           uint64 `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Job           uint64    `protobuf:"varint,3,opt,name=job,proto3" json:"job,omitempty"`
+	Findings      *Findings `protobuf:"bytes,4,opt,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PilotReceipt) Reset() {
 	*x = PilotReceipt{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +497,7 @@ func (x *PilotReceipt) String() string {
 func (*PilotReceipt) ProtoMessage() {}
 
 func (x *PilotReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,7 +510,7 @@ func (x *PilotReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PilotReceipt.ProtoReflect.Descriptor instead.
 func (*PilotReceipt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PilotReceipt) GetShare() *ShareState {
@@ -445,6 +534,13 @@ func (x *PilotReceipt) GetJob() uint64 {
 	return 0
 }
 
+func (x *PilotReceipt) GetFindings() *Findings {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_pilot_proto_rawDesc = "" +
@@ -463,7 +559,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xe3\x02\n" +
+	" \x01(\x05R\x04gpus\"\x95\x03\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -477,7 +573,14 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04kill\x18\t \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x18\n" +
 	"\asignals\x18\n" +
 	" \x01(\rR\asignals\x12\x18\n" +
-	"\aalerted\x18\v \x01(\bR\aalertedJ\x04\b\x05\x10\x06\"\xf7\x01\n" +
+	"\aalerted\x18\v \x01(\bR\aalerted\x120\n" +
+	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindingsJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\bFindings\x12\x1c\n" +
+	"\texplained\x18\x01 \x01(\bR\texplained\x12'\n" +
+	"\x05basis\x18\x02 \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
+	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12\x16\n" +
+	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
+	"\alingers\x18\x05 \x01(\x03R\alingers\"\xf7\x01\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
@@ -485,11 +588,12 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\x12-\n" +
 	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x14\n" +
 	"\x05alert\x18\x06 \x01(\bR\x05alert\x12\x18\n" +
-	"\areceipt\x18\a \x01(\bR\areceipt\"d\n" +
+	"\areceipt\x18\a \x01(\bR\areceipt\"\x96\x01\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +
-	"\x03job\x18\x03 \x01(\x04R\x03jobB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x03job\x18\x03 \x01(\x04R\x03job\x120\n" +
+	"\bfindings\x18\x04 \x01(\v2\x14.tutti.wire.FindingsR\bfindingsB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_pilot_proto_rawDescOnce sync.Once
@@ -503,29 +607,34 @@ func file_tutti_wire_pilot_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_pilot_proto_rawDescData
 }
 
-var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_pilot_proto_goTypes = []any{
 	(*PilotTicket)(nil),  // 0: tutti.wire.PilotTicket
 	(*PilotCall)(nil),    // 1: tutti.wire.PilotCall
-	(*PilotOrders)(nil),  // 2: tutti.wire.PilotOrders
-	(*PilotReceipt)(nil), // 3: tutti.wire.PilotReceipt
-	(*ShareState)(nil),   // 4: tutti.wire.ShareState
-	(Outcome)(0),         // 5: tutti.wire.Outcome
-	(*StartShare)(nil),   // 6: tutti.wire.StartShare
-	(*Signals)(nil),      // 7: tutti.wire.Signals
+	(*Findings)(nil),     // 2: tutti.wire.Findings
+	(*PilotOrders)(nil),  // 3: tutti.wire.PilotOrders
+	(*PilotReceipt)(nil), // 4: tutti.wire.PilotReceipt
+	(*ShareState)(nil),   // 5: tutti.wire.ShareState
+	(Outcome)(0),         // 6: tutti.wire.Outcome
+	(Basis)(0),           // 7: tutti.wire.Basis
+	(*StartShare)(nil),   // 8: tutti.wire.StartShare
+	(*Signals)(nil),      // 9: tutti.wire.Signals
 }
 var file_tutti_wire_pilot_proto_depIdxs = []int32{
-	4, // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
-	5, // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
-	6, // 2: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
-	5, // 3: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
-	7, // 4: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
-	4, // 5: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
+	6, // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
+	2, // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
+	7, // 3: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
+	8, // 4: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
+	6, // 5: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
+	9, // 6: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
+	5, // 7: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
+	2, // 8: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_pilot_proto_init() }
@@ -541,7 +650,7 @@ func file_tutti_wire_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_pilot_proto_rawDesc), len(file_tutti_wire_pilot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -159,7 +159,7 @@ func (r *bridgedRun) setUp(seed uint64, log io.Writer) (err error) {
 			},
 		}
 		c.Cluster = slurmsim.New(slurmsim.Config{
-			Name: r.site.GroupName(c.group), Nodes: pick(r.dice, 8, 12), Clock: r.clock, Seed: r.Uint64(), Pilot: c.pilots.Program,
+			Name: r.site.GroupName(c.group), Nodes: pick(r.dice, 8, 12), Clock: r.clock, Seed: r.Uint64(), Pilot: c.pilots.Program, GuardsGiveUp: c.pilots.GuardsGiveUp,
 			Priorities: pick(r.dice, nil, map[string]int64{"ann": 30, "bob": 20, "cyd": 10}),
 		})
 	}

@@ -168,11 +168,28 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 		case r.user != s.User:
 			return errors.New("access denied to requested reservation")
 		default:
-			j.program = c.Pilot(s.Ticket, c.nodeName(j.named[0]), func(receipt *wire.PilotReceipt) pilot.Filing { return c.file(s, receipt) })
+			j.ticket, j.program = s.Ticket, c.Pilot(s.Ticket, c.surroundings(s, c.serial+1))
 		}
 		c.add(j)
 		return nil
 	})
+}
+
+func (c *Cluster) surroundings(s bridge.Submission, serial int) Surroundings {
+	return Surroundings{
+		Node: c.nodeName(c.places(s.Names)[0]),
+		File: func(receipt *wire.PilotReceipt) pilot.Filing { return c.file(s, receipt) },
+		RunsOn: func() bool {
+			j := c.bySerial(serial)
+			return c.Up() && j != nil && j.State == bridge.Running
+		},
+		Dead: func() (string, core.Time) {
+			if t := c.taskOf(&job{serial: serial}); t != nil && t.died != 0 {
+				return c.nodeName(t.dead), t.died
+			}
+			return "", 0
+		},
+	}
 }
 
 // file does what a pilot's fileReceipt does.

@@ -12,8 +12,12 @@ import (
 	"tutti/internal/scheduling/pilot"
 )
 
-// answerTimeout is how long a pilot waits for one replica.
-const answerTimeout = 3 * pilot.CallPeriod
+const (
+	// answerTimeout is how long a pilot waits for one replica.
+	answerTimeout = 3 * pilot.CallPeriod
+	// quietTime is how long a pilot and its guards take to miss each other.
+	quietTime = 2500 * time.Millisecond
+)
 
 // Pilots runs the real pilots' logic for one cluster. Their pieces have no scripts.
 type Pilots struct {
@@ -26,6 +30,8 @@ type Pilots struct {
 	Witness func(*wire.Witness)
 	// CutOff keeps the pilots from the bridge.
 	CutOff bool
+	// flights has the last to start with each token.
+	flights map[string]*flight
 }
 
 // A flight is one pilot's process, and its pilot.Env.
@@ -34,7 +40,10 @@ type flight struct {
 	*Pilots
 	pilot *pilot.Pilot
 	exit  func(int32)
-	file  func(*wire.PilotReceipt) pilot.Filing
+	job   Surroundings
+	// nodeTimeout is its ticket's. Its guards' deadline is the lease and a grace after opens, by its own clock.
+	nodeTimeout, lease time.Duration
+	opens              core.Time
 	// Its clock is ahead of the true one, and its guards are ready at readyAt.
 	ahead   time.Duration
 	readyAt core.Time
@@ -43,19 +52,33 @@ type flight struct {
 	heard   core.Time
 	// running is its piece's start, until that has ended.
 	running *wire.Witness
+	outcome wire.Outcome
 	over    bool
 	due     core.Time
 }
 
 // Program is a Config's Pilot.
-func (p *Pilots) Program(ticket *wire.PilotTicket, node string, file func(*wire.PilotReceipt) pilot.Filing) Program {
+func (p *Pilots) Program(ticket *wire.PilotTicket, job Surroundings) Program {
 	return func(exit func(int32)) func(bool) {
-		f := &flight{Pilots: p, exit: exit, file: file, ahead: time.Duration(p.Random.Int64N(int64(time.Hour))), replica: 1}
+		f := &flight{Pilots: p, exit: exit, job: job, nodeTimeout: time.Duration(ticket.NodeTimeout), ahead: time.Duration(p.Random.Int64N(int64(time.Hour))), replica: 1}
 		f.heard, f.readyAt = f.Now(), f.Now().Add(time.Duration(p.Random.Int64N(int64(time.Second))))
-		f.pilot = pilot.New(f, ticket, node, nil)
+		f.pilot = pilot.New(f, ticket, job.Node, nil)
+		if p.flights == nil {
+			p.flights = map[string]*flight{}
+		}
+		p.flights[ticket.Token] = f
 		f.advance()
 		return f.stop
 	}
+}
+
+// GuardsGiveUp is a Config's. They do so at their deadline, or after the node timeout.
+func (p *Pilots) GuardsGiveUp(ticket *wire.PilotTicket) core.Time {
+	f, left := p.flights[ticket.Token], core.LeaseStep
+	if f.lease != 0 {
+		left = max(quietTime, f.opens.Add(f.lease+core.KillGrace).Sub(f.Now()))
+	}
+	return p.Clock.Now().Add(min(left, f.nodeTimeout))
 }
 
 func (f *flight) stop(force bool) {
@@ -77,6 +100,9 @@ func (f *flight) stop(force bool) {
 func (f *flight) advance() {
 	if f.over {
 		return
+	}
+	if node, lastWord := f.Missing(); node != "" && f.lease != 0 && f.Now() >= lastWord.Add(f.nodeTimeout) {
+		f.pilot.Stop(wire.Outcome_OUTCOME_NODE_FAILURE)
 	}
 	due := f.pilot.Advance()
 	if code, done := f.pilot.Done(); done {
@@ -107,16 +133,51 @@ func (f *flight) Call(call *wire.PilotCall) {
 			})
 		default:
 			f.heard = f.Now()
-			f.pilot.Obey(proto.Clone(answer).(*wire.PilotOrders))
+			f.obey(proto.Clone(answer).(*wire.PilotOrders))
 			f.advance()
 		}
 	})
 }
 
+// obey takes no longer lease while a node is dead, since every guard must have it first.
+func (f *flight) obey(orders *wire.PilotOrders) {
+	if node, _ := f.job.Dead(); node != "" {
+		orders.Lease = 0
+	}
+	if orders.Start != nil && f.lease == 0 {
+		f.opens = core.Time(orders.Start.Window.Opens)
+	}
+	f.lease = max(f.lease, time.Duration(orders.Lease), time.Duration(orders.Start.GetLease()))
+	f.pilot.Obey(orders)
+}
+
+func (f *flight) Enquire() {
+	asked := f.Now()
+	f.Clock.After(50*time.Millisecond, func() {
+		if !f.over && f.job.RunsOn() {
+			f.pilot.Affirm(asked)
+			f.advance()
+		}
+	})
+}
+
+// Findings says of a piece that completed beside a silent node what a real pilot's inquest comes to: it may not be whole.
+func (f *flight) Findings() *wire.Findings {
+	node, lastWord := f.Missing()
+	if node == "" {
+		return nil
+	}
+	found := &wire.Findings{Explained: true, Silent: node, Lingers: int64(lastWord.Add(f.nodeTimeout+quietTime) - f.Now())}
+	if f.outcome == wire.Outcome_OUTCOME_COMPLETED {
+		found.Basis = wire.Basis_BASIS_TWO_READINGS
+	}
+	return found
+}
+
 func (f *flight) File(receipt *wire.PilotReceipt) {
 	f.Clock.After(50*time.Millisecond, func() {
 		if !f.over {
-			f.pilot.Filed(f.file(receipt))
+			f.pilot.Filed(f.job.File(receipt))
 			f.advance()
 		}
 	})
@@ -126,17 +187,33 @@ func (f *flight) tryNext() { f.replica, f.heard = f.replica%f.Replicas+1, f.Now(
 
 func (f *flight) Now() core.Time   { return f.Clock.Now().Add(f.ahead) }
 func (f *flight) Random() uint64   { return f.Pilots.Random.Uint64() }
-func (f *flight) Ready() bool      { return f.Now() >= f.readyAt }
-func (f *flight) Swept() bool      { return true }
 func (f *flight) Witnessing() bool { return true }
 
-func (f *flight) Missing() (string, core.Time) { return "", 0 }
+func (f *flight) Ready() bool {
+	missing, _ := f.Missing()
+	return f.Now() >= f.readyAt && missing == ""
+}
+
+func (f *flight) Swept() bool {
+	dead, _ := f.job.Dead()
+	return dead == ""
+}
+
+func (f *flight) Missing() (string, core.Time) {
+	if node, at := f.job.Dead(); node != "" && f.Clock.Now() >= at.Add(quietTime) {
+		return node, at.Add(f.ahead)
+	}
+	return "", 0
+}
 
 func (f *flight) Witness(w *wire.Witness) {
 	w.At += int64(f.Clock.Now())
-	f.running = nil
-	if w.Kind == wire.Witness_KIND_RUN_STARTED {
+	switch w.Kind {
+	case wire.Witness_KIND_RUN_STARTED:
 		f.running = w
+	case wire.Witness_KIND_RUN_ENDED:
+		f.running, f.outcome = nil, w.Outcome
+	default:
 	}
 	f.Pilots.Witness(w)
 }

@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scheduling/pilot"
 )
 
 // backfillDepth is how many jobs a pass plans.
@@ -181,6 +182,7 @@ func (c *Cluster) collect() {
 				j.End = c.now()
 			}
 			j.State, j.ExitCode = bridge.Over, t.code
+			c.endorse(j.Job)
 		}
 		return t.exited
 	})
@@ -199,6 +201,11 @@ func (c *Cluster) end(j *job, verdict wire.Outcome) {
 		return
 	}
 	j.State = bridge.Completing
+	if t.headless {
+		// Its other nodes come free. It stays on the dead one until the controller misses that.
+		j.Nodes = t.nodes[:1]
+		return
+	}
 	t.stop(false)
 	c.Clock.After(killWait, func() { c.kill(t) })
 }
@@ -235,6 +242,15 @@ func (c *Cluster) purge() {
 	c.reservations = slices.DeleteFunc(c.reservations, func(r reservation) bool {
 		return r.idleSince != 0 && (r.Until <= c.now() || r.Label != "" && r.idleSince < c.now())
 	})
+}
+
+// endorse copies a pilot's end to its receipt, as slurmcli's reaper does.
+func (c *Cluster) endorse(ended bridge.Job) {
+	for i := range c.jobs {
+		if j := &c.jobs[i]; j.Receipt != nil && j.Label == ended.Label+pilot.ReceiptSuffix {
+			j.Pilot = &ended
+		}
+	}
 }
 
 // reap does what slurmcli's reaper does.

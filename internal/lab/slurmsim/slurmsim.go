@@ -62,10 +62,23 @@ type Config struct {
 	OwnFeatures bool
 	// MinJobAge is how long a job is listed after its end. The default is Slurm's, 5 minutes.
 	MinJobAge time.Duration
+	// GuardsGiveUp returns when the guards of a pilot that has just died cancel its job.
+	GuardsGiveUp func(ticket *wire.PilotTicket) core.Time
 	// RefuseReceipts has it take no job from a node.
 	RefuseReceipts bool
-	// Pilot returns the program of a job with a ticket. File is one try at leaving its receipt.
-	Pilot func(ticket *wire.PilotTicket, firstNode string, file func(*wire.PilotReceipt) pilot.Filing) Program
+	// Pilot returns the program of a job with a ticket.
+	Pilot func(ticket *wire.PilotTicket, job Surroundings) Program
+}
+
+// Surroundings are what a job's first process can see and do.
+type Surroundings struct {
+	Node string
+	// File is one try at leaving a receipt.
+	File func(*wire.PilotReceipt) pilot.Filing
+	// RunsOn reports whether the controller says that the job is running.
+	RunsOn func() bool
+	// Dead returns the first of its other nodes to have died, or "".
+	Dead func() (node string, at core.Time)
 }
 
 // A Cluster is a bridge.Slurm, and what its other users and its faults can do.
@@ -102,6 +115,7 @@ type job struct {
 	reservation string
 	named       []int32
 	program     Program
+	ticket      *wire.PilotTicket
 }
 
 type reservation struct {
@@ -119,6 +133,10 @@ type task struct {
 	// exited is set with code, until the controller hears.
 	exited bool
 	code   int32
+	// died is when the first of its nodes did, which is dead, or zero. It is headless once the one with its program has.
+	died     core.Time
+	dead     int32
+	headless bool
 }
 
 // New returns a cluster that is up.
@@ -207,9 +225,11 @@ func (c *Cluster) Resume() {
 func (c *Cluster) Fail(node int, delay, outage time.Duration) {
 	n := int32(node)
 	for _, t := range c.tasks {
+		if slices.Contains(t.nodes, n) && t.died == 0 {
+			t.died, t.dead = c.Clock.Now(), n
+		}
 		if t.nodes[0] == n && !t.exited {
-			t.stop(true)
-			t.stop = func(bool) {}
+			c.behead(t)
 		}
 	}
 	struck := slices.Clone(c.tasks)
@@ -225,6 +245,23 @@ func (c *Cluster) Fail(node int, delay, outage time.Duration) {
 		}
 		c.Clock.After(outage, func() { c.down[n] = false })
 	})
+}
+
+// behead kills a job's first process. Its guards on other nodes, if it has any, then cancel it.
+func (c *Cluster) behead(t *task) {
+	t.stop(true)
+	t.stop, t.headless = func(bool) {}, true
+	var cancel func()
+	cancel = func() {
+		if !c.Up() {
+			c.Clock.After(time.Second, cancel)
+		} else if j := c.bySerial(t.serial); j != nil && !t.exited {
+			c.end(j, wire.Outcome_OUTCOME_NODE_FAILURE)
+		}
+	}
+	if j := c.bySerial(t.serial); j != nil && j.ticket != nil && len(t.nodes) > 1 {
+		c.Clock.After(c.GuardsGiveUp(j.ticket).Sub(c.Clock.Now()), cancel)
+	}
 }
 
 // Leftovers lists the bridge's reservations, and its jobs that are not over.

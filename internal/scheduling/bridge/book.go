@@ -108,6 +108,7 @@ func (b *book) scanned() {
 	for _, h := range b.inOrder() {
 		for _, p := range h.pieces {
 			p.noteJob()
+			p.noteSilence()
 		}
 		if b.trouble == "" && h.row.Phase < going {
 			b.inspect(h)
@@ -145,6 +146,9 @@ func (b *book) step(h *hold) {
 		b.stepCommitted(h)
 	}
 	for _, p := range h.pieces {
+		if p.row.Status.Unheard != "" {
+			b.awaitWord(p)
+		}
 		p.passOrders()
 	}
 	if !h.owesHeld {

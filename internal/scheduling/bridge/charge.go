@@ -7,13 +7,14 @@ import (
 	"tutti/internal/contract/rows"
 )
 
-// cpusOf adds up what a job has of the nodes in a host list.
-func (v *view) cpusOf(list string) (cpus int64) {
+// sumOf adds up what a job has of the nodes in a host list.
+func (v *view) sumOf(list string) (cpus, gpus int64) {
 	nodes, _ := v.find(list)
 	for _, n := range nodes {
-		cpus += int64(v.Classes[v.Nodes[n].Class].CPUs)
+		class := v.Classes[v.Nodes[n].Class]
+		cpus, gpus = cpus+int64(class.CPUs), gpus+int64(class.GPUs)
 	}
-	return cpus
+	return cpus, gpus
 }
 
 // noteShrink saves that the piece's job has given nodes back, if it has. The scan dates that, since squeue cannot.

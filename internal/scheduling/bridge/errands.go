@@ -105,7 +105,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 	}
 	errands = append(errands, twin(h, wanted)...)
 	for _, p := range h.pieces {
-		if h.row.Phase == going && (p.row.Ending == nil || !p.settled()) {
+		if h.row.Phase == going && (p.row.Ending == nil || !p.settled()) || p.row.Status.Unheard != "" && p.row.Ending == nil {
 			wanted[p.receiptKey()] = true
 		}
 		if p.settled() {

@@ -2,8 +2,6 @@ package bridge
 
 import (
 	"slices"
-
-	"tutti/internal/contract/wire"
 )
 
 // stepGoing follows the pieces to their ends. Their pilots mostly tell of those, and Slurm
@@ -39,29 +37,24 @@ func (j *Job) exited() bool {
 	return j != nil && j.State == Over && j.Verdict == 0 && j.ExitCode <= 128
 }
 
-// awaitEmptyNodes ends a piece once nothing of it can be running. Slurm may give a job up
-// whose first node is only out of its reach, so the pilot must have fallen silent too.
+// awaitEmptyNodes ends a piece once its nodes are empty, or are out of Slurm's reach. Slurm may give a job up
+// whose first node the bridge still hears, so the pilot must have fallen silent too.
 func (b *book) awaitEmptyNodes(p *piece) {
-	status, ending := p.row.Status, p.row.Ending
-	switch {
+	switch ending := p.row.Ending; {
 	case ending.GetEnded() != 0:
-		status.Ended = ending.Ended
+		p.end(ending.Ended)
 	case p.gone() && (ending != nil || p.job().exited() || b.reached(p.hold, p.heard.Add(goneAfter))):
-		status.Ended = int64(b.env.Now())
+		at := int64(b.env.Now())
 		if j := p.job(); j != nil {
-			status.Ended = min(status.Ended, max(int64(j.End), status.Started))
-			if ending == nil && status.Released && fellShort(status.Outcome) {
-				// A pilot that was alive when its job was cancelled would have left a receipt. So it was
-				// lost at its last word, which may be why its partner failed.
-				status.Outcome, status.Released, status.CostsTry = wire.Outcome_OUTCOME_NODE_FAILURE, false, true
-				status.Detail = "its Slurm job fell silent"
-			}
-		} else if ending == nil && (status.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE || status.Outcome == wire.Outcome_OUTCOME_KILLED_ALONE) {
-			status.Outcome, status.Untold = wire.Outcome_OUTCOME_NODE_FAILURE, true
+			at = min(at, max(int64(j.End), p.row.Status.Started))
 		}
-	default:
-		return
+		p.end(at)
 	}
+}
+
+func (p *piece) end(at int64) {
+	p.row.Status.Ended, p.row.Status.ScriptEnded = at, p.row.Ending.GetScriptEnded()
+	p.weigh()
 	charge(p.row, p.hold.row.Part.Pieces[p.index].Nodes)
 	p.hold.save()
 }

@@ -25,6 +25,14 @@ func (b *Bridge) Serve(call *core.Call) {
 		} else {
 			b.env.ReplyLater(call, b.view.describeNodes)
 		}
+	case *tuttiv1.DrainRequest:
+		if !request.Dead {
+			b.env.Reply(call, nil, b.useScontrol())
+		} else if err := b.book.declareDead(request.Nodes); err != nil {
+			b.env.Reply(call, nil, err)
+		} else {
+			b.env.Reply(call, &tuttiv1.DrainResponse{}, nil)
+		}
 	case *tuttiv1.ListRequest:
 		b.env.Reply(call, &tuttiv1.ListResponse{}, nil)
 	case *tuttiv1.DetailsRequest:
@@ -40,8 +48,12 @@ func (b *Bridge) Serve(call *core.Call) {
 	case interface{ GetId() uint64 }:
 		b.env.Reply(call, nil, jobspec.NotFound(b.site, b.cluster.Group, request.GetId()))
 	default:
-		b.env.Reply(call, nil, connect.Errorf(connect.CodeFailedPrecondition, "%s keeps its own Slurm: use Slurm's scontrol for that", b.cluster.Name))
+		b.env.Reply(call, nil, b.useScontrol())
 	}
+}
+
+func (b *Bridge) useScontrol() error {
+	return connect.Errorf(connect.CodeFailedPrecondition, "%s keeps its own Slurm: use Slurm's scontrol for that", b.cluster.Name)
 }
 
 func (b *Bridge) status() *tuttiv1.StatusResponse {

@@ -145,10 +145,12 @@ type Job struct {
 	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.
 	Verdict  wire.Outcome
 	ExitCode int32
+	// Killed is set if its batch script itself died of a signal. Slurm does not say whose.
+	Killed bool
 	// Receipt is set if the job is one that a pilot has left.
 	Receipt *wire.PilotReceipt
-	// PilotsVerdict is the Verdict of that pilot's job, if the reaper has copied it there.
-	PilotsVerdict wire.Outcome
+	// Pilot has the times and the end of that pilot's job, if the reaper has copied them there.
+	Pilot *Job
 }
 
 // A JobID tells a job from any that gets its number after a crash of Slurm.

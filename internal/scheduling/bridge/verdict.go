@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/pilot"
 )
@@ -17,6 +16,7 @@ import (
 //     was still running afterwards, or that it is over. It stops the partners, and ends nothing.
 //  2. The bridge cancels a job only once its outcome is settled. So any verdict of Slurm's that
 //     it sees before that is not its own doing.
+//  3. A loss rests on evidence that the site caused it. An end that somebody may have meant has two readings.
 
 // settled reports whether the piece has an outcome that Slurm can no longer change.
 func (p *piece) settled() bool {
@@ -45,36 +45,9 @@ func (p *piece) ranOn() bool {
 	return j != nil && j.State < Completing && p.hold.viewed > p.scansBefore
 }
 
-// overstayed reports whether Slurm's limit ended the piece's job only after the piece's own had
-// passed. That did nothing to the script: its pilot was dead, or waited for a silent node or for Slurm.
-func (p *piece) overstayed() bool {
-	own := p.hold.start().Add(p.hold.limit())
-	if p.slurmsVerdict().GetOutcome() != wire.Outcome_OUTCOME_TIMEOUT {
-		return false
-	} else if j := p.job(); j != nil {
-		return j.End > own.Add(core.StartDeadline)
-	}
-	// A receipt does not date Slurm's verdict, but shows a script that ran to its own limit.
-	return core.Time(p.row.Ending.GetStopped()) >= own
-}
-
-// slurmsVerdict returns how Slurm itself ended the piece's job, or nil. The receipt has that
-// if the job is forgotten.
-func (p *piece) slurmsVerdict() *wire.RunStatus {
-	if j := p.job(); j != nil && j.Verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
-		return &wire.RunStatus{Outcome: j.Verdict, Detail: fmt.Sprintf("Slurm ended its job %d (%s)", j.ID, j.Reason)}
-	} else if receipt := p.hold.ownJob(p.receiptKey()); j == nil && receipt != nil && receipt.PilotsVerdict != wire.Outcome_OUTCOME_UNSPECIFIED {
-		return &wire.RunStatus{Outcome: receipt.PilotsVerdict, Detail: "Slurm ended its job"}
-	}
-	return nil
-}
-
 // verdict returns how a piece ended by all that is known, or nil, and whether that is settled.
 func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 	h, j, ending, slurms := p.hold, p.job(), p.row.Ending, p.slurmsVerdict()
-	lost := func(detail string) *wire.RunStatus {
-		return &wire.RunStatus{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Detail: detail}
-	}
 	switch {
 	case ending != nil && (!mayBeSlurms(ending.Outcome) || p.endedByItself()):
 		return ending, true
@@ -88,6 +61,9 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 	case j != nil && j.State == Over:
 		verdict := &wire.RunStatus{Detail: fmt.Sprintf("its Slurm job %d ended with no word to the bridge", j.ID)}
 		verdict.Outcome, verdict.ExitCode = pilot.OutcomeOf(j.ExitCode)
+		if j.ExitCode == pilot.ExitUnclear {
+			verdict.Basis = twoReadings
+		}
 		return verdict, true
 	case p.row.GivenUp != 0:
 		return p.row.Status, p.gone() || p.ranOn()
@@ -122,6 +98,8 @@ func (p *piece) giveUp(verdict *wire.RunStatus) *wire.RunStatus {
 func (b *book) verdictOnEnding(p *piece) (_ *wire.RunStatus, settled bool) {
 	ending := p.row.Ending
 	switch {
+	case p.gone() && p.slurmsRecord() == nil && ending.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && !p.row.Explained:
+		return unclear("its Slurm job was told to stop, and Slurm has forgotten whether by scancel"), true
 	case p.gone() || p.ranOn():
 		return ending, true
 	case !b.reached(p.hold, p.told.Add(exitTime)):
@@ -140,7 +118,7 @@ func (b *book) judge(p *piece) {
 		return
 	}
 	h, j, ending, status, before := p.hold, p.job(), p.row.Ending, p.row.Status, proto.CloneOf(p.row)
-	status.Outcome, status.ExitCode, status.Detail = verdict.Outcome, verdict.ExitCode, verdict.Detail
+	status.Outcome, status.ExitCode, status.Detail, status.Basis = verdict.Outcome, verdict.ExitCode, verdict.Detail, verdict.Basis
 	status.ScriptEnded, status.ScriptUnstarted = ending.GetScriptEnded(), ending.GetScriptUnstarted()
 	status.HeldUp, status.WholePieces = ending.GetHeldUp(), ending.GetWholePieces()
 	status.Stopped, status.Released = cmp.Or(ending.GetStopped(), verdict.Stopped), verdict.Released

@@ -168,16 +168,6 @@ func TestFailureThatCameBeforeTheBridgeGaveUpStands(t *testing.T) {
 	f.wantEnd(wire.Outcome_OUTCOME_FAILED, "silence")
 }
 
-func TestReceiptKeepsAVerdictThatSlurmHasForgotten(t *testing.T) {
-	f := started(t)
-	f.silent = true
-	*f.slurm.job(f.pilot) = Job{
-		ID: f.pilot + 100, Label: "1000-1-1-0-end", User: "ann", PilotsVerdict: wire.Outcome_OUTCOME_CANCELLED,
-		Receipt: &wire.PilotReceipt{Swept: true, Share: &wire.ShareState{Phase: wire.ShareState_PHASE_ENDED, Ran: true, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}},
-	}
-	f.pass(3)
-	f.wantEnd(wire.Outcome_OUTCOME_CANCELLED, "a long outage")
-}
 
 func TestSilentSecondNodeMakesAPieceUnknown(t *testing.T) {
 	f := started(t)
@@ -245,19 +235,6 @@ func TestSlurmsLimitIsNoVerdictOnceThePiecesOwnHasPassed(t *testing.T) {
 	}
 }
 
-func TestReceiptsTimeoutIsNoVerdictIfTheScriptRanToItsOwnLimit(t *testing.T) {
-	for stopped, want := range map[time.Duration]wire.Outcome{time.Minute: wire.Outcome_OUTCOME_NODE_FAILURE, 30 * time.Second: wire.Outcome_OUTCOME_TIMEOUT} {
-		f := started(t)
-		f.pass(70)
-		f.silent = true
-		share := &wire.ShareState{Phase: wire.ShareState_PHASE_ENDED, Ran: true, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Stopped: int64(stopped), Ended: int64(stopped)}
-		*f.slurm.job(f.pilot) = Job{
-			ID: f.pilot + 100, Label: "1000-1-1-0-end", User: "ann", PilotsVerdict: wire.Outcome_OUTCOME_TIMEOUT, Receipt: &wire.PilotReceipt{Swept: true, Share: share},
-		}
-		f.pass(3)
-		f.wantEnd(want, stopped)
-	}
-}
 
 func TestOnlyTheJobThatHadGoGivesAVerdict(t *testing.T) {
 	for story, other := range map[string]func(f *flown, pilot Job){

@@ -10,15 +10,19 @@ const (
 	ExitLost = 75
 	// ExitNoFolder is for a job that cannot make its temporary folder, and so starts no pilot.
 	ExitNoFolder = 73
+	// ExitUnclear is for an end that only a call or a receipt could tell rightly.
+	ExitUnclear = 76
 )
 
-func exitCode(state *wire.ShareState, reported bool) int32 {
+func exitCode(state *wire.ShareState, findings *wire.Findings, reported bool) int32 {
 	switch code := state.ExitCode; {
+	case !reported && (findings.GetBasis() == wire.Basis_BASIS_TWO_READINGS || findings.GetExitedWithZero()):
+		return ExitUnclear
 	case state.Outcome == wire.Outcome_OUTCOME_TIMEOUT:
 		return exitTimeout
 	case state.Outcome != wire.Outcome_OUTCOME_COMPLETED && state.Outcome != wire.Outcome_OUTCOME_FAILED:
 		return ExitLost
-	case !reported && (code == exitTimeout || code == ExitLost || code > 128):
+	case !reported && (code == exitTimeout || code == ExitLost || code == ExitUnclear || code > 128):
 		return 1
 	default:
 		return code
@@ -33,7 +37,7 @@ func OutcomeOf(code int32) (_ wire.Outcome, scriptCode int32) {
 		return wire.Outcome_OUTCOME_COMPLETED, 0
 	case code == exitTimeout:
 		return wire.Outcome_OUTCOME_TIMEOUT, 0
-	case Ran(code):
+	case Ran(code) && code != ExitUnclear:
 		return wire.Outcome_OUTCOME_FAILED, code
 	}
 	return wire.Outcome_OUTCOME_NODE_FAILURE, 0

@@ -12,10 +12,10 @@ func TestExitCodeTellsABridgeThatMissedTheEnd(t *testing.T) {
 		if code == 0 {
 			state.Outcome = wire.Outcome_OUTCOME_COMPLETED
 		}
-		if got, _ := OutcomeOf(exitCode(state, false)); got != state.Outcome {
+		if got, _ := OutcomeOf(exitCode(state, nil, false)); got != state.Outcome {
 			t.Errorf("a script that exits with %d is taken for %v", code, got)
 		}
-		if got := exitCode(state, true); got != code {
+		if got := exitCode(state, nil, true); got != code {
 			t.Errorf("Slurm is shown %d for a script that exits with %d", got, code)
 		}
 	}
@@ -25,7 +25,7 @@ func TestExitCodeTellsABridgeThatMissedTheEnd(t *testing.T) {
 		wire.Outcome_OUTCOME_NOT_STARTED:  wire.Outcome_OUTCOME_NODE_FAILURE,
 	} {
 		// A script that is killed may well exit with 0.
-		if got, _ := OutcomeOf(exitCode(&wire.ShareState{Outcome: outcome}, false)); got != want {
+		if got, _ := OutcomeOf(exitCode(&wire.ShareState{Outcome: outcome}, nil, false)); got != want {
 			t.Errorf("%v is taken for %v", outcome, got)
 		}
 	}

@@ -37,6 +37,10 @@ type Env interface {
 	Missing() (node string, lastWord core.Time)
 	// Swept reports whether every node was found empty after the script's end.
 	Swept() bool
+	// Findings returns what is known of the share's end, once that has come.
+	Findings() *wire.Findings
+	// Enquire asks Slurm about the job. Pilot.Affirm follows later, if it runs on.
+	Enquire()
 	// File submits a receipt, unless Slurm has it already. Pilot.Filed follows later.
 	File(receipt *wire.PilotReceipt)
 }
@@ -54,6 +58,8 @@ type Pilot struct {
 	// opens is T by its own clock, or zero before go.
 	opens   core.Time
 	receipt receipt
+	// affirmed is when the piece was last known to be wanted, and enquired when Slurm was last asked.
+	affirmed, enquired core.Time
 	// failure is why the pilot cannot come to its gate, if it cannot.
 	failure   string
 	dismissed bool
@@ -88,6 +94,9 @@ func (e agentEnv) Send(_ core.Peer, msg *wire.Message) {
 		}
 		state.Detail = cmp.Or(p.failure, state.Detail)
 		p.next.Share = state
+		if state.Phase == wire.ShareState_PHASE_ENDED && p.next.Findings == nil {
+			p.next.Findings = p.env.Findings()
+		}
 	}
 }
 
@@ -107,7 +116,7 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 		p.Stop(orders.Kill)
 	case orders.Start != nil && p.next.Lease == 0:
 		start := orders.Start
-		start.Share, start.Nodes = share, p.arm.Nodes
+		start.Share, start.Nodes, start.Fence, p.affirmed = share, p.arm.Nodes, int64(p.answered.Add(FenceTime)), p.answered
 		p.next.Lease, p.due, p.opens = start.Lease, 0, core.Time(start.Window.Opens)
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Start{Start: start}})
 	case orders.Alert && !p.next.Alerted:
@@ -122,6 +131,7 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	case p.next.Lease == 0:
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
 	}
+	p.Affirm(p.answered)
 }
 
 // Stop ends the piece, or keeps it from starting. Advance must follow.
@@ -157,9 +167,10 @@ func (p *Pilot) Advance() core.Time {
 		missing, lastWord := p.env.Missing()
 		p.env.Call(&wire.PilotCall{
 			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord),
-			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted,
+			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted, Findings: w.Findings,
 		})
 	}
+	p.enquire()
 	return min(next, p.due, p.advanceReceipt())
 }
 
@@ -170,5 +181,5 @@ func (p *Pilot) Done() (code int32, done bool) {
 		return 0, false
 	}
 	told := p.dismissed || p.receipt.kept
-	return exitCode(state, told), (told || p.env.Now() >= p.leaveAt) && !p.owesReceipt()
+	return exitCode(state, p.next.Findings, told), (told || p.env.Now() >= p.leaveAt) && !p.owesReceipt()
 }

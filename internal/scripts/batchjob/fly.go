@@ -114,8 +114,9 @@ func (f *flight) terminate() {
 		f.pilot.Terminate()
 	case watchdog.Now() >= f.deafUntil:
 		f.deafUntil = core.Never
-		f.scripts.askSlurm(func(job standing) {
+		askSlurm(f.ticket, f.post, func(job standing) {
 			if f.deafUntil = watchdog.Now().Add(toldTime); job.nodes == nil || job.preempted {
+				f.scripts.explained = f.scripts.explained || job.preempted && f.scripts.stopped == 0
 				f.pilot.Terminate()
 			} else if !f.orphaned() {
 				go watchdog.SignalScripts(f.dir, syscall.SIGTERM)
@@ -146,6 +147,22 @@ func (f *flight) File(receipt *wire.PilotReceipt) {
 		result := fileReceipt(f.ticket, receipt)
 		f.post(func() { f.pilot.Filed(result) })
 	}()
+}
+
+func (f *flight) Enquire() {
+	asked := watchdog.Now()
+	askSlurm(f.ticket, f.post, func(job standing) {
+		if job.nodes != nil {
+			f.pilot.Affirm(asked)
+		}
+	})
+}
+
+func (f *flight) Findings() *wire.Findings {
+	if f.scripts == nil {
+		return nil
+	}
+	return f.scripts.findings()
 }
 
 func (f *flight) Ready() bool { return f.scripts == nil || f.scripts.ready() }

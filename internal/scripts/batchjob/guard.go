@@ -1,7 +1,6 @@
 package batchjob
 
 import (
-	"bufio"
 	"fmt"
 	"os"
 	"os/exec"
@@ -27,31 +26,27 @@ func guard(dir string) error {
 	ending := make(chan os.Signal, 1)
 	signal.Notify(ending, syscall.SIGTERM)
 	signal.Ignore(syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE)
-	orders := make(chan string)
-	go func() {
-		defer close(orders)
-		for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
-			orders <- lines.Text()
-		}
-	}()
 	voice := newVoice(node)
 	defer voice.close()
 	voice.say(hereWord, 0)
 	var mark core.Time
+	v := newVigil()
 	deadline, graceEnds := core.Never, core.Never
 	heed := func() {
 		graceEnds = min(graceEnds, watchdog.Now().Add(core.KillGrace))
 		voice.say(toldWord, 0)
 	}
 	for watchdog.Now() < min(deadline, graceEnds) {
+		if v.silence() >= v.timeout {
+			voice.say(aloneWord, int64(watchdog.Now()-mark))
+			break
+		}
 		select {
 		case <-time.After(guardNap):
 		case <-ending:
 			heed()
-		case line, open := <-orders:
-			word, text, _ := strings.Cut(line, " ")
-			number, _ := strconv.ParseInt(text, 10, 64)
-			switch {
+		case line, open := <-v.orders:
+			switch word, number := v.hear(line, open); {
 			case !open && os.Getenv("SLURM_NODEID") == "0":
 				// The pilot may have died with the shell that would clean up after it.
 				if pilotIsGone(dir) {
@@ -73,6 +68,9 @@ func guard(dir string) error {
 			}
 		}
 	}
+	if deadline != 0 {
+		v.timeout = quietTime // A pilot that lives would have put the deadline off, or called for the sweep.
+	}
 	if err := emptyNode(node); err != nil {
 		return err
 	}
@@ -84,20 +82,9 @@ func guard(dir string) error {
 	// It stays until Slurm ends the job. A controller or a slurmd that is away then finds the step
 	// when it is back, and ends it at once. With no step to find, Slurm keeps the node for a minute more.
 	if graceEnds == core.Never {
-		awaitEnd(ending, daemon)
+		v.awaitEnd(ending, daemon)
 	}
 	return nil
-}
-
-// awaitEnd returns once Slurm has signalled the guard, or the step's daemon, which would do that, has died.
-func awaitEnd(ending <-chan os.Signal, daemon int) {
-	for os.Getppid() == daemon {
-		select {
-		case <-ending:
-			return
-		case <-time.After(guardNap):
-		}
-	}
 }
 
 func scontrol(commands string, args ...string) ([]byte, error) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
 )
@@ -30,8 +31,10 @@ const (
 	sweepWord = "sweep"
 	// signalWord has it send the tasks a signal. It has no answer.
 	signalWord = "signal"
-	// beatWord is no answer, and only shows that the guard is alive.
+	// beatWord is no answer, and only shows that its sender is alive. The pilot's gives the node timeout.
 	beatWord = "beat"
+	// aloneWord says that a guard has given its pilot up, so long after the mark, and empties its node.
+	aloneWord = "alone"
 	// toldWord is none either. It says that the guard has had SIGTERM, and will empty its node after
 	// the grace, unless it gets stayWord.
 	toldWord = "told"
@@ -69,24 +72,27 @@ type guards struct {
 	// toldAt is when the first of those under toldWord said so, and toldFirst its node.
 	toldAt    core.Time
 	toldFirst string
+	// forsaken is the first node to say aloneWord, and forsakenAt is no later than it did.
+	forsaken   string
+	forsakenAt core.Time
 	// lost is set once srun has ended, and deserter if one of the guards had fallen silent before that.
 	lost     bool
 	deserter string
 }
 
 // startGuards runs a step on every node, which also gets their prologs out of the way before the start.
-func startGuards(dir, commands string, roll *roll, post func(func()), fail func(why string)) (*guards, error) {
+func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(func()), fail func(why string)) (*guards, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	g := &guards{nodes: len(roll.nodes), orders: make(chan string, 1024), said: map[string]map[string]int64{}, dismissed: map[string]bool{}}
 	// With --overlap it takes nothing from the script's own steps.
-	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
+	srun := exec.Command(filepath.Join(ticket.Commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
 		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-guard",
 		program, Word, guardWord, dir)
 	var complaint strings.Builder
-	srun.Stderr, srun.Env = &complaint, append(os.Environ(), commandsName+"="+commands)
+	srun.Stderr, srun.Env = &complaint, append(os.Environ(), commandsName+"="+ticket.Commands)
 	// A signal for the whole job goes to the batch script's group, and srun would kill the guards for it.
 	srun.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := srun.StdinPipe()
@@ -102,8 +108,10 @@ func startGuards(dir, commands string, roll *roll, post func(func()), fail func(
 	}
 	ended := make(chan struct{})
 	go func() {
-		for {
+		for beats := time.Tick(beatPeriod); ; {
 			select {
+			case <-beats:
+				fmt.Fprintln(input, beatWord, ticket.NodeTimeout)
 			case order := <-g.orders:
 				fmt.Fprintln(input, order)
 			case <-ended:
@@ -144,6 +152,9 @@ func (g *guards) hear(node, word string, number int64) {
 		}
 	}
 	g.said[word][node] = number
+	if word == aloneWord && g.forsaken == "" {
+		g.forsaken, g.forsakenAt = node, g.mark+core.Time(number)
+	}
 }
 
 // dismiss has the guards do without some nodes.

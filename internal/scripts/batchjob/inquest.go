@@ -3,6 +3,7 @@ package batchjob
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -18,6 +19,8 @@ type inquest struct {
 	stopped core.Time
 	// loss says what befell the job before that, if anything did.
 	loss string
+	// explained is set if that was a node's failure, or if Slurm has given notice of a preemption.
+	explained bool
 	// asking is set while Slurm is being asked about the job.
 	asking bool
 	// counting is set while it is asked for the job's nodes, and recounting if that is for want of an
@@ -28,38 +31,55 @@ type inquest struct {
 	looked, awake core.Time
 }
 
-// openInquest asks whether Slurm has ended the job. It may kill a step before it signals the script.
+// openInquest asks whether Slurm has ended the job, or given notice of that. It may kill a step before it signals the script.
 func (s *guardedScripts) openInquest() {
 	s.stopped = core.Time(cmp.Or(s.state.Stopped, s.state.Ended))
 	exited := s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED || s.state.Outcome == wire.Outcome_OUTCOME_FAILED
-	// An answer that comes long after the exit says nothing of which was first.
-	if !exited || s.state.Killed || watchdog.Now() > s.stopped.Add(sweepTime) {
+	if !exited || s.state.Killed {
 		return
 	}
+	// An answer that comes long after the exit says nothing of which was first.
+	prompt := watchdog.Now() <= s.stopped.Add(sweepTime)
 	s.asking = true
-	s.askSlurm(func(job standing) {
-		s.asking = false
-		// A script that completes after the notice has made use of its grace, unless that killed its tasks.
-		if job.ended || job.preempted && (job.stepTerminated || s.state.Outcome != wire.Outcome_OUTCOME_COMPLETED) {
+	askSlurm(s.ticket, s.post, func(job standing) {
+		s.asking, s.explained = false, s.explained || job.preempted
+		if job.preempted && s.state.Outcome == wire.Outcome_OUTCOME_FAILED {
+			s.loss = cmp.Or(s.loss, "Slurm preempted its job")
+		} else if !job.preempted && job.ended && prompt {
 			s.loss = cmp.Or(s.loss, "Slurm ended its job")
-		} else if job.preempted {
-			s.askAgainAboutSteps()
 		}
 	})
 }
 
-// stepNewsTime is how long after its srun has exited the controller may hear of a step's end.
-const stepNewsTime = 1500 * time.Millisecond
+// completedUnderNotice reports whether the script exited with 0 after a notice of preemption. That signals its
+// tasks, and nothing tells whether it needed them.
+func (s *guardedScripts) completedUnderNotice() bool {
+	return s.explained && s.loss == "" && s.state.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED
+}
 
-func (s *guardedScripts) askAgainAboutSteps() {
-	s.asking = true
-	time.AfterFunc(stepNewsTime, func() {
-		s.askSlurm(func(job standing) {
-			if s.asking = false; job.stepTerminated {
-				s.loss = cmp.Or(s.loss, "Slurm ended its job")
-			}
-		})
-	})
+// findings returns what the inquest has found, once the end has been told.
+func (s *guardedScripts) findings() *wire.Findings {
+	found := &wire.Findings{Explained: s.explained}
+	if s.completedUnderNotice() || s.lostItsRecord() {
+		found.Basis = wire.Basis_BASIS_TWO_READINGS
+	}
+	if s.told == nil || !jobspec.Lost(s.told.Outcome) {
+		return found
+	}
+	found.ExitedWithZero = s.state.Outcome == wire.Outcome_OUTCOME_COMPLETED
+	if node, lastWord := s.roll.missing(); node != "" && s.guards.shutDown() == "" {
+		found.Silent, found.Lingers = node, int64(lastWord.Add(time.Duration(s.ticket.NodeTimeout)+quietTime)-watchdog.Now())
+	}
+	return found
+}
+
+// lostItsRecord reports whether the script was stopped because the watchdog's folder had gone. It may have removed that itself.
+func (s *guardedScripts) lostItsRecord() bool {
+	if s.state.GetOutcome() != wire.Outcome_OUTCOME_NODE_FAILURE {
+		return false
+	}
+	_, err := os.Stat(s.dir)
+	return err != nil
 }
 
 // silentNode returns a node that was not heard from up to the script's end, or "". One that may
@@ -91,6 +111,8 @@ func (s *guardedScripts) watchNodes(swept bool) {
 	switch {
 	case s.loss != "":
 		return
+	case g.forsaken != "" && (s.stopped == 0 || g.forsakenAt < s.stopped.Add(toldTime)):
+		s.loss = fmt.Sprintf("its node %s lost touch with the first", g.forsaken)
 	case told && s.stopped == 0 && g.shutDown() == "":
 		g.stay()
 		return
@@ -103,6 +125,7 @@ func (s *guardedScripts) watchNodes(swept bool) {
 	default:
 		return
 	}
+	s.explained = true
 	s.Kill(&wire.KillShare{Share: s.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
 }
 
@@ -115,6 +138,10 @@ func (s *guardedScripts) correct(state *wire.ShareState) {
 	case s.stopped >= s.allowed && !state.Killed && !jobspec.Lost(state.Outcome):
 		// A guard that missed the first lease has killed its tasks before the watchdog would have.
 		state.Outcome = wire.Outcome_OUTCOME_KILLED_ALONE
+	case s.completedUnderNotice():
+		state.Detail = "it exited with 0 after Slurm's notice of a preemption, which may have killed its tasks"
+	case s.lostItsRecord():
+		state.Detail = "something removed its record in " + s.dir
 	}
 }
 

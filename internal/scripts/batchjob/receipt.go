@@ -16,8 +16,8 @@ import (
 )
 
 // command returns one of Slurm's, without the job's own variables, which would change what it does.
-func command(ctx context.Context, ticket *wire.PilotTicket, name string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, filepath.Join(ticket.Commands, name), args...)
+func command(ctx context.Context, commands, name string, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, filepath.Join(commands, name), args...)
 	cmd.Env, cmd.Dir = []string{}, "/"
 	if conf, set := os.LookupEnv("SLURM_CONF"); set {
 		cmd.Env = []string{"SLURM_CONF=" + conf}
@@ -28,7 +28,7 @@ func command(ctx context.Context, ticket *wire.PilotTicket, name string, args ..
 // fileReceipt submits a job that never starts, with a receipt as its comment, unless Slurm has one.
 func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Filing {
 	run := func(name string, args ...string) ([]byte, error) {
-		cmd := command(context.Background(), ticket, name, args...)
+		cmd := command(context.Background(), ticket.Commands, name, args...)
 		cmd.Stdin = strings.NewReader("#!/bin/sh\n")
 		return cmd.Output()
 	}

@@ -25,6 +25,7 @@ const (
 // reach. The watchdog gets a lease only once every guard has it, and an end waits for their sweep.
 type guardedScripts struct {
 	*watchdog.Scripts
+	dir    string
 	ticket *wire.PilotTicket
 	post   func(func())
 	roll   *roll
@@ -60,8 +61,8 @@ func openScripts(dir string, ticket *wire.PilotTicket, post func(func()), fail f
 	if err != nil {
 		return nil, err
 	}
-	s := &guardedScripts{Scripts: scripts, ticket: ticket, post: post, roll: newRoll(os.Getenv("SLURM_JOB_NODELIST"))}
-	s.recruit = func() (*guards, error) { return startGuards(dir, ticket.Commands, s.roll, post, fail) }
+	s := &guardedScripts{Scripts: scripts, dir: dir, ticket: ticket, post: post, roll: newRoll(os.Getenv("SLURM_JOB_NODELIST"))}
+	s.recruit = func() (*guards, error) { return startGuards(dir, ticket, s.roll, post, fail) }
 	if s.guards, err = s.recruit(); err != nil {
 		return nil, err
 	}
@@ -136,8 +137,18 @@ func (s *guardedScripts) followScript() {
 	}
 }
 
+// followFence freezes and thaws the tasks with the script.
+func (s *guardedScripts) followFence(next *wire.ShareState) {
+	if was, is := s.state.GetFrozenAt() != 0, next.FrozenAt != 0; is && !was {
+		s.guards.order(signalWord, int64(syscall.SIGSTOP))
+	} else if was && !is {
+		s.guards.order(signalWord, int64(syscall.SIGCONT))
+	}
+}
+
 func (s *guardedScripts) News() []*wire.ShareState {
 	for _, state := range s.Scripts.News() {
+		s.followFence(state)
 		s.state = state
 	}
 	if s.state == nil || s.order == nil || s.told.GetPhase() == wire.ShareState_PHASE_ENDED {

@@ -43,8 +43,6 @@ type config struct {
 	// trees has the host lists of the topmost switches, or of the blocks.
 	trees []string
 	admission
-	// killsForMemory is set if Slurm kills a step that uses too much.
-	killsForMemory bool
 	// excluded has the nodes that pending jobs rule out, by their numbers. The scan's form of squeue has no field for them.
 	excluded record
 }
@@ -131,7 +129,6 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	}
 	read.topology, read.optionalSwitches = partition.text("Topology"), strings.Contains(strings.ToLower(all["TopologyParam"]), "topooptional")
 	read.admission = readAdmission(all, partition)
-	read.killsForMemory = strings.Contains(strings.ToLower(all["JobAcctGatherParams"]), "overmemorykill")
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")

@@ -5,9 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
-	"syscall"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -32,14 +30,11 @@ const forEver = 365 * units.Day
 // manyTasks stands for the tasks of an array that has too many to print.
 const manyTasks = 1000
 
-// killedState stands for FAILED if the batch script itself died of SIGKILL, as by `scancel --batch`.
-const killedState = "KILLED"
-
 // verdicts has the states of the jobs that Slurm itself has ended.
 var verdicts = map[string]wire.Outcome{
 	"CANCELLED": wire.Outcome_OUTCOME_CANCELLED, "TIMEOUT": wire.Outcome_OUTCOME_TIMEOUT, "DEADLINE": wire.Outcome_OUTCOME_TIMEOUT,
 	"OUT_OF_MEMORY": wire.Outcome_OUTCOME_FAILED, "NODE_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE,
-	"BOOT_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE, "PREEMPTED": wire.Outcome_OUTCOME_NODE_FAILURE, killedState: wire.Outcome_OUTCOME_CANCELLED,
+	"BOOT_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE, "PREEMPTED": wire.Outcome_OUTCOME_NODE_FAILURE,
 }
 
 // waitsForNodes has the beginnings of the reasons of jobs that only the lack of nodes holds back.
@@ -70,7 +65,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 		j.First = r.text("BatchHost")
 	}
 	if receipt := r.receipt(j.Label); receipt != nil {
-		j.Receipt, j.PilotsVerdict = receipt, verdicts[r["admin_comment"]]
+		j.Receipt, j.Pilot = receipt, readCopy(receipt.Job, r["admin_comment"])
 	}
 	switch state := r.knownState(j.Label != "", home.scan); {
 	case isPending(state):
@@ -84,11 +79,7 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 			j.Verdict = wire.Outcome_OUTCOME_NODE_FAILURE
 		}
 	case isOver(state):
-		j.State, j.Verdict = bridge.Over, verdicts[state]
-		j.ExitCode = r.exitCode()
-		if j.Verdict != 0 {
-			j.Reason = state
-		}
+		r.readEnd(&j)
 		return j, j.Label != ""
 	default:
 		j.State, j.Suspended = bridge.Running, state == "SUSPENDED"
@@ -167,31 +158,4 @@ func readPending(r record, j *bridge.Job, places map[string]int32) {
 		indices, _ := jobspec.Indices(tasks)
 		j.Count = cmp.Or(len(indices), manyTasks)
 	}
-}
-
-// status returns how a job's script ended. Newer versions print "status:signal", and older ones what wait gave.
-func (r record) status() syscall.WaitStatus {
-	status := syscall.WaitStatus(r.number("exit_code"))
-	if _, signal, both := strings.Cut(r["exit_code"], ":"); both {
-		number, _ := strconv.Atoi(signal)
-		status = status<<8 | syscall.WaitStatus(number)
-	}
-	return status
-}
-
-// state returns Slurm's, or killedState. A batch script whose pilot was killed exits with a code.
-func (r record) state() string {
-	if r["State"] == "FAILED" && r.status().Signal() == syscall.SIGKILL {
-		return killedState
-	}
-	return r["State"]
-}
-
-// exitCode returns a job's as a shell would.
-func (r record) exitCode() int32 {
-	status := r.status()
-	if status.Exited() {
-		return int32(status.ExitStatus())
-	}
-	return 128 + int32(status&0x7f)
 }

@@ -12,7 +12,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
-	"tutti/internal/scheduling/pilot"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -178,10 +177,10 @@ func (c *Client) armRunning(found *leftovers, armed map[uint64]bool) {
 	}
 }
 
-// A receiptKey is a user's job, by its number or else by the label that its receipt would have.
+// A receiptKey is a user's job, as its receipt names it.
 type receiptKey struct {
-	number      uint64
-	label, user string
+	number uint64
+	user   string
 }
 
 // leftovers are what a bridge has in Slurm, and what its pulse says.
@@ -193,8 +192,8 @@ type leftovers struct {
 	pulse    *bridge.Job
 	deadline time.Time
 	signed   bool
-	// blank has the receipts that do not say how Slurm ended their pilots' jobs, and ends has
-	// the states of the jobs that it did end.
+	// blank has the receipts that do not say how their pilots' jobs ended, and ends has
+	// that text for each job that is over.
 	blank []bridge.Job
 	ends  map[receiptKey]string
 }
@@ -207,7 +206,8 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 		return nil, err
 	}
 	found := &leftovers{reservations: c.readReservations(output, nil), ends: map[receiptKey]string{}}
-	records, err := c.list("squeue", []string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt", "exit_code"}, "--all", "--states=all")
+	fields := append([]string{"JobID", "State", "UserName", "Name", "Comment", "admin_comment", "Reservation", "RestartCnt"}, endFields...)
+	records, err := c.list("squeue", fields, "--all", "--states=all")
 	for _, r := range records {
 		if receipt := r.receipt(c.labelOf(r["Name"])); receipt != nil {
 			guests[receipt.Job] = true
@@ -227,10 +227,9 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 		j.State = bridge.Running
 	}
 	switch {
-	case verdicts[state] != 0 && r.number("RestartCnt") == 0:
+	case isOver(state) && r.number("RestartCnt") == 0:
 		// A job that Slurm has requeued was ended by a sweep, long after its piece.
-		l.ends[receiptKey{number: j.ID, user: r["UserName"]}] = state
-		l.ends[receiptKey{label: j.Label + pilot.ReceiptSuffix, user: j.User}] = state
+		l.ends[receiptKey{number: j.ID, user: r["UserName"]}] = r.copyEnd()
 	case isOver(state):
 	case j.Label == "":
 		if guests[j.ID] && j.State == bridge.Running {
@@ -238,7 +237,7 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 		}
 	case isReceipt(j.Label):
 		// It holds no node, and is for the bridge to find when it is back.
-		if j.Receipt = r.receipt(j.Label); verdicts[r["admin_comment"]] == 0 {
+		if j.Receipt = r.receipt(j.Label); readCopy(0, r["admin_comment"]) == nil {
 			l.blank = append(l.blank, j)
 		}
 	default:
@@ -249,15 +248,11 @@ func (l *leftovers) add(j bridge.Job, r record, guests map[uint64]bool) {
 	}
 }
 
-// endorse writes on each receipt how Slurm ended its pilot's job, which Slurm will soon forget.
+// endorse writes on each receipt how its pilot's job ended, which Slurm will soon forget.
 func (c *Client) endorse(found *leftovers) {
 	for _, j := range found.blank {
-		key := receiptKey{number: j.Receipt.GetJob(), user: j.User}
-		if key.number == 0 {
-			key.label = j.Label // An older pilot gives no number.
-		}
-		if state := found.ends[key]; state != "" {
-			_ = c.update(&j, "AdminComment="+state) // The next look, if there is one, tries again.
+		if end := found.ends[receiptKey{number: j.Receipt.GetJob(), user: j.User}]; end != "" {
+			_ = c.update(&j, "AdminComment="+end) // The next look, if there is one, tries again.
 		}
 	}
 }

@@ -66,12 +66,6 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	s.Islands = home.islands(config.trees)
 	for _, r := range jobs {
 		r["ExcNodes"] = config.excluded[r["JobID"]]
-		// Slurm records only the signal.
-		if config.killsForMemory && r.state() == killedState {
-			r["State"] = "OUT_OF_MEMORY"
-		} else if config.killsForMemory && r["admin_comment"] == killedState {
-			r["admin_comment"] = "OUT_OF_MEMORY"
-		}
 		if j, matters := readJob(c.identify(r, known), r, home); matters {
 			if n, here := places[j.First]; here {
 				j.Address = nodes[n]["NodeAddr"]

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/bridge"
@@ -298,12 +298,12 @@ func TestReaperSweepsBehindASlowController(t *testing.T) {
 }
 
 func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
-	c := canned(t, "", `1¦RUNNING¦ann¦in a reservation¦(null)¦(null)¦OURS-1000-1-1¦0¦0¦
-2¦COMPLETING¦ann¦named by a receipt¦(null)¦(null)¦(null)¦0¦0¦
-3¦PENDING¦ann¦OURS-2000-1-1-0-end¦{"job":"2"}¦(null)¦(null)¦0¦0¦
-4¦COMPLETING¦ann¦seen before¦(null)¦(null)¦(null)¦0¦0¦
-5¦PENDING¦ann¦not started¦(null)¦(null)¦OURS-1000-1-1¦0¦0¦
-6¦RUNNING¦ann¦no concern¦(null)¦(null)¦course¦0¦0¦`, "")
+	c := canned(t, "", `1¦RUNNING¦ann¦in a reservation¦(null)¦(null)¦OURS-1000-1-1¦0¦0¦¦¦¦
+2¦COMPLETING¦ann¦named by a receipt¦(null)¦(null)¦(null)¦0¦0¦¦¦¦
+3¦PENDING¦ann¦OURS-2000-1-1-0-end¦{"job":"2"}¦(null)¦(null)¦0¦0¦¦¦¦
+4¦COMPLETING¦ann¦seen before¦(null)¦(null)¦(null)¦0¦0¦¦¦¦
+5¦PENDING¦ann¦not started¦(null)¦(null)¦OURS-1000-1-1¦0¦0¦¦¦¦
+6¦RUNNING¦ann¦no concern¦(null)¦(null)¦course¦0¦0¦¦¦¦`, "")
 	found, err := c.findLeftovers(map[uint64]bool{4: true})
 	if err != nil {
 		t.Fatal(err)
@@ -314,9 +314,9 @@ func TestReaperWatchesJobsThatMayBeRenamedPilots(t *testing.T) {
 }
 
 func TestReaperTakesItsOwnCancelOfARequeuedPilotForNoVerdict(t *testing.T) {
-	found, err := canned(t, "", `1¦CANCELLED¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦1¦0¦
-2¦CANCELLED¦ann¦OURS-2000-1-1-0¦(null)¦(null)¦(null)¦0¦0¦`, "").findLeftovers(map[uint64]bool{})
-	if err != nil || found.ends[receiptKey{number: 1, user: "ann"}] != "" || found.ends[receiptKey{number: 2, user: "ann"}] != "CANCELLED" {
+	found, err := canned(t, "", `1¦CANCELLED¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦1¦0¦¦¦¦
+2¦CANCELLED¦ann¦OURS-2000-1-1-0¦(null)¦(null)¦(null)¦0¦0¦¦¦¦`, "").findLeftovers(map[uint64]bool{})
+	if err != nil || found.ends[receiptKey{number: 1, user: "ann"}] != "" || readCopy(2, found.ends[receiptKey{number: 2, user: "ann"}]).Verdict != wire.Outcome_OUTCOME_CANCELLED {
 		t.Errorf("it found %+v: %v", found, err)
 	}
 }
@@ -326,39 +326,20 @@ func TestAPilotThatSlurmHoldsForItsReservationIsNotRunning(t *testing.T) {
 	if err != nil || s.Jobs[0].State != bridge.Deferred {
 		t.Errorf("the scan is %+v: %v", s, err)
 	}
-	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦0¦0¦", "").findLeftovers(map[uint64]bool{})
+	found, err := canned(t, "", "7¦RESV_DEL_HOLD¦ann¦OURS-1000-1-1-0¦(null)¦(null)¦(null)¦0¦0¦¦¦¦", "").findLeftovers(map[uint64]bool{})
 	if err != nil || found.jobs[0].State == bridge.Running {
 		t.Errorf("the reaper would leave %+v: %v", found, err)
 	}
 }
 
-func TestABatchScriptThatSlurmKillsForItsMemoryHasFailed(t *testing.T) {
-	for _, test := range []struct {
-		settings, code string
-		want           wire.Outcome
-	}{
-		{"JobAcctGatherParams = NoShared,OverMemoryKill", "9", wire.Outcome_OUTCOME_FAILED}, {"JobAcctGatherParams = OverMemoryKill", "35072", 0},
-		{"", "9", wire.Outcome_OUTCOME_CANCELLED}, {"", "35072", 0}, {"", "0:53", 0},
-	} {
-		c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦"+test.code+"¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦", "")
-		c.config = parse(c, test.settings, usualPartition)
-		if s, err := c.Scan(nil); err != nil || s.Jobs[0].Verdict != test.want {
-			t.Errorf("with %v the scan is %+v: %v", test, s, err)
+func TestTheReapersCopyOfAnEndReadsAsTheJobDid(t *testing.T) {
+	for fields, killed := range map[string]bool{"State=FAILED exit_code=32": true, "State=FAILED exit_code=0:9": true, "State=FAILED exit_code=35072": false, "State=TIMEOUT exit_code=9": false} {
+		r, j := pairs(fields+" StartTime=110 EndTime=420 TimeLimit=5:00"), bridge.Job{ID: 7}
+		r.readEnd(&j)
+		if copied := readCopy(7, r.copyEnd()); j.Killed != killed || j.End == 0 || !reflect.DeepEqual(copied, &j) {
+			t.Errorf("with %s it is %+v, and its copy %+v", fields, j, copied)
 		}
 	}
-}
-
-// With no verdict of Slurm's, the bridge takes a death by signal for a lost node.
-func TestKnownABatchScriptThatDiesOfSignal32HasNoVerdict(t *testing.T) {
-	c := canned(t, "", "1¦N/A¦FAILED¦6¦100¦110¦120¦5:00¦1¦n1¦(null)¦batch¦32¦ann¦JobLaunchFailure¦OURS-1000-1-1-0¦(null)¦¦¦n1¦¦¦¦¦¦¦¦¦", "")
-	c.config = parse(c, "", usualPartition)
-	s, wrong := c.Scan(nil)
-	if wrong != nil {
-		t.Fatal(wrong)
-	} else if s.Jobs[0].Verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
-		wrong = errors.New("its workflow would run again")
-	}
-	knownbug.Expect(t, "signals 32 and 33", wrong)
 }
 
 func TestAProbeIsRefusedIfThePartitionWouldLeaveItPending(t *testing.T) {

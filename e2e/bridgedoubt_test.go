@@ -1,0 +1,109 @@
+//go:build slurm
+
+package e2e
+
+import (
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
+)
+
+// awaitFate returns a workflow once its first attempt is over, and whether it is held in doubt.
+func (s *bridgedSite) awaitFate(id uint64) (job *tuttiv1.Job, held bool) {
+	s.Helper()
+	s.eventually("its end or its requeue", func() bool {
+		job, _ = s.client.Peek(s.ctx, id) // It is refused while the bridge is away.
+		return job.GetAttempt() > 1 || job.GetEnded() != 0
+	})
+	return job, job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+}
+
+func (s *bridgedSite) wantHeld(id uint64, reason string) {
+	s.Helper()
+	if job, held := s.awaitFate(id); !held || !strings.Contains(job.Summary.Reason, reason) {
+		s.Fatalf("it is %v, and should be held for %q", job.Summary, reason)
+	}
+	s.wantOneRun()
+}
+
+func TestBridgeHoldsAWorkflowWhoseEndItsOwnerMayHaveMeant(t *testing.T) {
+	for reason, script := range map[string]string{
+		"died of signal 32":  "scancel --batch --signal=32 $SLURM_JOB_ID",
+		"removed its record": `rm -r $(grep -ao '/tmp/\.tutti\.[[:alnum:]]*' /proc/$(($(ps -o ppid= $PPID)))/cmdline)`,
+	} {
+		t.Run(reason, func(t *testing.T) {
+			s := newBridgedSite(t, true)
+			s.wantHeld(s.submit(s.workflow(counted+"sleep 2; "+script+"; sleep 600", counted+"sleep 600")).Id, reason)
+		})
+	}
+}
+
+func TestBridgeGetsOverTheDeathOfAStepsDaemon(t *testing.T) {
+	for name, step := range map[string][2]string{"the script's": {"batch", "ash1"}, "the first guard's": {"0", "ash1"}, "the second guard's": {"0", "ash2"}} {
+		t.Run(name, func(t *testing.T) {
+			s := newBridgedSite(t, true)
+			id := s.submit(s.workflow(counted+"echo $SLURM_JOB_ID > job; sleep 20", counted)).Id
+			words := strings.Fields(s.slurm(ash, "scontrol", "listpids", s.read("job")+"."+step[0], step[1]))
+			daemon := must(strconv.Atoi(words[5]))(s)
+			for !strings.HasPrefix(must(must(procfs.NewProc(daemon))(s).Comm())(s), "slurmstepd") {
+				daemon = s.parentOf(daemon)
+			}
+			time.Sleep(2 * time.Second)
+			check(t, syscall.Kill(daemon, syscall.SIGKILL))
+			job := s.await(id, "its end or its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 || job.Ended != 0 })
+			t.Log(job.Summary, job.History)
+			if job.Summary.State != tuttiv1.State_STATE_COMPLETED && job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+				t.Errorf("its scripts exited with 0, and it is %v", job.Summary)
+			}
+		})
+	}
+}
+
+func TestBridgeTakesTheWordOfAFirstNodeThatSlurmGaveUp(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	spec := s.workflow(counted+"until [ -e enough ]; do sleep 0.1; done; echo yes > done", counted)
+	spec.Pieces[0].Nodes = 1
+	id := s.submit(spec).Id
+	s.read("runs-0")
+	time.Sleep(3 * time.Second) // The lease comes to cover the limit.
+	mend := n.cut("ash1")
+	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=DOWN", "Reason=test")
+	s.awaitFate(id)
+	time.Sleep(30 * time.Second) // Another attempt would have begun by now.
+	s.touch("enough")
+	s.read("done")
+	time.Sleep(time.Second)
+	check(t, mend())
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
+}
+
+func TestBridgeNeedNotBeUpToFreeTheNodesOfAPieceWhoseFirstIsLost(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	id := s.promise(s.workflow(counted, counted), time.Minute).Id
+	s.eventually("the guards", func() bool { return strings.Contains(s.slurm(ash, "squeue", "--steps", "--format=%j"), "guard") })
+	s.awaitReaper()
+	time.Sleep(3 * time.Second)
+	mend, revive, struck := n.cut("ash1"), s.kill(ash, trace.AllReplicas), time.Now()
+	s.within("the release", struck, s.eventually("its second node to be free", func() bool {
+		return s.slurm(ash, "sinfo", "--noheader", "--nodes=ash2", "--format=%t") == "idle"
+	}), aloneLimit)
+	check(t, mend())
+	check(t, revive())
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}

@@ -1,0 +1,168 @@
+package bridge
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// servePilot takes a pilot's call. Its token is its only credential, and all that it says is
+// its owner's word.
+func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
+	p := b.pilots[m.Token]
+	if p == nil || m.Incarnation == 0 || !p.takes(m) {
+		b.env.Reply(call, &wire.PilotOrders{Dismissed: true}, nil)
+		return
+	}
+	p.answer(&wire.PilotOrders{})
+	now := b.env.Now()
+	offset := core.Time(m.Clock).Sub(now)
+	if m.Incarnation == p.latest.GetIncarnation() {
+		// A call that was slow to come says less than the earlier ones did.
+		offset = max(offset, p.offset-p.silence()/driftDivisor)
+	}
+	p.waiting, p.heard, p.offset = call, now, offset
+	p.spoke = max(p.spoke, core.Time(m.Clock).Add(-offset))
+	if m.Incarnation != p.latest.GetIncarnation() || m.Clock >= p.latest.GetClock() {
+		p.latest = m
+		p.note()
+		if j := p.job(); j != nil && (m.Share.GetUnfit() != "" || m.Share.GetCostsTry()) {
+			b.suspect(p.hold, j.First)
+		}
+	}
+	b.wake(p.hold)
+}
+
+// takes reports whether a call is from the piece's pilot. Before go another may replace a
+// silent one, since a crash of Slurm may have lost the first.
+func (p *piece) takes(m *wire.PilotCall) bool {
+	known := p.row.Incarnation
+	return known == m.Incarnation || p.hold.row.Phase == launched && (known == 0 || p.silence() >= callGap)
+}
+
+// note saves what the pilot's last call has changed.
+func (p *piece) note() {
+	h, share, before := p.hold, p.latest.Share, proto.CloneOf(p.row)
+	status := p.row.Status
+	p.row.FellSilent = false
+	switch {
+	case p.row.Incarnation != p.latest.Incarnation:
+		p.row.Incarnation, status.Port = p.latest.Incarnation, share.GetPort()
+	case h.row.Phase == going && status.Ended == 0, status.Unheard != "":
+		// Each can change only so often, whatever the pilot says.
+		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
+		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
+		p.noteStart(share, p.offset)
+	}
+	p.noteEnd(p.latest, p.offset)
+	if !proto.Equal(before, p.row) {
+		h.save()
+	}
+}
+
+// readReceipt takes the ending from the pilot's receipt, if it has left one.
+func (p *piece) readReceipt() {
+	if j := p.hold.ownJob(p.receiptKey()); j != nil && j.Receipt != nil && p.row.Ending == nil {
+		offset := core.Time(0).Sub(p.hold.start())
+		p.noteStart(j.Receipt.Share, offset)
+		p.noteEnd(j.Receipt, offset)
+		p.hold.save()
+	}
+}
+
+// noteStart and noteEnd take a share whose times are ahead of site time by an offset.
+func (p *piece) noteStart(share *wire.ShareState, offset time.Duration) {
+	if status := p.row.Status; share.GetRan() && status.Started == 0 {
+		status.Started = p.siteTime(share.Started, offset)
+	}
+}
+
+// An account is a pilot's call or its receipt.
+type account interface {
+	GetShare() *wire.ShareState
+	GetSwept() bool
+	GetFindings() *wire.Findings
+}
+
+func (p *piece) noteEnd(a account, offset time.Duration) {
+	share, findings := a.GetShare(), a.GetFindings()
+	if share.GetPhase() != wire.ShareState_PHASE_ENDED || p.row.Ending != nil {
+		return
+	}
+	ending := &wire.RunStatus{
+		Outcome: share.Outcome, ExitCode: share.ExitCode, Detail: short(share.Detail),
+		ScriptEnded: max(p.siteTime(share.Ended, offset), p.row.Status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
+		Stopped: p.siteTime(cmp.Or(share.Stopped, share.Ended), offset), Released: share.Killed && share.Outcome == p.hold.row.Kill,
+	}
+	if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
+		ending.Outcome = wire.Outcome_OUTCOME_FAILED
+	}
+	ending.HeldUp, ending.WholePieces = share.HeldUp, slices.Clone(share.WholePieces[:min(len(share.WholePieces), jobspec.MaxPieces)])
+	ending.Basis, ending.ExitedWithZero, p.row.Explained = min(findings.GetBasis(), twoReadings), findings.GetExitedWithZero(), findings.GetExplained()
+	if a.GetSwept() {
+		ending.Ended = ending.ScriptEnded
+	} else if lingers := min(findings.GetLingers(), int64(p.hold.site.Policy.NodeTimeout+tail)); lingers > 0 {
+		ending.Unheard, ending.Fence = short(findings.Silent), ending.ScriptEnded+lingers
+	}
+	p.row.Ending, p.told, p.scansBefore = ending, p.hold.env.Now(), p.hold.scans
+}
+
+// siteTime converts a time in the piece's life.
+func (p *piece) siteTime(t int64, offset time.Duration) int64 {
+	return int64(min(max(core.Time(t).Add(-offset), p.hold.start()), p.hold.env.Now()))
+}
+
+// short bounds a pilot's text.
+func short(text string) string {
+	return strings.ToValidUTF8(text[:min(len(text), jobspec.MaxPath)], "")
+}
+
+func (p *piece) answer(orders *wire.PilotOrders) {
+	if p.waiting != nil {
+		p.hold.env.Reply(p.waiting, orders, nil)
+		p.waiting = nil
+	}
+}
+
+// passOrders answers the pilot's call, if there is anything that it lacks.
+func (p *piece) passOrders() {
+	if p.waiting == nil {
+		return
+	}
+	h, row := p.hold, p.hold.row
+	switch kill := cmp.Or(p.row.Status.Outcome, row.Kill); {
+	case p.row.Ending != nil || row.Phase == ended:
+		if p.mayLeave() {
+			j := p.job()
+			p.answer(&wire.PilotOrders{Dismissed: true, Receipt: row.Phase == going && !p.settled() && j != nil && j.State == Completing})
+		}
+	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
+		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
+			p.answer(&wire.PilotOrders{Kill: kill})
+		}
+	case row.Phase != going:
+		if h.near() && !p.latest.Alerted {
+			p.answer(&wire.PilotOrders{Alert: true})
+		}
+	case p.latest.Lease == 0:
+		opens := h.start().Add(p.offset)
+		p.answer(&wire.PilotOrders{Start: &wire.StartShare{
+			Job: h.id.Job, Attempt: h.id.Number, Task: p.task(), Lease: int64(core.LeaseStep),
+			Window: &wire.Window{Incarnation: p.row.Incarnation, Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline))},
+			Setting: &wire.Setting{
+				Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start()), Meeting: row.Meeting, Host: p.row.Status.Lead,
+			},
+		}})
+	case p.latest.Signals < h.signals.GetCount():
+		p.answer(&wire.PilotOrders{Signals: h.signals})
+	case p.latest.Lease < h.lease:
+		p.answer(&wire.PilotOrders{Lease: h.lease})
+	}
+}
