@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +16,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/slurmlocal"
 	"tutti/internal/lab/trace"
 	"tutti/internal/server/slurmcli"
@@ -116,13 +114,17 @@ func TestBridgeLearnsOfAScancelAfterItsReaperHasDied(t *testing.T) {
 	s.wantCancelledOnceForgotten(id, undo)
 }
 
-// wantCancelledOnceForgotten revives the bridge when Slurm no longer lists the job of cancelPiece.
-func (s *bridgedSite) wantCancelledOnceForgotten(id uint64, revive func() error) {
+// reviveOnceForgotten revives the bridge when Slurm no longer lists the job of cancelPiece.
+func (s *bridgedSite) reviveOnceForgotten(revive func() error) {
 	for job := s.read("job"); slices.Contains(strings.Fields(s.slurm(ash, "squeue", "--noheader", "--states=all", "--format=%i")), job); {
 		check(s, s.ctx.Err())
 		time.Sleep(time.Second)
 	}
 	check(s, revive())
+}
+
+func (s *bridgedSite) wantCancelledOnceForgotten(id uint64, revive func() error) {
+	s.reviveOnceForgotten(revive)
 	s.finish(id, tuttiv1.State_STATE_CANCELLED)
 	s.wantOneRun()
 }
@@ -157,7 +159,7 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)
-			id := s.submit(s.workflow(onSecondNode+test.then, "true")).Id
+			id := s.submit(s.workflow(onSecondNode+test.then, "[ $TUTTI_ATTEMPT != 1 ] || sleep 600")).Id
 			s.read("job")
 			test.strike(s)
 			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt < 2 {
@@ -170,36 +172,35 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 	}
 }
 
-func TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace(t *testing.T) {
+func TestBridgeRunsAPreemptedPieceAgainUnlessItExitsWithZero(t *testing.T) {
 	const untilPreempted = "echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 0.2; done"
 	for name, test := range map[string]struct {
 		script string
-		again  bool
-		known  string
+		held   bool
 	}{
-		"its step is killed":        {onSecondNode, true, ""},
-		"and the script goes on":    {onSecondNode + "; true", true, ""},
-		"after a step has failed":   {"srun false\n" + onSecondNode + "; true", true, "a preempted piece that goes on"},
-		"it finishes in its own":    {"srun true; " + untilPreempted, false, ""},
-		"after it has ended a step": {"srun -N1 -n1 sh -c 'kill $$'; " + untilPreempted, false, "a preempted piece that once ended a step"},
+		"its step is killed":        {onSecondNode, false},
+		"and the script goes on":    {onSecondNode + "; true", true},
+		"after a step has failed":   {"srun false\n" + onSecondNode + "; true", true},
+		"after it has ended a step": {"srun -N1 -n1 sh -c 'kill $$'; " + untilPreempted, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")
 			s.slurm(ash, "scontrol", "create", "PartitionName=urgent", "Nodes=ALL", "PriorityTier=10")
 			s.slurm(ash, "scontrol", "update", "PartitionName=batch", "GraceTime=120")
-			id := s.submit(s.workflow(test.script, "true")).Id
+			id := s.submit(s.workflow(test.script, "until [ -e enough ]; do sleep 0.1; done; echo yes > whole")).Id
 			nodes := strings.TrimSpace(s.slurm(ash, "squeue", "--noheader", "--jobs="+s.read("job"), "--format=%N"))
 			s.slurm(ash, "scontrol", "create", "reservation", "ReservationName=urgent", "Users=root", "Nodes="+nodes, "StartTime=now", "Duration=5", "Flags=OVERLAP,IGNORE_JOBS")
 			s.slurm(ash, "sbatch", "--partition=urgent", "--reservation=urgent", "--nodes=2", "--time=1", "--output=/dev/null", "--wrap=true")
-			job := s.await(id, "its end or its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 || job.Ended != 0 })
-			var wrong error
-			if job.Attempt > 1 != test.again || !test.again && job.Summary.State != tuttiv1.State_STATE_COMPLETED {
-				wrong = fmt.Errorf("it is %v after %d attempts", job.Summary.State, job.Attempt)
+			s.eventually("the piece's end", func() bool {
+				return s.slurm(ash, "squeue", "--noheader", "--states=R,CG", "--jobs="+s.read("job")) == ""
+			})
+			time.Sleep(2 * time.Second)
+			s.touch("enough")
+			if job, held := s.awaitFate(id); held != test.held || job.Ended != 0 {
+				t.Fatalf("it is %v", job.Summary)
+			} else if held {
+				s.read("whole")
 			}
-			if test.known != "" {
-				knownbug.Expect(t, test.known, wrong)
-			}
-			check(t, wrong)
 		})
 	}
 }

@@ -18,7 +18,7 @@ import (
 	"tutti/internal/server/slurmcli"
 )
 
-func TestBridgeCancelsAWorkflowWhoseBatchScriptIsKilled(t *testing.T) {
+func TestBridgeHoldsAWorkflowWhoseBatchScriptIsKilled(t *testing.T) {
 	for name, script := range map[string]string{"by itself": "sleep 600", "with a step": "srun sleep 600; true"} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)
@@ -26,8 +26,7 @@ func TestBridgeCancelsAWorkflowWhoseBatchScriptIsKilled(t *testing.T) {
 			job, struck := s.read("job"), time.Now()
 			s.slurm(ash, "scancel", "--batch", job)
 			s.within("the script's end", struck, s.deathOf(pids{s.read("script")}), aloneLimit)
-			s.finish(id, tuttiv1.State_STATE_CANCELLED)
-			s.wantOneRun()
+			s.wantHeld(id, "died of signal 9")
 		})
 	}
 }
@@ -39,7 +38,8 @@ func TestBridgeLearnsOfAKilledBatchScriptThatSlurmHasForgotten(t *testing.T) {
 	s.awaitReaper()
 	undo := s.kill(ash, trace.AllReplicas)
 	s.slurm(ash, "scancel", "--batch", s.read("job"))
-	s.wantCancelledOnceForgotten(id, undo)
+	s.reviveOnceForgotten(undo)
+	s.wantHeld(id, "died of signal 9")
 }
 
 func TestBridgePassesOnSignalsThatWouldKillAShell(t *testing.T) {
