@@ -128,13 +128,15 @@ func (r *bridgedRun) strikeSlurm(c *slurmCluster, outage time.Duration) {
 
 // checkReaped demands that a bridge which has been down for 30 s has no holds, if its controller
 // has been up. A piece that runs keeps its job and its reservation. A bridge that is only
-// cut off from the parent and its pilots keeps its pulse. That holds no node, and nor does a receipt.
+// cut off from the parent and its pilots keeps its pulse. That holds no node, and nor does a receipt,
+// or a cancelled job that Slurm lists until it has missed its dead node.
 func (r *bridgedRun) checkReaped(c *slurmCluster, alive bool) {
 	if c.UpSince() > r.clock.Now().Add(-30*time.Second) {
 		return
 	}
 	for _, left := range c.Leftovers() {
-		if _, label, _ := strings.Cut(left, " "); !r.ranLately(label) && !strings.HasSuffix(label, pilot.ReceiptSuffix) && (!alive || label != bridge.Pulse) {
+		_, label, _ := strings.Cut(left, " ")
+		if !r.ranLately(label) && !c.OnlyOnADeadNode(label) && !strings.HasSuffix(label, pilot.ReceiptSuffix) && (!alive || label != bridge.Pulse) {
 			r.fail("%s still had the %s, 30 s after its bridge went down", c.Name, left)
 		}
 	}

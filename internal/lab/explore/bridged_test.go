@@ -11,7 +11,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -34,42 +33,36 @@ func TestFixedSeedsWithSlurmKeepEveryPromise(t *testing.T) {
 }
 
 func TestSeedsWithSlurmThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{2026, 2057, 2764, 10002, 10033, 20005, 20214, 30775, 911041, 7000547, 7001057, 7002376, 7002408, 7006593, 7007066} {
+	for _, seed := range []uint64{2026, 2057, 2764, 10002, 10033, 20005, 20214, 30775, 911041, 7000547, 7001057, 7002376, 7002408, 7006593, 7007066, 7002606, 7005329, 7006934} {
 		if err := Run(BridgedSeeds|seed, nil).Err; err != nil {
 			t.Errorf("tutti explore --slurm --seed %d: %v", seed, err)
 		}
 	}
 }
 
-func TestKnownAPieceWhoseFirstNodeDiesKeepsItsOthersWhileTheBridgeIsDown(t *testing.T) {
-	r := &bridgedRun{dice: dice{rand.New(rand.NewPCG(1, 1))}}
-	if err := r.setUp(1, nil); err != nil {
-		t.Fatal(err)
-	}
-	defer r.sim.Close()
-	c := r.slurms[len(r.slurms)-1]
-	pieces := []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: c.Name, Nodes: 4}}
-	r.sim.At(1, func() {
-		r.insist(&tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{Key: "w", User: "ann", Limit: 600, Pieces: pieces}}, func(proto.Message) {})
-	})
-	var wrong error
-	started := false
-	r.sim.On(sim.Started, func(sim.Sighting) {
-		r.sim.At(r.sim.Now()+1, func() {
-			r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 300, Target: c.Name, Who: trace.AllReplicas})
-			c.Fail(0, 100*time.Second, time.Hour)
+func TestAPieceWhoseFirstNodeDiesFreesItsOthersThoughTheBridgeIsDown(t *testing.T) {
+	for step, within := range map[sim.Step]float64{sim.Ready: 30, sim.Started: 130} {
+		r, c := quietBridgedRun(t)
+		pieces := []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: c.Name, Nodes: 4}}
+		r.sim.At(1, func() {
+			r.insist(&tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{Key: "w", User: "ann", Limit: 6000, Pieces: pieces}}, func(proto.Message) {})
 		})
-		r.sim.At(r.sim.Now()+60, func() {
-			started = true
-			if left := c.Leftovers(); left != nil {
-				wrong = fmt.Errorf("a minute later Slurm still has %q", left)
-			}
+		var died, freed float64
+		r.sim.On(step, func(sim.Sighting) {
+			r.sim.At(r.sim.Now()+1, func() {
+				r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 900, Target: c.Name, Who: trace.AllReplicas})
+				c.Fail(0, 10*time.Minute, time.Hour)
+				died = r.sim.Now()
+				c.Run("bob", c.Nodes-1, time.Minute, func(func(int32)) func(bool) {
+					freed = r.sim.Now()
+					return func(bool) {}
+				})
+			})
 		})
-	})
-	if r.sim.RunUntil(300); !started {
-		t.Fatal("it never started")
+		if r.sim.RunUntil(300); freed == 0 || freed > died+within {
+			t.Errorf("it died after %q at %.0f s, and the others were free at %.0f s", step, died, freed)
+		}
 	}
-	knownbug.Expect(t, "a piece whose first node dies", wrong)
 }
 
 // quietBridgedRun returns a site with no work, and its last Slurm cluster.

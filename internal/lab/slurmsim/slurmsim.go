@@ -278,3 +278,11 @@ func (c *Cluster) Leftovers() (labels []string) {
 	}
 	return labels
 }
+
+// OnlyOnADeadNode reports whether a job has been ended, and has left every node but one that is dead.
+func (c *Cluster) OnlyOnADeadNode(label string) bool {
+	return slices.ContainsFunc(c.tasks, func(t *task) bool {
+		j := c.bySerial(t.serial)
+		return t.headless && j != nil && j.Label == label && j.State == bridge.Completing && len(j.Nodes) == 1
+	})
+}
