@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -28,7 +29,7 @@ func (s *bridgedSite) awaitFate(id uint64) (job *tuttiv1.Job, held bool) {
 func (s *bridgedSite) wantHeld(id uint64, reason string) {
 	s.Helper()
 	if job, held := s.awaitFate(id); !held || !strings.Contains(job.Summary.Reason, reason) {
-		s.Fatalf("it is %v, and should be held for %q", job.Summary, reason)
+		s.Fatalf("it is %v, and should be held for %q", job, reason)
 	}
 	s.wantOneRun()
 }
@@ -49,16 +50,20 @@ func TestBridgeGetsOverTheDeathOfAStepsDaemon(t *testing.T) {
 	for name, step := range map[string][2]string{"the script's": {"batch", "ash1"}, "the first guard's": {"0", "ash1"}, "the second guard's": {"0", "ash2"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)
-			id := s.submit(s.workflow(counted+"echo $SLURM_JOB_ID > job; sleep 20", counted)).Id
-			words := strings.Fields(s.slurm(ash, "scontrol", "listpids", s.read("job")+"."+step[0], step[1]))
-			daemon := must(strconv.Atoi(words[5]))(s)
+			id := s.submit(s.workflow(counted+"echo $$ > script; echo $SLURM_JOB_ID > job; sleep 20", counted)).Id
+			words := strings.Fields(s.slurm(ash, "scontrol", "listpids", s.read("job"), step[1]))
+			daemon := must(strconv.Atoi(s.read("script")))(s)
+			for row := range slices.Chunk(words, 5) {
+				if row[2] == step[0] && row[3] == "0" {
+					daemon = must(strconv.Atoi(row[0]))(s)
+				}
+			}
 			for !strings.HasPrefix(must(must(procfs.NewProc(daemon))(s).Comm())(s), "slurmstepd") {
 				daemon = s.parentOf(daemon)
 			}
 			time.Sleep(2 * time.Second)
 			check(t, syscall.Kill(daemon, syscall.SIGKILL))
 			job := s.await(id, "its end or its requeue", func(job *tuttiv1.Job) bool { return job.Attempt > 1 || job.Ended != 0 })
-			t.Log(job.Summary, job.History)
 			if job.Summary.State != tuttiv1.State_STATE_COMPLETED && job.Summary.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 				t.Errorf("its scripts exited with 0, and it is %v", job.Summary)
 			}

@@ -18,3 +18,5 @@ is still running has then seen the verdict, unless the site keeps accounts. `Tes
 workflow is held and says that it may have completed, and only its owner's release runs it again.
 
 **Tests.** `TestReceiptKeepsAVerdictThatSlurmHasForgotten`, and on real Slurm `TestBridgeLearnsOfAScancelThatSlurmHasForgotten`, `TestBridgeLearnsOfAScancelAfterItsReaperHasDied` and `TestBridgeHoldsAWorkflowWhoseEndNobodyKnows`.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

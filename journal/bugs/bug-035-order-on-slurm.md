@@ -12,3 +12,5 @@ wait for a pass after each arrival, but on a busy cluster there is always a newe
 Reading all of each job's constraints would mean writing Slurm's own node selection again. A hold that can be taken back is taken back. A piece that has started cannot be, since Tutti preempts nothing. An exact order needs a plug-in inside Slurm, and a bridge promises to need none.
 
 **Test.** `TestHoldNeverDelaysAHigherJobThatHasNoPlanYet` is expected to fail.
+
+**Settled.** See [what a bridge can keep of limits and order](../limits-and-order-on-slurm.md).

@@ -7,3 +7,5 @@
 **Not tried.** A plain twin could be made once the old reservation has gone. It would have to be followed through every move, crash and narrowing, and we had no time to test that.
 
 **Test.** `TestKnownAMovedHoldsReservationMayBeOverlapped`, which is expected to fail.
+
+**Settled.** See [what a bridge can keep of limits and order](../limits-and-order-on-slurm.md).

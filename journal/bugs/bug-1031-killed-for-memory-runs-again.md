@@ -9,3 +9,5 @@
 **Test.** `TestABatchScriptThatSlurmKillsForItsMemoryHasFailed`.
 
 **Cost.** There, anyone's SIGKILL of the batch script fails the workflow, and is blamed on memory. `OOMKillStep`, of later versions, was not tried.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

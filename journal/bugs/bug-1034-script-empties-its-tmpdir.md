@@ -9,3 +9,5 @@
 **Test.** `TestBridgeRunsOnceAScriptThatRemovesTheTMPDIRThatItsSiteGaveIt`.
 
 **Cost.** The script's own copy is still in `TMPDIR`, so it may be moved with the results, and `$0` is then gone. A script that removes even hidden folders of `/tmp` still loses its record.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

@@ -9,3 +9,5 @@
 **No fix was built.** A pilot could keep a pulse of its own in its job's comment. That is a call to the controller every few seconds for each piece, and a controller that is slow to take them would have healthy work killed. Idle nodes cost less.
 
 **Test.** `TestKnownAPieceWhoseFirstNodeDiesKeepsItsOthersWhileTheBridgeIsDown`, which is expected to fail. The judge is right, so the seeds still fail.
+
+**Settled.** The guards now [cancel such a job](../evidence-on-slurm.md#a-first-node-that-dies-with-the-bridge-down).

@@ -11,3 +11,5 @@
 But Slurm signals each step separately. With the guard's `slurmstepd` paused for 2 s across the notice, a piece of one node was `completed` with its tasks killed, in two runs of two. Without the change, or without the pause, it ran again.
 
 **Test.** A case of `TestBridgeRunsAgainAPieceThatIsPreemptedWithSomeGrace` is expected to fail.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

@@ -11,3 +11,5 @@ For another node, the pilot keeps its ending back until that node is heard from,
 **Cost.** With a silent node, the piece's other nodes are kept for up to `node_timeout`. If receipts are refused and a live pilot is cut off as its partner fails, the workflow runs again.
 
 **Tests.** `TestPilotThatDiedBeforeItsPartnerFailedIsALostNode`, `TestSilentSecondNodeMakesAPieceUnknown`.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

@@ -14,3 +14,5 @@ At first the pilot then always set `PATH`, which overrode the login shell's unde
 A folder of links to Slurm's commands alone would be, but the pilot's files are on its first node only, so tasks on the others would then call Tutti's commands with Slurm's job id. We did not build that.
 
 **Tests.** `TestAPieceFindsSlurmsSrunAndItsUsersOwnPrograms`. `TestKnownAProgramBesideTuttisSrunLosesItsPlaceOnASlurmCluster` is expected to fail.
+
+**Settled.** `PATH` now keeps its order, since Tutti's `srun` passes on to Slurm's.

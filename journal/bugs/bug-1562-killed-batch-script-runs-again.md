@@ -16,3 +16,5 @@ A case of `TestABatchScriptThatSlurmKillsForItsMemoryHasFailed` had asserted the
 
 **Cost.** Anyone's SIGKILL of the shell cancels the workflow, since Slurm does not say whose it was. Under `OverMemoryKill` it fails it. Signals 32 and 33, which are the C library's own, cannot be trapped and still count as a loss (`TestKnownABatchScriptThatDiesOfSignal32HasNoVerdict` is expected to fail).
 Only `proctrack/linuxproc` was tried.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

@@ -18,3 +18,5 @@ has died since go, may still be told the old end. A script's own end that comes 
 **A regression.** Another tester suspended such a job for a moment, and it was killed 21 s before its limit (1690). A resume makes Slurm reckon the end afresh, from the limit that we had rounded down.
 The bridge now takes that limit for its own, and puts the end back (`TestAnEndThatAResumeHasBroughtForwardIsPutBack`). Rounding up would be safer there, but would again tell every script of time that it does not have.
 So a resume can still cost up to a minute of the limit if the bridge is down from then on, or if it comes in that minute. `TestKnownAPiecesLimitInSlurmFallsShortOfItsOwn` shows the cause, and is expected to fail.
+
+**Settled.** See [what a bridge can keep of limits and order](../limits-and-order-on-slurm.md).

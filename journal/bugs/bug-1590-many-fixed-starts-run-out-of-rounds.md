@@ -17,3 +17,5 @@ Each follows another's hold, so they end. They are bounded at 256, which is as m
 **Cost.** So many such workflows take as many round trips, and later ones that share a cluster may wait for those.
 
 **What stays,** by reading. The parent does not know the kinds of node of a cluster that keeps its own Slurm, so there the bound is still eight.
+
+**Settled.** On a Slurm cluster any hold now counts as one that may be on other kinds. In the model, some of 16 had been promised 6 hours late, and now none is.

@@ -11,3 +11,5 @@
 **Test.** `TestAStepsDeathThatSlurmHearsOfLateStillCountsAfterANotice`.
 
 **Cost.** Such a piece ends 1.5 s later. One that leaves a step behind may now run again, if the pilot's own SIGTERM is what ends that. A step whose end takes Slurm longer still is missed, as is one behind an earlier failure, which is the known issue of a preempted piece that goes on.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

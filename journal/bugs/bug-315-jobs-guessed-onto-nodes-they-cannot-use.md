@@ -17,3 +17,5 @@ If Slurm's own plan disagrees, or no node passes, the tests are dropped. A job i
 That is a known issue, which `TestKnownAJobThatWaitsForALicenceKeepsIdleNodes` shows.
 
 **Tests.** `TestScanSaysWhichNodesAPendingJobCanUse`, `TestArrayKeepsOnlyTheNodesThatItCanUse`, `TestJobThatIsPlannedPartlyOutsideIsNotGuessedSooner`.
+
+**Settled.** See [what a bridge can keep of limits and order](../limits-and-order-on-slurm.md).

@@ -14,3 +14,5 @@ Neither had evidence that tasks were killed. Slurm has some, with no accounting:
 **Cost.** Such a script runs again even if it could spare the step, or if the SIGTERM was an earlier one of its own. `srun work; date` and `srun monitor; work` look alike from outside, so no rule suits both.
 
 **What is left.** Any exit with an error is a higher status, and hides the signal. That script is `completed`, as Slurm records it, and that case of the test is expected to fail.
+
+**Settled.** What can be read in two ways is now [held](../evidence-on-slurm.md).

@@ -9,3 +9,5 @@
 **Test.** `TestBridgeRunsOnceWhateverAScriptDoesToItsJob`, "giving a node back".
 
 **Cost.** A lost node is acted on up to 3 s later if the controller does not answer. The piece is still charged for all the nodes that it began with, and its reservation keeps them.
+
+**Settled.** The charge and the reservation now shrink from the scan that shows it. `squeue`'s `ResizeTime` would date it better, but 22.05 prints `INVALID`.

@@ -9,3 +9,5 @@
 **Test.** `TestReceiptsTimeoutIsNoVerdictIfTheScriptRanToItsOwnLimit`.
 
 **What is left.** By the code, a script that failed early for its dead node, in the same outage, still ends as `timeout`. `TestKnownAnEarlyFailureForADeadNodeIsATimeoutOnAReceipt` shows it with a made-up receipt, and is expected to fail. A tester, which is a model, has since shown it on real Slurm (913).
+
+**Settled.** The reaper now [copies the time of Slurm's verdict](../evidence-on-slurm.md).

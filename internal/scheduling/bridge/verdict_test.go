@@ -168,7 +168,6 @@ func TestFailureThatCameBeforeTheBridgeGaveUpStands(t *testing.T) {
 	f.wantEnd(wire.Outcome_OUTCOME_FAILED, "silence")
 }
 
-
 func TestSilentSecondNodeMakesAPieceUnknown(t *testing.T) {
 	f := started(t)
 	f.call.Missing, f.call.LastWord = "n1", int64(f.env.Time)
@@ -234,7 +233,6 @@ func TestSlurmsLimitIsNoVerdictOnceThePiecesOwnHasPassed(t *testing.T) {
 		})
 	}
 }
-
 
 func TestOnlyTheJobThatHadGoGivesAVerdict(t *testing.T) {
 	for story, other := range map[string]func(f *flown, pilot Job){

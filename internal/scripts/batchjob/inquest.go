@@ -78,8 +78,8 @@ func (s *guardedScripts) lostItsRecord() bool {
 	if s.state.GetOutcome() != wire.Outcome_OUTCOME_NODE_FAILURE {
 		return false
 	}
-	_, err := os.Stat(s.dir)
-	return err != nil
+	folder, _ := os.Stat(s.dir) // The watchdog makes another, for its last word.
+	return !os.SameFile(folder, s.folder)
 }
 
 // silentNode returns a node that was not heard from up to the script's end, or "". One that may

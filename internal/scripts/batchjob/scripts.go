@@ -25,7 +25,9 @@ const (
 // reach. The watchdog gets a lease only once every guard has it, and an end waits for their sweep.
 type guardedScripts struct {
 	*watchdog.Scripts
+	// dir has the watchdog's record, and folder is what it was at first.
 	dir    string
+	folder os.FileInfo
 	ticket *wire.PilotTicket
 	post   func(func())
 	roll   *roll
@@ -61,7 +63,11 @@ func openScripts(dir string, ticket *wire.PilotTicket, post func(func()), fail f
 	if err != nil {
 		return nil, err
 	}
-	s := &guardedScripts{Scripts: scripts, dir: dir, ticket: ticket, post: post, roll: newRoll(os.Getenv("SLURM_JOB_NODELIST"))}
+	folder, err := os.Stat(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &guardedScripts{Scripts: scripts, dir: dir, folder: folder, ticket: ticket, post: post, roll: newRoll(os.Getenv("SLURM_JOB_NODELIST"))}
 	s.recruit = func() (*guards, error) { return startGuards(dir, ticket, s.roll, post, fail) }
 	if s.guards, err = s.recruit(); err != nil {
 		return nil, err

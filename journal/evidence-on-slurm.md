@@ -1,0 +1,47 @@
+# A bridge acts only on evidence
+
+**The problem.** Testers, which are models, found that a bridge ran finished or cancelled work again, and called killed work completed. Each time it had chosen between two readings of one end.
+
+| What the bridge saw | It guessed | It may also be |
+| --- | --- | --- |
+| An exit with 0 after a notice of preemption | by the steps' worst status | either, whatever that is |
+| A batch script that died of SIGKILL | a cancel, or lack of memory under `OverMemoryKill` | the other, or the kernel's doing |
+| One that died of signal 32 or 33 | a lost node | its owner's `scancel` |
+| A receipt with a SIGTERM, and no verdict | a lost node | `scancel` |
+| No word from a pilot whose partner had failed | a lost node | a pilot that was only cut off |
+| A record that had gone from `/tmp` | a lost node | the script's own cleaning |
+| A node that Slurm gave up | the piece is dead, and unfinished | it runs on, or has completed |
+
+**What failed before.** For the notice alone: [calling it a loss](bugs/bug-881-finished-within-the-grace-runs-again.md), [the time of the exit](bugs/bug-914-completed-just-after-a-notice.md),
+[`DerivedEC`](bugs/bug-742-preemption-with-grace.md), [reading that twice](bugs/bug-1720-a-steps-end-reaches-slurm-late.md) and [the steps' sockets](bugs/bug-1262-own-sigterm-looks-like-a-preemption.md).
+
+**The rule.** The bridge reports what a loss rests on, and `jobspec.Decide` gives the verdict. The first six rows are held. The reaper copies a job's whole end to its receipt, so a forgotten job is judged by the code that judges a listed one.
+
+**Its cost.** A script that really finishes within a preemption's grace waits for its owner, and so does a workflow that `scancel --batch` was meant to end. In the first case the partners run on, so that settling it as completed loses nothing.
+
+## A node that Slurm gave up
+
+| Option for a piece that may still run | Why not |
+| --- | --- |
+| Wait for its lease | That soon covers the whole limit, which may be days. |
+| The pilot kills it after a silence | An outage of the bridge and the controller together would kill sound work. |
+| **The pilot freezes it,** after 11 minutes with word from neither | Chosen. It is the agent's own fence. A dead first node now delays the next attempt by that long, unless it comes back or is declared dead. |
+
+Slurm is asked only while the bridge is silent, once in 23 s for each piece. A guard that hears nothing of its pilot for the node timeout empties its node.
+
+The explorer's seed 7006934 completed a workflow twice: the node died 0.6 s after its script, with the bridge cut off. Holding every piece that leaves no word would mend that, but a workflow whose short partner had finished would then never
+survive a dead first node unaided. So the bridge saves whether the pilot fell silent while it was watching. Only otherwise is a workflow held whose other pieces completed.
+A node that is cut off in plain sight, completes, and is not heard before its fence still runs again, as the first contract allows. A node that returns is also in a race: Slurm may kill the pilot before it has called.
+
+## A first node that dies with the bridge down
+
+[A pulse for each pilot](bugs/bug-1122-dead-pilot-keeps-its-nodes.md) would load the controller. The pilot beats to its guards instead, over `srun`'s own stream. Three of them cancel the job once it is silent past their deadline or the node timeout.
+They first mark the job's comment, which needs no receipt. So the other nodes are free within 30 s at the gate and on the first lease, and within the node timeout later. Seeds 7002606 and 7005329 pass.
+
+The model had let a cancelled job leave a dead node after `KillWait`. Slurm lists it there until it misses the node, so the model now does too, and the judge no longer counts that as a hold.
+
+## States and settings
+
+The same rule serves for what Slurm prints. A job in a state that is not known keeps its nodes or else waits for some, such a node gets no piece, and both bring a warning. Stopping all holds was the other option, but one stray job would then stop every workflow.
+The topology is always asked for, since the settings hide `topology.yaml`. A piece stays within one block, which meets all of Slurm's rules for blocks, and rings and tori are refused.
+The newer versions' words come from their sources and manuals, and were tried only by rewording 22.05's output. The check of an account by its ancestors was tried only on canned output.

@@ -1,0 +1,36 @@
+# What a bridge can keep of limits and order
+
+## A suspended piece
+
+A resume reckons a job's end from its limit, which the bridge [rounds down](bugs/bug-1567-slurm-tells-of-too-much-time.md) to whole minutes. On real Slurm, with the bridge down, a piece of 95 s ended as `timeout` after 78 s.
+
+| Option | Result |
+| --- | --- |
+| Round up | Every script is told of up to 70 s that it lacks. |
+| Round up, and let the piece have that time | Not built. A partner on any other cluster still times out at the true limit, and stops the piece. So the same lie returns, with no fault at all. |
+| **Round up only while the job is suspended** | Chosen. That piece completes. |
+
+If the bridge is down for all of a suspension of under a minute and until the end, the job still ends early: only an operator may raise a limit, and the pilot is none. That end is now the site's doing, so the workflow runs again and is no `timeout`.
+
+The end is also trimmed before the bridge says that it is ready, so a script's first question gets the right answer. A slow controller is waited for only until 0.5 s before T, since a lost start costs more.
+
+## A higher job with no plan yet
+
+On real Slurm a hold on an idle node delayed such a job by 59 minutes. [Waiting for every arrival's plan](bugs/bug-035-order-on-slurm.md) would never end. A part now waits only for the higher jobs that were there before it, for at most one cycle and 10 s,
+and only if its hold would begin too soon to be taken back. The delay is gone. What is left is a higher job that arrives within a cycle of the start, or that backfill does not reach. Slurm has no reservation that yields to such a job.
+
+The test of a job that waits for a scarce resource had named one only in its comment. With a real generic resource the bug does not show, since such nodes are a kind of their own.
+With a real licence and `bf_licenses` a workflow waited 4 hours beside idle nodes. Such a job is no longer guessed sooner than its plan.
+
+## A moved hold
+
+Its reservation has `OVERLAP`, so Slurm let an admin's take its nodes. Replacing it with a plain one would leave a gap, and could not be done once a pilot is queued in it.
+So a plain twin stands beside it. It needs no row: it is wanted while a committed reservation overlaps, and the usual comparison makes and removes it. The second before that is still open.
+
+## Priority, and a workflow that waits
+
+Neither has a better default than today's.
+
+- Tutti's admin need not be Slurm's. A priority that passed Slurm's jobs would let one take another's nodes, so it has none there, and a workflow that waits behind them says so.
+- Slurm's only ways to keep room are a reservation and a pending job. A reservation before the part's turn would pass higher jobs. A pending job may really start, alone, and cannot be planned for a joint start.
+  The harm is bounded: a part holds as soon as all have their turns, however far off T is.
