@@ -32,11 +32,14 @@ Slurm is asked only while the bridge is silent, once in 23 s for each piece. A g
 The explorer's seed 7006934 completed a workflow twice: the node died 0.6 s after its script, with the bridge cut off. Holding every piece that leaves no word would mend that, but a workflow whose short partner had finished would then never
 survive a dead first node unaided. So the bridge saves whether the pilot fell silent while it was watching. Only otherwise is a workflow held whose other pieces completed.
 A node that is cut off in plain sight, completes, and is not heard before its fence still runs again, as the first contract allows. A node that returns is also in a race: Slurm may kill the pilot before it has called.
+On real Slurm the bridge at first dismissed such a pilot at its first call, before it had told of its end. It now orders a kill, and waits for the word.
 
 ## A first node that dies with the bridge down
 
-[A pulse for each pilot](bugs/bug-1122-dead-pilot-keeps-its-nodes.md) would load the controller. The pilot beats to its guards instead, over `srun`'s own stream. Three of them cancel the job once it is silent past their deadline or the node timeout.
+[A pulse for each pilot](bugs/bug-1122-dead-pilot-keeps-its-nodes.md) would load the controller. The pilot beats to its guards instead, over `srun`'s own stream. Three of them cancel the job once it is silent past their deadline, for the node timeout, or for 7 s before the lease has grown.
 They first mark the job's comment, which needs no receipt. So the other nodes are free within 30 s at the gate and on the first lease, and within the node timeout later. Seeds 7002606 and 7005329 pass.
+
+At first they waited for their deadline at the gate too, which passed in the model. On real Slurm the nodes were free only after 40 s, since the controller takes 20 s to end a job that has a dead node.
 
 The model had let a cancelled job leave a dead node after `KillWait`. Slurm lists it there until it misses the node, so the model now does too, and the judge no longer counts that as a hold.
 

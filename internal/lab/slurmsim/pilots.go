@@ -72,10 +72,10 @@ func (p *Pilots) Program(ticket *wire.PilotTicket, job Surroundings) Program {
 	}
 }
 
-// GuardsGiveUp is a Config's. They do so at their deadline, or after the node timeout.
+// GuardsGiveUp is a Config's. They do so at their deadline, or after their vigil.
 func (p *Pilots) GuardsGiveUp(ticket *wire.PilotTicket) core.Time {
-	f, left := p.flights[ticket.Token], core.LeaseStep
-	if f.lease != 0 {
+	f, left := p.flights[ticket.Token], pilot.FirstVigil
+	if f.lease > core.LeaseStep {
 		left = max(quietTime, f.opens.Add(f.lease+core.KillGrace).Sub(f.Now()))
 	}
 	return p.Clock.Now().Add(min(left, f.nodeTimeout))

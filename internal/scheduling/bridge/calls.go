@@ -138,7 +138,7 @@ func (p *piece) passOrders() {
 	}
 	h, row := p.hold, p.hold.row
 	switch kill := cmp.Or(p.row.Status.Outcome, row.Kill); {
-	case p.row.Ending != nil || row.Phase == ended:
+	case p.row.Ending != nil || row.Phase == ended && p.row.Status.Unheard == "":
 		if p.mayLeave() {
 			j := p.job()
 			p.answer(&wire.PilotOrders{Dismissed: true, Receipt: row.Phase == going && !p.settled() && j != nil && j.State == Completing})

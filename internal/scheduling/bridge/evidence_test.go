@@ -75,12 +75,14 @@ func TestAPieceOnANodeThatSlurmGaveUpIsFencedAndMayYetComplete(t *testing.T) {
 	}
 	f.wantFate(jobspec.RunsAgain, false, completed)
 	f.wantFate(jobspec.InDoubt, true, killedAlone)
-	f.endScript(completed, 0)
 	f.changeLeader()
 	if f.pass(100); f.piece().Fence != 0 || f.piece().Unheard == "" {
 		t.Fatalf("past its fence the piece is %v", f.piece())
 	}
+	// Its first calls come while it is still asking Slurm about its script's end.
 	f.silent = false
+	f.pass(2)
+	f.endScript(completed, 0)
 	f.pass(2)
 	f.wantEnd(completed, "its pilot was heard")
 	f.wantFate(jobspec.Stands, true, completed)
