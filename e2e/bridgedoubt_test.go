@@ -72,10 +72,28 @@ func TestBridgeGetsOverTheDeathOfAStepsDaemon(t *testing.T) {
 }
 
 func TestBridgeTakesTheWordOfAFirstNodeThatSlurmGaveUp(t *testing.T) {
-	n := newNetwork(t)
-	if n == nil {
-		return
+	if n := newNetwork(t); n != nil {
+		s, id := n.completeUnheard(5 * time.Second)
+		s.finish(id, tuttiv1.State_STATE_COMPLETED)
+		s.wantOneRun()
 	}
+}
+
+// The pilot is still asking Slurm as the node returns. If it hears that its job was ended first, the workflow is held.
+func TestBridgeWaitsForTheWordOfAFirstNodeThatReturnsAsItsScriptEnds(t *testing.T) {
+	if n := newNetwork(t); n != nil {
+		s, id := n.completeUnheard(time.Second)
+		s.await(id, "a hold or its completion", func(job *tuttiv1.Job) bool {
+			return job.Summary.State == tuttiv1.State_STATE_COMPLETED || strings.Contains(job.Summary.Reason, "it exited with 0")
+		})
+		if runs := s.read("runs-0"); runs != "ran" {
+			t.Errorf("the piece said %q", runs)
+		}
+	}
+}
+
+// completeUnheard has a script exit with 0 on a node that Slurm has given up, and which returns some time later.
+func (n *network) completeUnheard(later time.Duration) (*bridgedSite, uint64) {
 	s := n.bridgedSite()
 	spec := s.workflow(counted+"until [ -e enough ]; do sleep 0.1; done; echo yes > done", counted)
 	spec.Pieces[0].Nodes = 1
@@ -88,10 +106,9 @@ func TestBridgeTakesTheWordOfAFirstNodeThatSlurmGaveUp(t *testing.T) {
 	time.Sleep(30 * time.Second) // Another attempt would have begun by now.
 	s.touch("enough")
 	s.read("done")
-	time.Sleep(time.Second)
-	check(t, mend())
-	s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	s.wantOneRun()
+	time.Sleep(later)
+	check(n, mend())
+	return s, id
 }
 
 func TestBridgeNeedNotBeUpToFreeTheNodesOfAPieceWhoseFirstIsLost(t *testing.T) {
