@@ -12,8 +12,24 @@ and each left something out. [We had shown](site-clock.md#power-cuts-in-a-row) t
 | The clock is not ready, so no scheduler starts | Chosen. The wait was already there, for hearing most of the group |
 
 A guess now needs most of the group to have a warrant: the kernel's word that it is synchronised, or an admin's for this boot. Then no time is kept anywhere that was not vouched for, so another group's will do.
-Waiting for an agreed one would deadlock a parent with one cluster. A site with no time server needs `tutti confirm-clock` after a full power cut, which `tutti up` does by itself.
+Waiting for an agreed one would deadlock a parent with one cluster.
 A synchronised clock is taken without its saved error, and is trusted for maintenance windows. Moving times back stays, for a time server or an admin that is wrong. A first start needs no warrant, since an admin is at it.
+
+## With no time server
+
+As first built, the gate left a site with no time server dead after every power cut until an admin came, and so too one whose time server did not come back. The last release had returned by itself.
+
+| What else may vouch | Verdict |
+| --- | --- |
+| A group's own three clocks | A cluster that is back first with fast clocks is the very bug. Not built |
+| Most groups' clocks, within a minute of each other | Chosen. Wrong minorities are outvoted before anything is dated. A minute is a month's drift at 20 ppm, and the half second of a running site would never be met |
+| The same, whatever outage they show | On one machine all clocks agree, and a wrong year would be agreed for good. So the outage must be between nothing and a day |
+
+A checkpoint says whether the kernel was synchronised. Such a machine waits ten minutes for its server, and any other not at all. Whether a clock is behind the saved time is judged as of the
+process's start, or a slow one would become plausible by waiting.
+
+This gives back one case: with no time server, most clocks wrong alike by under a day put site time off by that much. [Nothing can tell that](bugs/bug-023-wrong-clocks-after-a-power-cut.md) from a longer outage.
+A cluster with no time server that boots while the parent is out of reach still waits, and says for what.
 
 ## Revocations
 

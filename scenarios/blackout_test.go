@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -32,7 +33,69 @@ func (s *stage) wantTrueStart(start float64) {
 	}
 }
 
-var unattended = sim.Options{Full: true, Unattended: true}
+var (
+	unattended   = sim.Options{Full: true, Vouching: sim.ByTimeServer}
+	noTimeServer = sim.Options{Full: true, Vouching: sim.ByNobody}
+)
+
+// wantWorkFrom is for a site that has just booted. It must run a job soon after a time and none before, and date it truly.
+func (s *stage) wantWorkFrom(from, clockError float64) {
+	s.t.Helper()
+	s.send(20, job("early", "ann", 1, on("a", 8)))
+	s.send(from+15, job("late", "ann", 1, on("a", 8)))
+	s.RunUntil(from + 25)
+	if got := s.get("late").Summary; got.Ended == 0 || math.Abs(got.Submitted-s.Zero().Seconds()-from-15) > clockError+1 {
+		s.t.Errorf("it is dated %.0f s: %v", got.Submitted-s.Zero().Seconds(), got)
+	}
+	if record, _ := s.Finish(); record.Runs[0].Start < from {
+		s.t.Errorf("the runs are %v", record.Runs)
+	}
+}
+
+func TestASiteWithNoTimeServerComesBackUnaidedIfMostClocksAgree(t *testing.T) {
+	for _, odd := range groups {
+		for _, ahead := range []float64{0, hour, -hour, 400 * day} {
+			t.Run(fmt.Sprint(odd, ahead), func(t *testing.T) {
+				s := newStage(t, 8, noTimeServer)
+				for _, group := range groups {
+					s.blackout(group, 5, map[bool]float64{true: ahead}[group == odd], hour)
+				}
+				s.RunUntil(15)
+				s.wantTrueStart(30)
+			})
+		}
+	}
+}
+
+func TestClocksThatHaveDriftedApartStillBringASiteBack(t *testing.T) {
+	s := newStage(t, 8, noTimeServer)
+	for i, group := range groups {
+		s.blackout(group, 5, float64(10*i), hour)
+	}
+	s.wantWorkFrom(20, 20)
+}
+
+func TestClocksThatAreWrongAlikeWaitUntilTheyAreOutvotedOrMended(t *testing.T) {
+	for name, ahead := range map[string][]float64{
+		"half are fast": {hour, hour, 0, 0}, "all are far ahead": {day, day, day, day}, "all are behind the saved time": {-30, -30, -30, -30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 8, noTimeServer)
+			for i, group := range groups {
+				s.blackout(group, 5, ahead[i], 200)
+			}
+			s.wantWorkFrom(200, 0)
+		})
+	}
+}
+
+func TestASiteWaitsOnlyTenMinutesForItsTimeServer(t *testing.T) {
+	s := newStage(t, 8, unattended)
+	for _, group := range groups {
+		s.blackout(group, 5, 1, hour)
+	}
+	s.wantWorkFrom(10*minute, 1)
+}
 
 func TestASiteThatBootsWithEveryWallClockWrongWaitsForThemAndKeepsTheTrueT(t *testing.T) {
 	s := newStage(t, 8, unattended)

@@ -12,8 +12,9 @@ func newConfirmClockCommand() *cobra.Command {
 		Use:   "confirm-clock",
 		Short: "Say that this machine's clock is right",
 		Long: `After a boot, a site starts no job until something vouches for its clocks. A time
-server does, through the kernel, and so does "tutti up". Without either, check "date"
-and run this on most of one scheduler's machines. It counts until the next boot.`,
+server does, and "tutti up", and after an outage of under a day so do most schedulers'
+clocks if they agree. If calls are refused all the same, check "date" and run this on
+most of one scheduler's machines. It counts until the next boot.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addDirFlag(cmd)

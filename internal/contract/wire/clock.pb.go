@@ -30,6 +30,8 @@ const (
 	Warrant_WARRANT_CONFIRMED Warrant = 1
 	// The kernel says that it follows a time server.
 	Warrant_WARRANT_SYNCHRONISED Warrant = 2
+	// Nothing does, but nothing is against it, so it counts if most of the site's agree.
+	Warrant_WARRANT_PLAUSIBLE Warrant = 3
 )
 
 // Enum value maps for Warrant.
@@ -38,11 +40,13 @@ var (
 		0: "WARRANT_UNSPECIFIED",
 		1: "WARRANT_CONFIRMED",
 		2: "WARRANT_SYNCHRONISED",
+		3: "WARRANT_PLAUSIBLE",
 	}
 	Warrant_value = map[string]int32{
 		"WARRANT_UNSPECIFIED":  0,
 		"WARRANT_CONFIRMED":    1,
 		"WARRANT_SYNCHRONISED": 2,
+		"WARRANT_PLAUSIBLE":    3,
 	}
 )
 
@@ -512,12 +516,14 @@ func (x *Reference) GetBasis() Reference_Basis {
 // SavedClock is what a replica keeps on its own disk. Its times were read at
 // one moment.
 type SavedClock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Boot          uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
-	Mono          int64                  `protobuf:"varint,2,opt,name=mono,proto3" json:"mono,omitempty"`
-	Wall          int64                  `protobuf:"varint,3,opt,name=wall,proto3" json:"wall,omitempty"`
-	Site          int64                  `protobuf:"varint,4,opt,name=site,proto3" json:"site,omitempty"`
-	Origin        *Origin                `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Boot   uint64                 `protobuf:"fixed64,1,opt,name=boot,proto3" json:"boot,omitempty"`
+	Mono   int64                  `protobuf:"varint,2,opt,name=mono,proto3" json:"mono,omitempty"`
+	Wall   int64                  `protobuf:"varint,3,opt,name=wall,proto3" json:"wall,omitempty"`
+	Site   int64                  `protobuf:"varint,4,opt,name=site,proto3" json:"site,omitempty"`
+	Origin *Origin                `protobuf:"bytes,5,opt,name=origin,proto3" json:"origin,omitempty"`
+	// Synchronised says that the kernel followed a time server.
+	Synchronised  bool `protobuf:"varint,6,opt,name=synchronised,proto3" json:"synchronised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +593,13 @@ func (x *SavedClock) GetOrigin() *Origin {
 	return nil
 }
 
+func (x *SavedClock) GetSynchronised() bool {
+	if x != nil {
+		return x.Synchronised
+	}
+	return false
+}
+
 var File_tutti_wire_clock_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_clock_proto_rawDesc = "" +
@@ -629,18 +642,20 @@ const file_tutti_wire_clock_proto_rawDesc = "" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fBASIS_LIKELY\x10\x01\x12\x0e\n" +
 	"\n" +
-	"BASIS_FIRM\x10\x02\"\x88\x01\n" +
+	"BASIS_FIRM\x10\x02\"\xac\x01\n" +
 	"\n" +
 	"SavedClock\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\x06R\x04boot\x12\x12\n" +
 	"\x04mono\x18\x02 \x01(\x03R\x04mono\x12\x12\n" +
 	"\x04wall\x18\x03 \x01(\x03R\x04wall\x12\x12\n" +
 	"\x04site\x18\x04 \x01(\x03R\x04site\x12*\n" +
-	"\x06origin\x18\x05 \x01(\v2\x12.tutti.wire.OriginR\x06origin*S\n" +
+	"\x06origin\x18\x05 \x01(\v2\x12.tutti.wire.OriginR\x06origin\x12\"\n" +
+	"\fsynchronised\x18\x06 \x01(\bR\fsynchronised*j\n" +
 	"\aWarrant\x12\x17\n" +
 	"\x13WARRANT_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11WARRANT_CONFIRMED\x10\x01\x12\x18\n" +
-	"\x14WARRANT_SYNCHRONISED\x10\x02B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x14WARRANT_SYNCHRONISED\x10\x02\x12\x15\n" +
+	"\x11WARRANT_PLAUSIBLE\x10\x03B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_clock_proto_rawDescOnce sync.Once

@@ -61,18 +61,14 @@ func (p *process) reboot() {
 }
 
 func (p *process) config() replica.Config {
-	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: "data", LogBytes: p.sim.options.LogBytes, Warrant: p.warrant}
+	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: "data", LogBytes: p.sim.options.LogBytes, Vouchers: p}
 }
 
-func (p *process) warrant() wire.Warrant {
-	switch {
-	case !p.sim.options.Unattended:
-		return wire.Warrant_WARRANT_CONFIRMED
-	case p.clock.skew == 0:
-		return wire.Warrant_WARRANT_SYNCHRONISED
-	}
-	return wire.Warrant_WARRANT_UNSPECIFIED
+func (p *process) Synchronised() bool {
+	return p.sim.options.Vouching == ByTimeServer && p.clock.skew == 0
 }
+
+func (p *process) Confirmed() bool { return p.sim.options.Vouching == ByAdmin }
 
 // install starts the process for the first time.
 func (p *process) install() {

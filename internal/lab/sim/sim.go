@@ -31,6 +31,16 @@ import (
 // epoch is the true time at which a simulated site is switched on.
 const epoch = core.Time(1_800_000_000 * time.Second)
 
+// Vouching says who speaks for the wall clocks after a boot.
+type Vouching int
+
+// An admin speaks for any clock, and a time server for one that is right.
+const (
+	ByAdmin Vouching = iota
+	ByTimeServer
+	ByNobody
+)
+
 // Options are a simulation's settings. The zero value is a valid one.
 type Options struct {
 	Seed uint64
@@ -43,8 +53,7 @@ type Options struct {
 	CheckEnvelopes bool
 	// LogBytes is replica.Config.LogBytes. A few KiB makes followers fetch snapshots.
 	LogBytes uint64
-	// Unattended has no admin confirm the clocks after a boot. A kernel vouches for a clock while that is right.
-	Unattended bool
+	Vouching Vouching
 	// Log receives a line for each fault, request, message and witness.
 	Log io.Writer
 	// Slurms has, by group, the Slurm of each cluster that keeps one.

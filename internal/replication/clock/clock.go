@@ -3,8 +3,8 @@
 // Followers copy their leader. Leaders slew toward a reference, which the
 // parent's leader takes from a majority of groups, and which leans slowly toward
 // the wall clocks of a majority of groups. A wall clock sets site time only when
-// a whole group has lost its monotonic clocks, and a kernel or an admin vouches for
-// it. That is only a guess, which is dropped if the other groups disagree.
+// a whole group has lost its monotonic clocks, and a kernel, an admin or most other wall
+// clocks vouch for it. That is only a guess, which is dropped if the other groups disagree.
 package clock
 
 import (
@@ -36,8 +36,8 @@ type Config struct {
 	World core.World
 	// Saved is the latest Checkpoint that reached the disk, or nil.
 	Saved []byte
-	// Warrant returns what vouches for the machine's wall clock. If it is nil, an admin always does.
-	Warrant func() wire.Warrant
+	// If Vouchers is nil, an admin has always confirmed the wall clock.
+	Vouchers Vouchers
 }
 
 // A Clock is one replica's site time. It sends its own envelopes.
@@ -80,7 +80,7 @@ type Clock struct {
 func New(config Config) *Clock {
 	world := config.World
 	now := world.Mono()
-	c := &Clock{Config: config, startedAt: now, sources: newSources(config), wrongAgents: map[int]agentError{}}
+	c := &Clock{Config: config, startedAt: now, vouched: confirmed, sources: newSources(config), wrongAgents: map[int]agentError{}}
 	c.offset.set(world.Wall().Sub(now))
 	if saved := new(wire.SavedClock); config.Saved != nil && proto.Unmarshal(config.Saved, saved) == nil {
 		c.floor = core.Time(saved.Site)
@@ -91,32 +91,11 @@ func New(config Config) *Clock {
 			}
 		} else {
 			c.beforeBoot = saved
+			c.guessAfterBoot(now)
 		}
-	}
-	c.vouched = c.warrant()
-	if c.beforeBoot != nil {
-		c.guessAfterBoot(now)
 	}
 	c.changed()
 	return c
-}
-
-// guessAfterBoot takes the wall clock, less the error that it last had. A time that
-// was never agreed gains nothing by a boot: the group goes back to its own guess,
-// and one that was known to be wrong still is. A clock that its kernel vouches for is taken as it is.
-func (c *Clock) guessAfterBoot(now core.Time) {
-	saved := c.beforeBoot
-	guess, floored := c.World.Wall()+core.Time(saved.Site-saved.Wall), false
-	if saved.Origin.GetTrust() == agreed {
-		c.agreedFloor = c.floor
-	} else {
-		guess, floored = guess-core.Time(saved.Origin.GetMoved()), saved.Origin.GetFloored()
-	}
-	if c.vouched == wire.Warrant_WARRANT_SYNCHRONISED {
-		guess, floored = c.World.Wall(), false
-	}
-	c.offset.set(max(guess, c.floor).Sub(now))
-	c.origin = &wire.Origin{Floored: floored || guess < c.floor}
 }
 
 // Now returns site time. While this replica leads and is Ready, it never goes
@@ -191,7 +170,7 @@ func (c *Clock) Checkpoint() []byte {
 	// A message of numbers always encodes.
 	data, _ := proto.Marshal(&wire.SavedClock{
 		Boot: c.World.Boot(), Mono: int64(now), Wall: int64(c.World.Wall()),
-		Site: int64(now.Add(c.offset.at(now))), Origin: c.origin,
+		Site: int64(now.Add(c.offset.at(now))), Origin: c.origin, Synchronised: c.Vouchers != nil && c.Vouchers.Synchronised(),
 	})
 	return data
 }

@@ -1,7 +1,6 @@
 package clock
 
 import (
-	"errors"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -10,23 +9,6 @@ import (
 
 // bootWait is how long a clock waits for more answers before it guesses.
 const bootWait = 300 * time.Millisecond
-
-// ErrUnchecked says why a scheduler has not started.
-var ErrUnchecked = errors.New("its machines have booted, and nothing says that their clocks are right. Have them synchronised, " +
-	"or check `date` and run `tutti confirm-clock` on most of one scheduler's machines")
-
-// warrant returns what vouches for this replica's own guess.
-func (c *Clock) warrant() wire.Warrant {
-	if c.beforeBoot == nil || c.Warrant == nil {
-		return wire.Warrant_WARRANT_CONFIRMED
-	}
-	return c.Warrant()
-}
-
-// Unchecked reports whether the clock is not Ready for want of anything that vouches for its group's wall clocks.
-func (c *Clock) Unchecked() bool {
-	return !c.Ready() && c.unchecked && c.World.Mono().Sub(c.startedAt) > askGap
-}
 
 // A hearsay is what a clock that has no time has heard, as offsets from its monotonic clock.
 type hearsay struct {
@@ -39,12 +21,12 @@ type hearsay struct {
 }
 
 func (h *hearsay) addMate(guess time.Duration, origin *wire.Origin, warrant wire.Warrant) {
-	if warrant == wire.Warrant_WARRANT_UNSPECIFIED {
+	if !standsAlone(warrant) {
 		h.unchecked++
 		return
 	}
 	h.mates.add(guess, origin)
-	if warrant == wire.Warrant_WARRANT_SYNCHRONISED && !origin.GetFloored() {
+	if warrant == synchronised && !origin.GetFloored() {
 		h.synchronised = append(h.synchronised, guess)
 	}
 }
@@ -69,12 +51,33 @@ func (c *Clock) gather(now core.Time) (h hearsay) {
 	return h
 }
 
+// concurring returns the guesses of most of the site's groups, if those roughly agree. Each is that of most of its replicas.
+func (c *Clock) concurring(now core.Time) []time.Duration {
+	var groups []time.Duration
+	for _, sources := range c.sources {
+		var votes []time.Duration
+		for _, s := range sources {
+			if r := s.fresh(now); s.addr == c.Addr && c.vouched != doubtful {
+				votes = append(votes, c.offset.at(now))
+			} else if r != nil && r.stamp.Warrant != doubtful {
+				votes = append(votes, r.site)
+			}
+		}
+		if most := largest(votes, roughly); 2*len(most) > len(sources) {
+			groups = append(groups, median(most))
+		}
+	}
+	if most := largest(groups, roughly); 2*len(most) > len(c.sources) {
+		return most
+	}
+	return nil
+}
+
 // guess finds a time for a group in which no one remembers it. No time is kept anywhere
-// unless a kernel or an admin has vouched for it, so another group's will do in place of its own.
+// unless something has vouched for it, so another group's will do in place of its own.
 func (c *Clock) guess(now core.Time) {
-	if c.vouched == wire.Warrant_WARRANT_UNSPECIFIED {
+	if !standsAlone(c.vouched) {
 		// Until then, the wall clock may yet be set.
-		c.vouched = c.warrant()
 		c.guessAfterBoot(now)
 	}
 	h, size := c.gather(now), len(c.sources[c.Addr.Group])
@@ -90,13 +93,15 @@ func (c *Clock) guess(now core.Time) {
 		return
 	}
 	c.unchecked = 2*h.mates.count() <= size
-	if c.unchecked {
+	if c.unchecked && h.kept != nil {
 		h.mates = guesses{sound: h.kept}
+	} else if c.unchecked {
+		h.mates = guesses{sound: c.concurring(now)}
 	}
 	if h.mates.count() == 0 {
 		return
 	}
 	to := max(median(h.mates.best()), c.floor.Sub(now))
-	_, synchronised := majority(h.synchronised, size)
-	c.adopt(to, &wire.Origin{Trust: guessed, Floored: len(h.mates.sound) == 0, Synchronised: synchronised, Since: int64(now.Add(to))}, now)
+	_, served := majority(h.synchronised, size)
+	c.adopt(to, &wire.Origin{Trust: guessed, Floored: len(h.mates.sound) == 0, Synchronised: served, Since: int64(now.Add(to))}, now)
 }

@@ -97,10 +97,10 @@ func (c *Clock) findReference(now core.Time) (reference, bool) {
 	}
 	if !ok {
 		// Guesses that are known to be wrong can be a majority, but not an agreed time.
-		most, tied := largest(b.all.best()), now.Sub(c.untiedAt)
+		most, tied := largest(b.all.best(), agreement), now.Sub(c.untiedAt)
 		return reference{offset: median(most)}, 2*len(most) > groups || tied >= absentWait || tied >= tieWait && b.all.count() == groups
 	}
-	if len(largest(b.walls)) < groups || (wall-ref.offset).Abs() < agreement {
+	if len(largest(b.walls, agreement)) < groups || (wall-ref.offset).Abs() < agreement {
 		c.wallsSplitAt = now
 	}
 	if wallsAgree {
@@ -128,7 +128,7 @@ func (c *Clock) groupWall(now core.Time) (time.Duration, bool) {
 // majority returns the median of the votes that agree with each other, if they
 // are more than half of the voters.
 func majority(votes []time.Duration, voters int) (time.Duration, bool) {
-	if most := largest(votes); 2*len(most) > voters {
+	if most := largest(votes, agreement); 2*len(most) > voters {
 		return median(most), true
 	}
 	return 0, false
@@ -136,11 +136,11 @@ func majority(votes []time.Duration, voters int) (time.Duration, bool) {
 
 // largest returns the most votes that agree with each other. Like median, it
 // sorts them, and settles a tie for the earlier, so that a fast clock gains nothing.
-func largest(votes []time.Duration) (most []time.Duration) {
+func largest(votes []time.Duration, within time.Duration) (most []time.Duration) {
 	slices.Sort(votes)
 	end := 0
 	for first, vote := range votes {
-		for end < len(votes) && votes[end]-vote <= agreement {
+		for end < len(votes) && votes[end]-vote <= within {
 			end++
 		}
 		if end-first > len(most) {

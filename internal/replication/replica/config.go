@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/replication/clock"
 	"tutti/internal/replication/replica/consensus"
 	"tutti/internal/replication/replica/store"
 )
@@ -32,8 +33,8 @@ type Config struct {
 	// left it, so that it need not wait to hear from replicas that are down. It
 	// is for one start only: with an old disk, it can lose acknowledged jobs.
 	TrustDisk bool
-	// Warrant is clock.Config's.
-	Warrant func() wire.Warrant
+	// Vouchers is clock.Config's.
+	Vouchers clock.Vouchers
 	// LogBytes is how much log is kept for followers that fall behind. Zero means
 	// 64 MiB. A simulation sets a few KiB to exercise snapshots.
 	LogBytes uint64

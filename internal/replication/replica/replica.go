@@ -68,7 +68,7 @@ func Open(config Config) (*Replica, error) {
 		config: config,
 		router: router,
 		store:  data,
-		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: router, Saved: data.Clock(), Warrant: config.Warrant}),
+		clock:  clock.New(clock.Config{Site: config.Site, Addr: config.Addr, World: router, Saved: data.Clock(), Vouchers: config.Vouchers}),
 		node: consensus.New(consensus.Config{
 			Addr: config.Addr, Replicas: int(identity.Replicas), World: config.World, Store: data,
 			Log: config.Log, TrustDisk: config.TrustDisk, LogBytes: cmp.Or(config.LogBytes, defaultLogBytes),

@@ -48,13 +48,10 @@ func (w *world) Boot() uint64 { return w.boot + w.hooks.faults().Boots }
 
 func (w *world) Wall() core.Time { return wallNow().Add(w.hooks.faults().Skew) }
 
-// warrant returns what vouches for Wall. The kernel knows nothing of a test's skew.
-func (w *world) warrant() wire.Warrant {
-	if w.hooks.faults().Skew != 0 {
-		return w.Folder.AdminsWarrant()
-	}
-	return w.Folder.ClockWarrant()
-}
+// Synchronised implements clock.Vouchers. The kernel knows nothing of a test's skew.
+func (w *world) Synchronised() bool { return w.hooks.faults().Skew == 0 && folder.ClockSynchronised() }
+
+func (w *world) Confirmed() bool { return w.Folder.ClockConfirmed() }
 
 func (w *world) Truth() core.Time { return w.bootTime + w.Mono() }
 

@@ -152,14 +152,21 @@ func TestCrashIsReported(t *testing.T) {
 	}
 }
 
-func TestASiteThatBootsWithUncheckedClocksTakesNoJobUntilAnAdminConfirmsThem(t *testing.T) {
-	r := testSite(t)
-	first := r.submit(job("a", 1))
-	replicas := slices.DeleteFunc(r.Addrs(), func(a core.Addr) bool { return a.Replica == 0 })
-	boot := must(r.Reboot(replicas...))
+// cutPower stops every replica. After their boot, no kernel or admin vouches for their clocks.
+func cutPower(t *testing.T, r *rig) (replicas []core.Addr, boot launch.Undo) {
+	t.Helper()
+	replicas = slices.DeleteFunc(r.Addrs(), func(a core.Addr) bool { return a.Replica == 0 })
+	boot = must(r.Reboot(replicas...))
 	check(t, os.Remove(filepath.Join(string(r.Folder), "clock-confirmed")))
 	// No kernel vouches for a skewed clock.
 	must(r.Skew(time.Nanosecond, replicas...))
+	return replicas, boot
+}
+
+func TestASiteThatBootsWithUncheckedClocksTakesNoJobUntilAnAdminConfirmsThem(t *testing.T) {
+	r := testSite(t)
+	first := r.submit(job("a", 1))
+	replicas, boot := cutPower(t, r)
 	mend := must(r.Skew(24*time.Hour, replicas...))
 	check(t, boot())
 	r.eventually("a submission is refused for the clocks", func() bool {
@@ -179,4 +186,13 @@ func TestASiteThatBootsWithUncheckedClocksTakesNoJobUntilAnAdminConfirmsThem(t *
 	if got.Id != first+core.MaxGroups || got.Submitted > float64(time.Now().Unix()+60) {
 		t.Errorf("the next job is %v", got)
 	}
+}
+
+func TestASiteWithNoTimeServerBootsUnaided(t *testing.T) {
+	r := testSite(t)
+	first := r.submit(job("a", 1))
+	_, boot := cutPower(t, r)
+	check(t, boot())
+	must(r.api.Get(r.ctx, first))
+	r.submit(job("a", 1))
 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/site"
-	"tutti/internal/contract/wire"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -30,7 +29,7 @@ func readUptime() (uptime, error) {
 func (b *Backup) checkClock(dir folder.Folder, s *site.Site, now time.Time) error {
 	up, err := readUptime()
 	keptTime := up.Boot == b.Uptime.Boot && now.Sub(b.Begun) > up.Since-b.Uptime.Since-time.Second
-	if err != nil || keptTime || dir.HasOldDisks(s) || dir.ClockWarrant() != wire.Warrant_WARRANT_UNSPECIFIED {
+	if err != nil || keptTime || dir.HasOldDisks(s) || folder.ClockSynchronised() || dir.ClockConfirmed() {
 		return err
 	}
 	return fmt.Errorf("no old disk says which job ids were given out, so new ones depend on the date, which is %s by this machine's clock. "+

@@ -63,7 +63,7 @@ func TestARestoreRefusesAClockThatIsPlainlyWrong(t *testing.T) {
 
 func TestARestoreWithNoOldDiskGivesNoIDsByAClockThatNothingVouchesFor(t *testing.T) {
 	dir := folder.Folder(t.TempDir())
-	if dir.ClockWarrant() != 0 {
+	if folder.ClockSynchronised() {
 		t.Skip("this machine's kernel vouches for its clock")
 	}
 	b, s := opened(t, [2][]*wire.RowChange{})

@@ -5,8 +5,6 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
-
-	"tutti/internal/contract/wire"
 )
 
 // Boot returns what tells this boot of this machine from every other.
@@ -20,26 +18,22 @@ func (f Folder) confirmedFile() string { return f.join("clock-confirmed") }
 // ConfirmClock records an admin's word that this machine's wall clock is right. It counts until the next boot.
 func (f Folder) ConfirmClock() error {
 	boot, err := Boot()
-	if err != nil || f.AdminsWarrant() == wire.Warrant_WARRANT_CONFIRMED {
+	if err != nil || f.ClockConfirmed() {
 		return err
 	}
 	// The replicas may run as another user.
 	return errors.Join(WritePrivate(f.confirmedFile(), []byte(boot)), os.Chmod(f.confirmedFile(), 0o644))
 }
 
-// ClockWarrant returns what vouches for this machine's wall clock.
-func (f Folder) ClockWarrant() wire.Warrant {
-	if state, err := unix.Adjtimex(&unix.Timex{}); err == nil && state != unix.TIME_ERROR {
-		return wire.Warrant_WARRANT_SYNCHRONISED
-	}
-	return f.AdminsWarrant()
+// ClockConfirmed reports whether ConfirmClock has been called since the boot.
+func (f Folder) ClockConfirmed() bool {
+	confirmed, readErr := os.ReadFile(f.confirmedFile())
+	boot, err := Boot()
+	return err == nil && readErr == nil && boot == string(confirmed)
 }
 
-// AdminsWarrant is ClockWarrant for a clock of which the kernel can say nothing.
-func (f Folder) AdminsWarrant() wire.Warrant {
-	confirmed, readErr := os.ReadFile(f.confirmedFile())
-	if boot, err := Boot(); err != nil || readErr != nil || boot != string(confirmed) {
-		return wire.Warrant_WARRANT_UNSPECIFIED
-	}
-	return wire.Warrant_WARRANT_CONFIRMED
+// ClockSynchronised reports whether this machine's kernel follows a time server.
+func ClockSynchronised() bool {
+	state, err := unix.Adjtimex(&unix.Timex{})
+	return err == nil && state != unix.TIME_ERROR
 }
