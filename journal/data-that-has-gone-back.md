@@ -29,6 +29,8 @@ A write of 300 bytes took, in microseconds, in three runs on a machine that othe
 - A waiting replica saves its clock every 2 s, and would creep past the tally. So the finding is saved.
 - A group of three never synced its tally, and a power cut in its first seconds left none. The first write and a clean stop now do.
 - Three replicas that had gone back alike logged `recovered`, and gave no reason for having no leader.
+- One old folder could stop a sound group for good. If it had an entry that was never committed, its log was the best, so the other two would not stand, and it would not either.
+  It now takes part once a majority report whole data.
 
 ## What nothing can see
 

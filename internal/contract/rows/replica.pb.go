@@ -141,7 +141,7 @@ type ReplicaState struct {
 	// recovered. Those formats have no mark of a restore. It stays if the data is dropped
 	// for being no better than another's, and then lets the empty replica vote.
 	Inherited bool `protobuf:"varint,11,opt,name=inherited,proto3" json:"inherited,omitempty"`
-	// WentBack is set from when the data is found to lack writes that were synced, until its group has a leader.
+	// WentBack is set from when the data is found to lack writes that were synced, until its group goes on with it.
 	WentBack bool `protobuf:"varint,12,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Uncompared is set from when data of format 1 is opened until another replica's rows have agreed with it.
 	Uncompared    bool `protobuf:"varint,13,opt,name=uncompared,proto3" json:"uncompared,omitempty"`

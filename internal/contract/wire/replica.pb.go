@@ -376,8 +376,10 @@ type RecoveryReport struct {
 	Leading bool                   `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
 	Descent *Descent               `protobuf:"bytes,5,opt,name=descent,proto3" json:"descent,omitempty"`
 	// Digests sum up rows of format 1, at each entry from the last applied. Uncompared is as in the sender's state.
-	Digests       []uint64 `protobuf:"fixed64,6,rep,packed,name=digests,proto3" json:"digests,omitempty"`
-	Uncompared    bool     `protobuf:"varint,7,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	Digests    []uint64 `protobuf:"fixed64,6,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Uncompared bool     `protobuf:"varint,7,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	// Forgot says that the sender is known to have lost some of what it saved.
+	Forgot        bool `protobuf:"varint,8,opt,name=forgot,proto3" json:"forgot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *RecoveryReport) GetDigests() []uint64 {
 func (x *RecoveryReport) GetUncompared() bool {
 	if x != nil {
 		return x.Uncompared
+	}
+	return false
+}
+
+func (x *RecoveryReport) GetForgot() bool {
+	if x != nil {
+		return x.Forgot
 	}
 	return false
 }
@@ -738,7 +747,7 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"%\n" +
 	"\rRecoveryProbe\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xea\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\x82\x02\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
@@ -748,7 +757,8 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\adigests\x18\x06 \x03(\x06R\adigests\x12\x1e\n" +
 	"\n" +
 	"uncompared\x18\a \x01(\bR\n" +
-	"uncompared\"f\n" +
+	"uncompared\x12\x16\n" +
+	"\x06forgot\x18\b \x01(\bR\x06forgot\"f\n" +
 	"\aDescent\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x19\n" +

@@ -112,3 +112,23 @@ func TestAFolderOfAnotherSiteOfTheSameNameIsRefused(t *testing.T) {
 		t.Errorf("opening it gave %v", err)
 	}
 }
+
+func TestAGroupRecoversThoughItsOneOldFolderHasTheLongestLog(t *testing.T) {
+	g := running(t, 3)
+	m := g.leader()
+	g.submit(3)
+	g.isolate(m)
+	g.ledger.submit(m, 100)
+	g.run(100 * time.Millisecond)
+	putBack := m.copyData()
+	for _, follower := range g.followers() {
+		follower.crash()
+	}
+	g.run(5 * time.Second)
+	g.check(m.replica.Close())
+	g.powerCut()
+	clear(g.cut)
+	putBack()
+	g.startAll()
+	g.eachLeads(g.ledger.keys[3])
+}

@@ -87,6 +87,18 @@ func (n *Node) abstains() bool {
 	return !n.config.TrustDisk && (n.store.WentBack() || n.store.Empty() && !n.store.Inherited())
 }
 
+// mostRemember reports whether a majority have reported whole data, so that the best log has every committed entry.
+// That log may still be this replica's, and then no other could be elected.
+func (n *Node) mostRemember() bool {
+	whole := 0
+	for _, report := range n.recovery.reports {
+		if report != nil && !report.Forgot {
+			whole++
+		}
+	}
+	return whole >= n.majority()
+}
+
 // Recovered reports whether recovery is over.
 func (n *Node) Recovered() bool { return n.recovery == nil }
 
@@ -111,6 +123,9 @@ func (n *Node) recover() core.Time {
 	}
 	if n.raft == nil && n.heardEnough() {
 		n.join()
+	}
+	if n.raft != nil && n.store.WentBack() && n.mostRemember() {
+		n.store.Rejoin()
 	}
 	if n.raft != nil && n.caughtUp() {
 		n.config.Log.Info("recovered", "index", n.store.Last().GetIndex())
@@ -219,7 +234,7 @@ func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
 	term, _ := n.store.Vote()
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Report{Report: &wire.RecoveryReport{
 		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.leadership != nil, Descent: n.descent(),
-		Digests: n.digests, Uncompared: n.store.Uncompared(),
+		Digests: n.digests, Uncompared: n.store.Uncompared(), Forgot: n.forgot(),
 	}}})
 	justStarted := !n.recovering(p)
 	p.probed = n.now()

@@ -45,7 +45,7 @@ func (s *Store) readTally() error {
 // WentBack reports whether the data is known to lack writes that were synced, and Rejoin has not been called since.
 func (s *Store) WentBack() bool { return s.state.WentBack }
 
-// Rejoin says that the group has a leader, and goes on with this data. Later writes are tallied. A failure sets Err.
+// Rejoin says that the group goes on with this data. Later writes are tallied. A failure sets Err.
 func (s *Store) Rejoin() {
 	s.state.WentBack = false
 	if s.tally != nil || s.Err() != nil {
