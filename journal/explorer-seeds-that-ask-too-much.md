@@ -16,3 +16,5 @@ The last number has since become [a narrow seed](which-mistakes-the-explorer-cat
 **Two excuses that we wrote and took back.** For 7100325, the record kept a kill that came before a failure on a line of its own. For 7011787, the audit accepted the refusal if a drain came while the owner waited.
 A second reader, a model, found a hole in each. The first went by when shares ended, and so excused a failure that was only slow to clear. The second took any drain, and an unanswered one for ever.
 With those closed it thought both sound. But each still passed records that the old rule had failed, and the holes showed how easily that goes wrong. A false alarm is cheaper, so the old rules are back. The first kind has since come once in 1,500 new seeds, as 8000365.
+
+**Settled, for 7100325 and 8000365.** The explorer now takes each share's kill from its witness. It counts one only if it came before the job's own length had passed since the first start, when no script can have ended. So a failure that is slow to clear excuses nothing.

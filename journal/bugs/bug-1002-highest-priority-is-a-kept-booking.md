@@ -9,3 +9,5 @@
 **Cost.** The two highest priorities rank alike.
 
 **Test.** `TestABookingOfTheHighestPriorityTakesNoPromisedNodes`.
+
+**Settled.** A planned priority is 64 bits wide, so the two highest rank apart.

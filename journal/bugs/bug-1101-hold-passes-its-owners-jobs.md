@@ -17,3 +17,5 @@ The hold ranks before that other user's job, and by its cost puts that before it
 To allow a move only after some job has ended early would help only on a quiet cluster.
 
 **Test.** `TestKnownAPromisedWorkflowMovesAheadOfItsOwnersEarlierJob` is expected to fail.
+
+**Settled.** A hold keeps the rank that it had while it waited. See [What a rank counts](../rank-and-usage-to-come.md).

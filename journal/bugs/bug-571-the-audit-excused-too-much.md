@@ -16,3 +16,5 @@ So the system kept these promises, and nothing had been checking that.
 **Left.** A failed node still excuses a start without a count of whether its hold could have been filled. That needs the plan's spares, which a record does not have.
 
 **Tests.** New cases of `TestAppointments` and `TestOnlyADelayThatIsCertainIsBlamed`. Two old cases demanded the old excuses, and now demand the blame.
+
+**Settled.** A failed node excuses a start only if too few were left. See [the specification](../specifying-the-plan.md#the-audit).

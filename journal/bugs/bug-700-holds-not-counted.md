@@ -13,3 +13,5 @@ and an equal one [waited ten hours for it](bug-866-promise-delays-a-higher-job.m
 **Left to try.** Counting a hold only against entries that came after it was placed. An account's standing would then fall and rise along the queue, which the walk's narrowing does not allow.
 
 **Test.** `TestKnownAHoldDoesNotCountAgainstJobsThatRankBeforeIt` is expected to fail.
+
+**Settled.** A hold now counts as any queued entry does, and `tutti share` agrees. See [What a rank counts](../rank-and-usage-to-come.md).

@@ -18,3 +18,5 @@
 **What stays.** A job that waits for busy nodes counts against its account, however long it waits. Without that, an account with many users would start all their jobs before another account's first.
 A spared job still counts as one node-second, since the walk's narrowing needs an account's standing to rise with each entry. And a cluster does not know that a workflow's nodes are gone on another.
 `TestKnownAFarBeginTimeBreaksATieBetweenAccounts` and `TestKnownAWorkflowWhoseNodesAreGoneElsewhereCountsAgainstItsAccount` are expected to fail.
+
+**Settled.** The token and the workflow no longer count. See [What a rank counts](../rank-and-usage-to-come.md).

@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **What stays.** It is still one node-second to the accounts above, as a booking or a far begin time is. That matters only between accounts whose usage is level to the second. `TestKnownAFarBeginTimeBreaksATieBetweenAccounts` is expected to fail.
+
+**Settled.** It no longer counts against accounts. See [What a rank counts](../rank-and-usage-to-come.md).

@@ -67,7 +67,7 @@ var bugs = []bug{
 		"if reserved.From > p.now {\n_, more := p.reserveSecond(e, reserved.Until, p.limit())\np.keep(more)\n}\nreturn visit{e, 0, reserved.From}"},
 	{"a run is planned for too long", "scheduling/child/occupancy.go", "y.reserve(o, until.Add(o.run.Overtime()))", "y.reserve(o, until.Add(time.Minute))"},
 	{"any failed node costs a start", "scheduling/planner/layers.go", "p.capacity[lot] = nodes",
-		"p.capacity[lot] = nodes\nif delta < 0 && len(p.holds.placed) > 0 {\np.host.Displace(p.holds.placed[0])\n}"},
+		"p.capacity[lot] = nodes\nif delta < 0 && len(p.holds.placed) > 0 {\np.host.Displace(p.holds.placed[0], `a node failed`)\n}"},
 	{"an absent node is gone at once", "scheduling/planner/absence.go", "ShortAbsence = 12 * time.Minute", "ShortAbsence = time.Second"},
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
 	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},

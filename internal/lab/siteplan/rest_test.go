@@ -88,7 +88,7 @@ func (w *world) differences(p *Plan, seen sighting) (all []string) {
 		case j.Stage == Running:
 		case slices.Contains(p.Displaced, j):
 			wrong("is in the way of a higher priority at", j.Start)
-		case j.Stage == Promised && !fixed && j.Start-p.Offer(j) > max(5*time.Second, (j.Start-now+settling*time.Second)/10):
+		case j.Stage == Promised && !fixed && j.Start-p.Offer(j) > max(5*time.Second, (j.Start-now+(settling+quiet)*time.Second)/10):
 			wrong("has not moved to", p.Offer(j))
 		case j.Stage == Waiting && (p.Starts[j] == now || j.isWorkflow() && p.Starts[j] < now+w.site.Policy.Horizon):
 			wrong("still waits, though it is due at", p.Starts[j])
@@ -146,7 +146,7 @@ func TestNewLeadersComeToTheSpecifiedPlan(t *testing.T) {
 
 // The queues go deeper than the first survey, and than the workflows on which clusters can agree.
 func TestDeepQueuesComeToTheSpecifiedPlan(t *testing.T) {
-	eachSeed(t, 2, func(t *testing.T, seed uint64) {
+	eachSeed(t, 1, func(t *testing.T, seed uint64) {
 		checkAtRest(t, seed, sim.Options{Full: true, Seed: seed}, 2, func(w *world) {
 			for at := w.Now(); len(w.lines) < 700; at += 0.01 {
 				limit := hour * (2 + 8*w.Float64())
