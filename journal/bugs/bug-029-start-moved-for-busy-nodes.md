@@ -7,3 +7,6 @@
 The same message is given when [a silent agent's script keeps the nodes](bug-038-starts-lost-or-made-later.md), which the manual allows. Nothing shows that this was that.
 
 **Fix and test.** None. There is no test, since nothing makes it happen.
+
+**Run again,** still with no cause. `check run --plan mixed --seed 29` on one crowded machine made 73 faults and judged 1,547 promised starts, and none was given up with this message.
+Nor did 3,500 explorer seeds lose a start, under an audit that [no longer takes any failed node as an excuse](../specifying-the-plan.md#the-audit). The run on 126 machines was not repeated.
