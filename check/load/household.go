@@ -10,7 +10,8 @@ import (
 )
 
 // households submits a held job, and a chain of jobs and workflows on any schedulers that wait for
-// it to end in any way. It then cancels them with one call, the held one first.
+// it to end in any way. It then cancels them with one call, the held one first. The rounds of one call
+// are too close together for a start to come between them, so half the time it first plays a client that stalls in the second.
 func (p *player) households(dice *rand.Rand) {
 	p.every(dice, 4, func(dice *rand.Rand, n int) {
 		var jobs []accepted
@@ -27,6 +28,10 @@ func (p *player) households(dice *rand.Rand) {
 				break
 			}
 			jobs = append(jobs, job)
+		}
+		if len(jobs) > 1 && chance(dice, 50) && p.prepareCancels(jobs[1:]) {
+			p.insist(p.me, about(record.Cancel, record.HTTPS, jobs[0]))
+			record.Sleep(p.living, between(dice, 2, 20))
 		}
 		for record.Sleep(p.living, between(dice, 0.2, 1)) {
 			if p.cancelTogether(jobs) {
@@ -53,4 +58,22 @@ func (p *player) cancelTogether(jobs []accepted) bool {
 		p.calls.Add(call)
 	}
 	return outcomes.Err() == nil
+}
+
+// prepareCancels sends each job's first round, and reports whether all were answered. Each is recorded as a cancel that may have been made.
+func (p *player) prepareCancels(jobs []accepted) bool {
+	ctx, cancel := context.WithTimeout(p.living, record.Duration(patient))
+	defer cancel()
+	for _, job := range jobs {
+		call := about(record.Cancel, record.HTTPS, job)
+		call.User, call.Patience, call.Outcome, call.Sent = p.me.client.User(), patient, record.Unknown, record.Now()
+		request := &tuttiv1.ChangeRequest{Ids: []uint64{job.id}, Cancel: true, Key: key(&call), Step: tuttiv1.ChangeRequest_STEP_PREPARE}
+		err := p.me.post(ctx, &call, "Change", request, &tuttiv1.ChangeResponse{})
+		call.Back = record.Now()
+		p.calls.Add(call)
+		if err != nil {
+			return false
+		}
+	}
+	return true
 }
