@@ -36,6 +36,11 @@ of a leader's own running. A release is made in the first round, and the second 
 A scheduler may also fall silent between the rounds, and no number of rounds closes that gap. So a lapsed cancel marks its dependents, and an end that the cancel could have caused then cancels them.
 What is left there: a named job that merely queues may start after the lapse. The command has then failed, and named it.
 
+## Checked
+
+The explorer has seeds for it, from 6,291,456, and catches three planted bugs with them. The outside check cancels chains of dependents. With the first round made useless on purpose, its rule did not fire at
+first, since all schedulers had the second within a moment. It now also plays a client that stalls between them. That build then failed 7 of 24 checks, and the sound one none of 42, under the plan `single`.
+
 ## Measured
 
 The commands, on real processes with three replicas, all on three cores of a busy machine. The jobs are separate, and queue behind a running one. Each figure is from one run, in ms.
