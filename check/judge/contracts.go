@@ -10,8 +10,10 @@ import (
 // The check releases or settles only jobs that a listing has just shown as held in doubt, once the
 // faults are over. So by the first of these rules, every other job has finished unaided.
 var (
-	realHold  = newRule(holds, "a job is held in doubt only for a fault in its own attempt, and only until word can have settled that")
-	noVerdict = newRule(holds, "a no_requeue job does not end by itself while its script's machine is silent")
+	realHold   = newRule(holds, "a job is held in doubt only for a fault in its own attempt, and only until word can have settled that")
+	noVerdict  = newRule(holds, "a no_requeue job does not end by itself while its script's machine is silent")
+	asSettled  = newRule(holds, "a job that has been settled ends so")
+	notLetDown = newRule(arrays, "a dependent is let down only once a job that it awaits has ended")
 )
 
 func (t *trial) judgeHoldInDoubt(call *record.Call, j *job) {
@@ -104,4 +106,20 @@ func (t *trial) judgeVerdict(j *job) {
 		}
 	}
 	t.check(noVerdict, !guessed, "%v was %s at %.2f: %s", j, j.end.State, j.seenFinished, j.end.Reason)
+}
+
+func (t *trial) judgeSettlements() {
+	for _, call := range t.calls[record.Settle] {
+		if j := t.byID[call.ID]; j != nil && call.Outcome == record.OK {
+			t.check(asSettled, j.end.State == record.Failed && j.end.Ended <= call.Back+slack, "%v was settled at %.2f, and is %s", j, call.Back, j.end.State)
+		}
+	}
+}
+
+// judgeLetDown keeps a dependent from being cancelled on a guess, as while the job that it awaits is in doubt.
+func (t *trial) judgeLetDown(j *job) {
+	if before := t.orders[j.After]; before != nil && j.end.State == record.Cancelled && j.firstSent(record.Cancel) > j.end.Ended+slack {
+		t.check(notLetDown, slices.ContainsFunc(before.jobs, func(b *job) bool { return b.overBy(j.seenFinished) && b.seenLive < j.seenFinished }),
+			"%v was cancelled by %.2f: %s", j, j.seenFinished, j.end.Reason)
+	}
 }

@@ -32,8 +32,8 @@ type job struct {
 	*order
 	end      record.Seen
 	attempts []*attempt
-	// seenFinished is when a client was first told that it had finished.
-	seenFinished float64
+	// seenFinished is when a client was first told that it had finished, and seenLive when one last asked and was told otherwise.
+	seenFinished, seenLive float64
 	// seenInDoubt is when one was first told that it was held since it may have completed.
 	seenInDoubt float64
 	// These are asked for by many answers, and so are worked out once.
@@ -174,12 +174,21 @@ func (t *trial) arrange(r *record.Record) {
 	}
 	for _, call := range t.all {
 		for _, seen := range call.Jobs {
-			if j := t.byID[seen.ID]; j != nil && record.Finished(seen.State) {
-				j.seenFinished = min(j.seenFinished, call.Back)
-			} else if j != nil && seen.InDoubt {
-				j.seenInDoubt = min(j.seenInDoubt, call.Back)
+			if j := t.byID[seen.ID]; j != nil {
+				j.noteSeen(call, seen)
 			}
 		}
+	}
+}
+
+func (j *job) noteSeen(call *record.Call, seen record.Seen) {
+	if record.Finished(seen.State) {
+		j.seenFinished = min(j.seenFinished, call.Back)
+	} else if seen.State != "" {
+		j.seenLive = max(j.seenLive, call.Sent)
+	}
+	if seen.InDoubt {
+		j.seenInDoubt = min(j.seenInDoubt, call.Back)
 	}
 }
 

@@ -102,7 +102,7 @@ func Judge(r *record.Record) *Verdict {
 	t.arrange(r)
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
-			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict,
+			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown,
 			t.judgeScripts, t.judgeRestarts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence,
 		} {
 			apply(j)
@@ -119,6 +119,7 @@ func Judge(r *record.Record) *Verdict {
 	for _, apply := range []func(){t.judgeNodes, t.judgeRendezvous, t.judgeRest, t.judgeRank, t.judgeRounds, t.judgeRate, t.judgeUsage, t.judgeRevocations} {
 		apply()
 	}
+	t.judgeSettlements()
 	t.judgeInspections()
 	t.judgeNatives(r.Natives)
 	if r.Restored != nil {

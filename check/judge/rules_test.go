@@ -161,6 +161,12 @@ var forgeries = []struct {
 	{ownOutput, func(f *forge) { f.ask("plain").OwnOutput = true; f.run(plain, 2, 130, "a01") }},
 	{allRestart, func(f *forge) { f.restore().note(next).Attempt = 1 }},
 
+	{asSettled, func(f *forge) { f.call(record.Settle, 103, "in-doubt").ID = plain }},
+	{notLetDown, func(f *forge) {
+		f.ask("next").After, f.end(next).State = "plain", record.Cancelled
+		f.see(107, next, record.Cancelled)
+		heldAt(108)(f)
+	}},
 	{noVerdict, failUnheard},
 	{wholeArray, func(f *forge) { f.ask("array").Tasks = 3 }},
 	{wholeArray, func(f *forge) { f.note(task1).Index = 0 }},
