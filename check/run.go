@@ -97,7 +97,7 @@ func runCommand() *cobra.Command {
 		}
 		playing, done := context.WithCancel(command.Context())
 		timed := make(chan error, 1)
-		go func() { timed <- timeDisk(playing, config.Out) }()
+		go func() { timed <- timeMachine(playing, config.Out) }()
 		err = play(playing, config, site, plan)
 		done()
 		return errors.Join(err, <-timed, site.Stop(), judgeRun(config.Out, shown), requireFaults(*name, config.Out))
