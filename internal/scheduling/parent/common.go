@@ -18,8 +18,8 @@ type sentHold struct {
 	// nodes falls to zero when the hold is aborted.
 	nodes  int32
 	pieces []*tuttiv1.Piece
-	// aimed takes the place of nodes if it is no hold, but the first joint start of a workflow that was put off.
-	aimed int32
+	// aim is set if it is no hold, but the first joint start of a workflow that was put off. That counts only against later quotes.
+	aim bool
 	// firmness is the priority above which it gives way.
 	firmness int64
 	// If kept is set, quotes with a serial above keptAs have already left the hold's nodes
@@ -53,26 +53,11 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 
 // recordAim adds a part's first joint start to its link's chain.
 func (p *Parent) recordAim(b bid) {
-	pt, l := b.part, b.part.link
-	aim := &sentHold{start: pt.aim.start, length: b.holdLength(), aimed: pt.nodes(), firmness: pt.wire.Priority, keptAs: b.quote.Serial, withheld: true}
-	l.lastHold.next, l.lastHold = aim, aim
+	aim := recordHold(&b, b.part.aim.start, true)
+	aim.aim = true
 	p.env.WhenSaved(func() {
 		aim.withheld = false
-		l.passHolds()
-	})
-}
-
-// crossesAims reports whether a start may take the room of an earlier quote's joint start, which its own did not know of.
-func (pl *poll) crossesAims(start core.Time) bool {
-	return slices.ContainsFunc(pl.bids, func(b bid) bool {
-		var aimed int32
-		for aim := b.seen.next; aim != nil; aim = aim.next {
-			earlier := aim.firmness >= b.part.wire.Priority && aim.keptAs < b.quote.Serial
-			if earlier && aim.start < start.Add(b.holdLength()) && start < aim.start.Add(aim.length) {
-				aimed += aim.aimed
-			}
-		}
-		return aimed > 0 && aimed > b.spareAt(start)
+		b.part.link.passHolds()
 	})
 }
 
@@ -130,7 +115,7 @@ func (b *bid) appendChanges(changes []change, index int, priority int64) []chang
 	}
 	var last *sentHold
 	for hold := b.seen.next; hold != nil; hold = hold.next {
-		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < priority {
+		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < priority || hold.aim && hold.keptAs > b.quote.Serial {
 			continue
 		}
 		// An ensemble's holds are alike, and sorting them one by one is the main cost.

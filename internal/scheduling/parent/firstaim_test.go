@@ -35,15 +35,13 @@ func (r *rig) quoteKept(job uint64, nodes float64) {
 	}
 }
 
-func TestAWorkflowAsksAgainIfAFirstJointStartIsInItsWay(t *testing.T) {
+func TestAWorkflowIsPromisedAStartBehindAFirstJointStartThatItsQuotesLacked(t *testing.T) {
 	r := letInTwo(t)
 	r.quote(b, 2*first, &wire.Quote{Estimate: at(10), Serial: 1})
-	r.expect("a decline, a decline, c decline, a ask firm, c ask firm")
-	r.quoteKept(3*first, 10)
-	r.expect("a hold 1.1 at 0, c hold 1.1 at 0")
+	r.expect("a decline, a hold 1.1 at 124, c hold 1.1 at 124")
 }
 
-func TestAFirstJointStartAfterAWorkflowsEndCostsItNoRound(t *testing.T) {
+func TestAFirstJointStartAfterAWorkflowsEndCostsItNothing(t *testing.T) {
 	r := letInTwo(t)
 	r.quote(b, 2*first, &wire.Quote{Estimate: at(100_000), Serial: 1})
 	r.expect("a decline, a hold 1.1 at 0, c hold 1.1 at 0")

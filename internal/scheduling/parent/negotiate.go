@@ -137,7 +137,6 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	if o.firm && p.awaitsEarlier(w, r, o.start) {
 		return
 	}
-	r.again = r.again || o.firm && w.queues() && w.forced == 0 && r.crossesAims(o.start)
 	if (o.firm || o.turn && r.again) && w.repeats(r, now, o.start) {
 		p.endRound(w, false)
 		w.phase = due

@@ -9,7 +9,7 @@ import (
 
 // A child quotes in order of rank, but keeps only each part's own earliest start. So the quotes of workflows that ask
 // together may all show the same room further on. They take it in the order of their quotes on the clusters that they share.
-// So do those that are put off: a first joint start counts against the later quotes, which are asked for again if it is in their way.
+// So do those that are put off: a first joint start counts against the later quotes as a hold would.
 
 // offerPatience is how long a round that lacks a quote keeps later ones waiting. A child keeps a quoted start for twice as long.
 const offerPatience = 500 * time.Millisecond
