@@ -39,9 +39,13 @@ func tangle(t *testing.T, seed uint64, options sim.Options) (s *stage, ids []str
 	return s, ids
 }
 
-// lateAims counts the joint starts that are sent long after a tangle's last submission.
+// lateAims counts the joint starts that are sent long after a tangle's last submission. An odd seed has absent nodes.
 func lateAims(t *testing.T, seed uint64) (late int) {
 	s, _ := tangle(t, seed, sim.Options{Full: true})
+	if seed%2 == 1 {
+		s.send(36, draining("a1"))
+		s.send(36, draining("b1"))
+	}
 	s.Watch(func(seen sim.Sighting) bool {
 		if s.Now() > 60 {
 			late += len(seen.Message.GetToChild().GetAims().GetParts())

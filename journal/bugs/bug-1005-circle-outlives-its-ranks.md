@@ -16,3 +16,5 @@ No workflow stands behind one of another priority.
 
 **What stays.** While a circle lasts, [a job that ranks between the two passes the younger](bug-1012-job-passes-the-loser-of-a-circle.md).
 A push that came of another circle's order, and not of ranks, is not watched.
+
+**Since then.** Circles are no longer remembered: see [one order of workflows](../one-order-of-workflows.md).

@@ -19,3 +19,5 @@
 In a circle with a job in it, some pair must go against its rank. For now that is the younger workflow and the job. Run `fairness` first on any other attempt.
 
 **Test.** `TestKnownAJobPassesTheYoungerWorkflowOfACircle` is expected to fail.
+
+**Since then.** The workflow with less work ahead of it now leads, and a job may pass the other by rule: see [one order of workflows](../one-order-of-workflows.md).

@@ -19,3 +19,5 @@ The first one must be short enough for the later one to have its turn, and they 
 
 **Still open.** A workflow whose submitter waits does not wait for a joint start, since many answers would then take as long as a survey. Nor does an ordinary job, of which the parent knows nothing.
 A survey that takes over 0.5 s comes too late too. `TestKnownAWorkflowPassesOneThatWasSubmittedWithIt` is expected to fail.
+
+**Since then.** A first joint start now comes from the quotes, also while a submitter waits: see [undecided room](../undecided-room.md).

@@ -16,3 +16,5 @@ If there were more, it [holds back the jobs that could delay them](bug-671-new-l
 **What is left.** A part that came after the last survey is not saved, and the parent has only 1.5 s to name all the others. `TestKnownANewLeaderForgetsAWorkflowThatHadJustCome` shows the first, and is expected to fail.
 
 **What was dropped.** Saving all parts would write a row for each of a million whenever their starts shift.
+
+**Since then.** A part is now saved from its first ask, up to 512 between two surveys. Any more move the saved earliest start of the rest.

@@ -24,3 +24,5 @@ A fixed start cannot move, and keeps nothing.
 Until that is heard, the end of a run has the hold claim its room for a second, once in 5 s at most. `TestAWorkflowThatIsPromisedDuringAnAbsenceKeepsTheRoomOfAnEarlyEnd` shows it.
 It costs one optional field, and surveys while such a hold exists. A part on a Slurm cluster keeps the start that it was quoted, and after a change of parent its workflow's time no longer moves.
 We did not reserve that room in the surveys themselves: two such workflows in opposite orders would push each other later without end.
+
+**Since then.** A hope now moves after a change of parent too. A part on a Slurm cluster then counts as having room at any time.

@@ -22,3 +22,5 @@ It also showed it through the old room that a move keeps as a fallback (1509). T
 
 **Cost.** A second pass, only when the first has found starts. A job that fits only with that room waits until the parent has decided, or a workflow that has moved has started.
 Over one simulated day of Harrowgate, on seed 1101, workflows waited 0.92 times as long as uncoupled before, 0.91 with this fix, and 0.91 with [the next](bug-1504-passing-joint-start.md) too. Basalt lost 0.43, 0.50 and 0.30 points of utilisation. Those are single runs.
+
+**Since then.** The second pass has gone: see [undecided room](../undecided-room.md).

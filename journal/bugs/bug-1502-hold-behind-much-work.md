@@ -13,3 +13,5 @@
 **Cost.** Up to 0.3 ms more for each pass, while a hold that may move is that deep.
 
 **What stays.** A hold that is deeper than both bounds moves only if it can start at once. Lifting them would plan all 40,000 entries after each end. `TestKnownAHoldDeepInTheQueueDoesNotMove` is expected to fail.
+
+**Since then.** Surveys now find the moves of deep holds, as `TestAHoldDeepInTheQueueMoves` shows. One that is beyond a whole slice of a pass still gets no quote.

@@ -7,3 +7,5 @@
 **No fix was tried.** Surveys use the same copy, and must not see other hopes' room.
 
 **Test.** `TestKnownAJobIsShownAsDueOnNodesThatAHopeKeeps` is expected to fail.
+
+**Since then.** Fixed. The plan that answers questions reserves hopes, and surveys do not.

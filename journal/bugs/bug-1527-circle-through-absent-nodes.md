@@ -9,3 +9,5 @@
 **Open.** The fix that we tried for [a circle through a job](bug-1580-circle-through-a-job.md), which has the same gap, passed the tester's script twice. It did more harm than good, and was taken out.
 
 **Test.** That bug's is expected to fail. None has absent nodes.
+
+**Since then.** Fixed by [one order of workflows](../one-order-of-workflows.md), and tested by `TestJointStartsSettleInAnyTangle`.

@@ -12,3 +12,5 @@ A tester, which is a model, then showed that on a busy site every joint start wa
 A fix must show that the waverer had something to do with the lost room.
 
 **Test.** `TestKnownJointStartsChaseEachOtherThroughAJob` is expected to fail. `TestAllInTangledCirclesRun` plays such tangles to their end.
+
+**Since then.** Fixed by [one order of workflows](../one-order-of-workflows.md), and tested by `TestJointStartsSettleInAnyTangle`.

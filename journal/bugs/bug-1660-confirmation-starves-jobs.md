@@ -19,3 +19,5 @@ A further tester showed that some job is then always awaiting confirmation, thou
 **Tests.** `TestAJobWaitsOnlySoLongBehindOneThatIsNeverConfirmed`, `TestAJobStartsThoughAQuoteChangesWhichNodesItTakes`, `TestAJobThatTwoPassesGiveDifferentNodesWaitsOnlySoLong` and `TestAJobTooDeepToConfirmStillStarts`.
 
 **What stays.** So a job that deep still has the old bug, as may one that has waited those 2 s. That is less harm than never starting. `TestKnownAJobTooDeepToConfirmDelaysAHigherOne` is expected to fail.
+
+**Since then.** The second pass has gone, and the deep job with it is fixed: see [undecided room](../undecided-room.md).

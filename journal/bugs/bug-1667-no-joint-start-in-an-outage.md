@@ -7,3 +7,5 @@
 **No fix was tried.** Surveys could leave such a part out, but the workflows behind it would then be told starts that it is about to take, which is [an older bug](bug-1180-joint-start-not-known-yet.md). A survey would have to give openings both with and without it.
 
 **Test.** `TestKnownAWorkflowForAClusterThatIsDownLetsALowerJobPass` is expected to fail.
+
+**Since then.** Fixed. A part with no joint start reserves nothing in a survey: see [undecided room](../undecided-room.md).

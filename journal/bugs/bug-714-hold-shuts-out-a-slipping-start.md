@@ -22,3 +22,5 @@ A margin on every job's length would not help a start that slips at its begin ti
 **What stays.** A start that slips by more, as behind a silent machine. The slip has no bound, and the job's limit and the hold's T are both fixed. So once it exceeds any slack, either the promise is taken back or the job waits,
 and a promise yields only to a higher admin priority. The same holds for a job that comes later and fits before a hold with nothing to spare.
 `TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow` is expected to fail.
+
+**Since then.** The hold now yields to such a job: see [undecided room](../undecided-room.md).
