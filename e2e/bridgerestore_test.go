@@ -1,0 +1,38 @@
+//go:build slurm
+
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	sitefile "tutti/internal/contract/site"
+	"tutti/internal/server/launch"
+	"tutti/internal/upkeep/folder"
+)
+
+func TestBridgeKeepsNothingInSlurmForWorkflowsThatARestoreHolds(t *testing.T) {
+	t.Parallel()
+	s, sh := emptyBridgedSite(t), newShell(t)
+	s.slurms[ash], s.slurms[birch] = startSlurm(t, "ash"), startSlurm(t, "birch")
+	text := "name = 'bridged'\n" + s.table(ash) + s.table(birch)
+	sh.up("--site", writeFile(t, "site.toml", text))
+	s.Site = &launch.Site{Config: must(sitefile.Parse("site.toml", []byte(text)))(t), Folder: folder.Folder(filepath.Join(sh.home, ".tutti"))}
+	s.client = s.open(s.Folder.Credential())
+	const script = "flock -n lock-$TUTTI_PIECE sh -c 'echo run >>runs-$TUTTI_PIECE; until [ -e done ]; do sleep 0.1; done'"
+	running := s.running(s.workflow(script, script)).Summary.Id
+	promised := s.submit(s.workflow("true", "true")).Id
+	s.await(promised, "a promise", inState(tuttiv1.State_STATE_PROMISED))
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	s.heldAfterRestore(running, promised)
+	s.nothingLeft()
+	sh.shows(s.read("runs-0"), "^run$")
+	s.touch("done")
+	sh.run(0, "release", "--restored")
+	s.allComplete([]uint64{running, promised})
+	sh.shows(s.read("runs-0"), "^run\nrun$")
+}
