@@ -1,13 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/knownbug"
 )
 
 func (s *site) heldAfterRestore(ids ...uint64) {
@@ -89,4 +92,59 @@ func TestNoLowerJobPassesAWorkflowThatWasRunningWhenAllAreReleased(t *testing.T)
 			return job.Attempt > 1 && job.Summary.State == tuttiv1.State_STATE_RUNNING
 		})
 	}
+}
+
+func TestReleasingAllThatARestoreHoldsFailsNoBookingThatMayHaveCompleted(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite+"\n[[account]]\nname = 'beam'\nbooking_node_hours = 9\n")
+	book := func(notice time.Duration) uint64 {
+		spec := s.spec(1, time.Hour, "until [ -e done ]; do sleep 0.1; done")
+		spec.Account, spec.Book, spec.Begin = "beam", true, float64(time.Now().Add(notice).Unix())
+		return s.submit(spec).Id
+	}
+	running, distant := book(3*time.Second), book(time.Hour)
+	s.await(running, "its start", inState(tuttiv1.State_STATE_RUNNING))
+	ran := []uint64{running, book(4 * time.Second)}
+	next := simulated(1, 0, "ash")
+	for _, id := range ran {
+		next.After = append(next.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: id})
+	}
+	dependent := s.submit(next).Id
+	sh.run(0, "backup", "site.zip")
+	s.touch("done")
+	s.finish(dependent, tuttiv1.State_STATE_COMPLETED)
+
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	sh.run(0, "release", "--restored")
+	s.await(distant, "its promise", inState(tuttiv1.State_STATE_PROMISED))
+	for _, id := range ran {
+		job := s.await(id, "the end of its run", func(job *tuttiv1.Job) bool { return job.Attempt > 1 })
+		sh.shows(job.Summary.Reason, "may have completed.*a release fails it")
+		sh.run(0, "settle", fmt.Sprint(id), "--as", "completed")
+	}
+	s.finish(dependent, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestKnownAScriptThatBeganAfterTheBackupHasNoFence(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	spec := s.spec(4, time.Hour, "flock -n lock sh -c 'echo yes >began; sleep 600' || echo >twice")
+	spec.Held = true
+	id := fmt.Sprint(s.submit(spec).Id)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "release", id)
+	s.read("began")
+	// The site is restored onto other machines, and the script is missed.
+	sh.run(0, "restore", "site.zip", "--dir", "moved")
+	t.Cleanup(func() { sh.run(0, "down", "--dir", "moved") })
+	sh.run(0, "up", "--dir", "moved")
+	sh.run(0, "release", id, "--dir", "moved")
+	var wrong error
+	s.eventually("a fence or a second run", func() bool {
+		if _, err := os.Stat(s.work + "/twice"); err == nil {
+			wrong = errors.New("it ran beside its first attempt")
+		}
+		return wrong != nil || strings.Contains(sh.run(0, "show", id, "--dir", "moved"), "may be running")
+	})
+	knownbug.Expect(t, "A script that began after the backup", wrong)
 }

@@ -23,10 +23,17 @@ charged from the parent's row, since the clusters' rows cannot be trusted. Its c
 **A wrong turn.** We marked every promised workflow as an accepted booking, believing that only bookings read the mark. The ranking reads it too, so it passed a workflow that had been running.
 The test had only lower jobs, and we saw it in restoring a real backup by hand. It now has a lower workflow too.
 
+**Bookings.** A booking whose start had passed was released with the rest, which failed it and cancelled its dependents, though it had completed after the backup.
+We saw this in restoring backups from random moments of a mixed load. It now gets the hold that the one command leaves alone.
+
 ## Fences
 
 A restore used to forget each share's machine, so a missed script ran beside its next attempt. A fresh fence for all would hold back every running job for 12 minutes, even on one
 machine that `tutti down` had just cleared. So a share keeps its machine. The same machine can say that it has gone, and any other waits for the fence, unless the admin gives `--machines-are-off`.
+
+**Still open.** The backup does not say where a job ran that started later, so that gets no fence. Nor does a workflow that was only starting. It takes a machine that was missed and whose agent was replaced, and then a release.
+`TestKnownAScriptThatBeganAfterTheBackupHasNoFence` is expected to fail. One rule would cover these and a backup of several moments: save every agent's machine, and start no restored job until all have been heard
+there, or a fence has passed. A large cluster always has a node down, so each of its restores would wait 12 minutes. It is not built.
 
 ## Revocations
 

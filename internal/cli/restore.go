@@ -90,7 +90,11 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 		return "", err
 	}
 	dir.ClaimPorts()
-	return "This is a new site: every user needs a new credential.\n", ports.Close()
+	note = "This is a new site: every user needs a new credential. Stop the old one before you release its jobs here.\n"
+	if !b.MachinesAreOff {
+		note += "Scripts that were running also wait for their fences. If they have surely stopped, restore again with --machines-are-off.\n"
+	}
+	return note, ports.Close()
 }
 
 // restoreInPlace keeps the folder's site file, or takes the backup's if it has none.

@@ -31,7 +31,7 @@ func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32) *rows.Tic
 	}
 	t.Restored, t.LastTry = heldAfterRestore, "the site was restored from a backup, and it may have finished or been cancelled since"
 	if r.Ended[id] || r.Ended[t.Array] {
-		t.Restored, t.LastTry = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES, "it ended while the backup that was restored was being taken"
+		SetApart(t, "it ended while the backup that was restored was being taken")
 	}
 	t.Tries, t.Doubted = 0, max(t.Doubted, begun)
 	if begun == 0 {
@@ -41,6 +41,17 @@ func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32) *rows.Tic
 		}
 	}
 	return t
+}
+
+// SetApart turns a restore's hold into one that is not released with all the others.
+func SetApart(t *rows.Ticket, why string) {
+	if t.Restored != heldAfterRestore {
+		return
+	}
+	t.Restored, t.LastTry = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES, why
+	if t.Hold == heldAfterRestore {
+		t.Hold = t.Restored
+	}
 }
 
 // Restore returns what one of the lobby's rows becomes, and whether it is kept. No work that it has yet to do lets a job in.

@@ -17,6 +17,8 @@ const CounterKey = core.Key(counterTable)
 type Restorer struct {
 	// ChargedUntil is when the backup was taken, if its clusters' copies cannot say what running workflows had used.
 	ChargedUntil core.Time
+	// Now is the time of the restore.
+	Now core.Time
 	// specs has what it needs of the unfinished workflows'.
 	specs map[uint64]*tuttiv1.JobSpec
 }
@@ -37,7 +39,7 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 	case key.Table() == submissionTable:
 		row := &rows.ParentSubmission{}
 		err = proto.Unmarshal(value, row)
-		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook()}
+		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook(), Begin: row.Spec.GetBegin()}
 		for _, piece := range row.Spec.GetPieces() {
 			spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Nodes: piece.Nodes})
 		}
@@ -48,6 +50,10 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 			return nil, false, err
 		}
 		p.restoreProgress(row, r)
+		if spec := p.specs[row.Job]; spec.GetBook() && core.TimeOf(spec.Begin) <= p.Now {
+			// A release would fail it, though it may well have completed.
+			lobby.SetApart(row.Ticket, "its start had passed when the site was restored from a backup")
+		}
 		value, err = proto.Marshal(row)
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)

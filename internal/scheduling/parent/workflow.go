@@ -242,7 +242,7 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 		s.Start = 0 // it would soon be out of date: see estimate.go
 	}
 	lobby.Explain(s, w.row.Ticket)
-	if w.bookedInDoubt() && w.row.Ticket.Restored == 0 && !jobspec.Finished(s.State) {
+	if w.bookedInDoubt() && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && !jobspec.Finished(s.State) {
 		s.Reason = heldBooking + w.row.Ticket.LastTry
 	}
 	p.lobby.Changed(w.row.Ticket)

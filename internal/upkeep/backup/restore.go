@@ -98,6 +98,7 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 
 func (b *Backup) parentRestorer() *parent.Restorer {
 	r := parent.NewRestorer()
+	r.Now = core.Time(time.Now().UnixNano())
 	if !b.ofOneMoment() {
 		r.ChargedUntil = core.Time(b.Begun.UnixNano())
 	}
