@@ -27,6 +27,8 @@ As first built, the gate left a site with no time server dead after every power 
 
 A checkpoint says whether the kernel was synchronised. Such a machine waits ten minutes for its server, and any other not at all. Whether a clock is behind the saved time is judged as of the
 process's start, or a slow one would become plausible by waiting.
+At first only guesses were compared, and those allow for each clock's last error. In one explorer seed of 2,500 the boot mended a cluster's clocks, and a site whose clocks were all right
+stayed down. Wall clocks are now compared too.
 
 This gives back one case: with no time server, most clocks wrong alike by under a day put site time off by that much. [Nothing can tell that](bugs/bug-023-wrong-clocks-after-a-power-cut.md) from a longer outage.
 A cluster with no time server that boots while the parent is out of reach still waits, and says for what.

@@ -75,6 +75,23 @@ func TestClocksThatHaveDriftedApartStillBringASiteBack(t *testing.T) {
 	s.wantWorkFrom(20, 20)
 }
 
+func TestClocksThatTheBootHasMendedBringASiteBack(t *testing.T) {
+	for _, ahead := range []float64{hour, -hour} {
+		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
+			s := newStage(t, 8, noTimeServer)
+			for _, group := range groups {
+				s.blackout(group, 5, 0, 0)
+			}
+			for _, group := range []string{"a", "b"} {
+				skew := fault(trace.Skew, group, trace.WholeCluster, 7)
+				skew.By = ahead
+				s.send(1, skew)
+			}
+			s.wantWorkFrom(20, 0)
+		})
+	}
+}
+
 func TestClocksThatAreWrongAlikeWaitUntilTheyAreOutvotedOrMended(t *testing.T) {
 	for name, ahead := range map[string][]float64{
 		"half are fast": {hour, hour, 0, 0}, "all are far ahead": {day, day, day, day}, "all are behind the saved time": {-30, -30, -30, -30},
@@ -86,6 +103,26 @@ func TestClocksThatAreWrongAlikeWaitUntilTheyAreOutvotedOrMended(t *testing.T) {
 			}
 			s.wantWorkFrom(200, 0)
 		})
+	}
+}
+
+// Every process sees just what it would if the power had been off for 10 s longer.
+func TestClocksThatAreAllALittleFastWithNoTimeServerStartPiecesTogetherAndEarly(t *testing.T) {
+	s := newStage(t, 8, noTimeServer)
+	for _, group := range groups {
+		s.blackout(group, 5, 10, hour)
+	}
+	s.RunUntil(20)
+	s.book(50, 5, 8)
+	s.RunUntil(minute)
+	record, err := s.Finish()
+	if err != nil || len(record.Runs) == 0 {
+		t.Fatalf("nothing ran: %v", err)
+	}
+	for _, run := range record.Runs {
+		if math.Abs(run.Start-40) > 1 {
+			t.Errorf("a piece started at %.1f", run.Start)
+		}
 	}
 }
 

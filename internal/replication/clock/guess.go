@@ -51,16 +51,28 @@ func (c *Clock) gather(now core.Time) (h hearsay) {
 	return h
 }
 
-// concurring returns the guesses of most of the site's groups, if those roughly agree. Each is that of most of its replicas.
+// concurring returns the guesses of most of the site's groups, if those roughly agree. A guess allows
+// for an error that may have been mended, so failing that, their wall clocks will do.
 func (c *Clock) concurring(now core.Time) []time.Duration {
+	if most := c.mostGroups(now, c.offset.at(now), func(r *reading) time.Duration { return r.site }); most != nil {
+		return most
+	}
+	if most := c.mostGroups(now, c.World.Wall().Sub(now), func(r *reading) time.Duration { return r.wall }); most != nil && c.fitsOutage(median(most)) {
+		return most
+	}
+	return nil
+}
+
+// mostGroups returns the votes of most groups, if they roughly agree. Each is that of most of its replicas.
+func (c *Clock) mostGroups(now core.Time, own time.Duration, voteOf func(*reading) time.Duration) []time.Duration {
 	var groups []time.Duration
 	for _, sources := range c.sources {
 		var votes []time.Duration
 		for _, s := range sources {
 			if r := s.fresh(now); s.addr == c.Addr && c.vouched != doubtful {
-				votes = append(votes, c.offset.at(now))
+				votes = append(votes, own)
 			} else if r != nil && r.stamp.Warrant != doubtful {
-				votes = append(votes, r.site)
+				votes = append(votes, voteOf(r))
 			}
 		}
 		if most := largest(votes, roughly); 2*len(most) > len(sources) {

@@ -52,16 +52,23 @@ func (c *Clock) guessAfterBoot(now core.Time) {
 	} else {
 		guess, floored = guess-core.Time(saved.Origin.GetMoved()), saved.Origin.GetFloored()
 	}
-	waited := now.Sub(c.startedAt)
-	switch outage := guess.Sub(c.floor) - waited; {
+	switch {
 	case c.vouched == synchronised:
 		guess, floored = c.World.Wall(), false
-	case c.vouched == confirmed || saved.Synchronised && waited < serverWait:
-	case !floored && outage >= 0 && outage < longestOutage:
+	case c.vouched == confirmed || saved.Synchronised && now.Sub(c.startedAt) < serverWait:
+	case !floored && c.fitsOutage(guess.Sub(now)):
 		c.vouched = plausible
+	case c.fitsOutage(c.World.Wall().Sub(now)):
+		c.vouched, guess, floored = plausible, c.World.Wall(), false // The boot may have mended it.
 	}
 	c.offset.set(max(guess, c.floor).Sub(now))
 	c.origin = &wire.Origin{Floored: floored || guess < c.floor}
+}
+
+// fitsOutage reports whether, by a time, this process started after the checkpoint and not too long after.
+func (c *Clock) fitsOutage(offset time.Duration) bool {
+	outage := c.startedAt.Add(offset).Sub(c.floor)
+	return outage >= 0 && outage < longestOutage
 }
 
 func (c *Clock) askVouchers() wire.Warrant {

@@ -3,6 +3,7 @@ package launch_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -178,6 +179,12 @@ func TestASiteThatBootsWithUncheckedClocksTakesNoJobUntilAnAdminConfirmsThem(t *
 		}
 		return strings.Contains(err.Error(), "tutti confirm-clock")
 	})
+	// Whichever replica a command tries last, it must give the cause.
+	for i, verb := range []string{"queue", "clusters", "nodes", "queue", "history", "queue"} {
+		if _, said := tutti(verb, "--timeout", fmt.Sprintf("1.%ds", i), "--dir", string(r.Folder)); !strings.Contains(said, "tutti confirm-clock") {
+			t.Errorf("%s said %s", verb, said)
+		}
+	}
 	check(t, mend())
 	if code, said := tutti("confirm-clock", "--dir", string(r.Folder)); code != 0 {
 		t.Fatal(said)
