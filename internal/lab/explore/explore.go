@@ -133,6 +133,9 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 	if seed%2 == 0 {
 		options.LogBytes = 2 << 10
 	}
+	if seed&unattendedSeeds != 0 {
+		options.Vouching, options.KeepTallies = []sim.Vouching{sim.ByTimeServer, sim.ByNobody}[seed/2%2], true
+	}
 	return r.play(options, func() {
 		r.planFaults(seed)
 		r.keptUp = seed&upkeepSeeds != 0

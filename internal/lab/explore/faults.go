@@ -9,6 +9,9 @@ import (
 	"tutti/internal/lab/trace"
 )
 
+// In unattendedSeeds no admin confirms a clock after a boot, and a rollback leaves the tally.
+const unattendedSeeds = 1 << 29
+
 // These kinds of fault are not ones that strike processes.
 const (
 	nodeFailure = "node failure"

@@ -187,7 +187,7 @@ func (p *process) suffer(kind string, amount float64) (undo func()) {
 	case kind == trace.Wipe && p.disk != nil:
 		p.disk.wipe()
 	case kind == trace.Rollback && p.disk != nil && p.disk.old != nil:
-		p.disk.rollBack()
+		p.disk.rollBack(p.sim.options.KeepTallies)
 	}
 	return p.revive
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -61,14 +62,27 @@ type disk struct {
 	slow    time.Duration
 }
 
+const dataDir = "data"
+
 func newDisk() *disk { return &disk{files: vfs.NewCrashableMem()} }
 
 func synced(files *vfs.MemFS) *vfs.MemFS { return files.CrashClone(vfs.CrashCloneCfg{}) }
 
-func (d *disk) crash()    { d.files = synced(d.files) }
-func (d *disk) copy()     { d.old = synced(d.files) }
-func (d *disk) rollBack() { d.files = synced(d.old) }
-func (d *disk) wipe()     { d.files = vfs.NewCrashableMem() }
+func (d *disk) crash() { d.files = synced(d.files) }
+func (d *disk) copy()  { d.old = synced(d.files) }
+func (d *disk) wipe()  { d.files = vfs.NewCrashableMem() }
+
+// rollBack puts the old copy back, of the whole disk or only of the data folder.
+func (d *disk) rollBack(onlyData bool) {
+	if !onlyData {
+		d.files = synced(d.old)
+		return
+	}
+	removeErr := d.files.RemoveAll(dataDir)
+	if _, err := vfs.Clone(d.old, d.files, dataDir, dataDir, vfs.CloneSync); errors.Join(removeErr, err) != nil {
+		panic(errors.Join(removeErr, err))
+	}
+}
 
 func (d *disk) slowness() time.Duration {
 	if d == nil {

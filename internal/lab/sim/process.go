@@ -61,7 +61,7 @@ func (p *process) reboot() {
 }
 
 func (p *process) config() replica.Config {
-	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: "data", LogBytes: p.sim.options.LogBytes, Vouchers: p}
+	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: dataDir, LogBytes: p.sim.options.LogBytes, Vouchers: p}
 }
 
 func (p *process) Synchronised() bool {

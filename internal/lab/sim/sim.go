@@ -54,6 +54,8 @@ type Options struct {
 	// LogBytes is replica.Config.LogBytes. A few KiB makes followers fetch snapshots.
 	LogBytes uint64
 	Vouching Vouching
+	// KeepTallies has a rollback take only the data folder back, so that its replica can tell.
+	KeepTallies bool
 	// Log receives a line for each fault, request, message and witness.
 	Log io.Writer
 	// Slurms has, by group, the Slurm of each cluster that keeps one.
