@@ -146,5 +146,5 @@ func TestKnownAScriptThatBeganAfterTheBackupHasNoFence(t *testing.T) {
 		}
 		return wrong != nil || strings.Contains(sh.run(0, "show", id, "--dir", "moved"), "may be running")
 	})
-	knownbug.Expect(t, "A script that began after the backup", wrong)
+	knownbug.Expect(t, "a script that began after the backup", wrong)
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 )
 
@@ -56,6 +58,29 @@ func TestABusyNodeCannotBeRenamed(t *testing.T) {
 	sh.shows(sh.run(1, "grow", "--site", renamed), `may rename ash\[1-4\]`)
 	sh.run(0, "drain", "ash[1-4]")
 	sh.run(0, "grow", "--site", renamed)
+}
+
+func TestKnownAJobThatStartsDuringARenameSharesItsMachine(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	spec := s.spec(4, time.Hour, "sleep 600")
+	spec.Held = true
+	first := s.submit(spec).Id
+	restart := sh.command("restart", "--site", writeFile(t, "renamed.toml", strings.Replace(smallSite, "ash[1-4]", "oak[1-4]", 1)))
+	said := must(restart.StdoutPipe())(t)
+	check(t, restart.Start())
+	// The parent's replicas go first.
+	for lines, released := bufio.NewScanner(said), false; lines.Scan(); {
+		if !released && strings.Contains(lines.Text(), "parent-replica") {
+			sh.run(0, "release", fmt.Sprint(first))
+			released = true
+		}
+	}
+	check(t, restart.Wait())
+	var wrong error
+	if must(s.client.Get(s.ctx, first))(t).Summary.State == tuttiv1.State_STATE_RUNNING {
+		wrong = fmt.Errorf("job %d runs beside it", s.running(s.spec(4, time.Hour, "sleep 600")).Summary.Id)
+	}
+	knownbug.Expect(t, "renaming a node", wrong)
 }
 
 func TestADrainFollowsANodeThatIsMovedByHandIntoANewCluster(t *testing.T) {
