@@ -11,3 +11,6 @@ one full node shows just that at 31ba74a: a piece that "did not start", attempt 
 **What is not known** is how long that lone piece lived, since the record is gone. Nothing in the count suggests a piece that ran to its end alone.
 
 **What has changed.** Such a node is now [avoided](bug-104-slurm-settings.md), so it costs its user one start and not every one. `TestNodeThatFailsALaunchAfterGoIsAvoided` shows that.
+
+**Later.** The benchmark was run again with 112 workflows, at ffce759b, on four busy cores and a disk with room. All 112 started on both clusters within 5 s of T, the worst 2.5 s after it, and no piece
+started more often than its partner. That fits the full disk, and does not prove it.
