@@ -1,6 +1,7 @@
 package explore
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -40,6 +41,17 @@ func givenUp(played *record.Record, run record.Run, at float64) bool {
 		struck := func(other record.Run) bool {
 			return other.ID == run.ID && other.Attempt == run.Attempt && strikes(f, other)
 		}
-		return f.How != "" && slices.ContainsFunc(played.Runs, struck) && f.At+played.Site.NodeTimeout <= at && f.For >= played.Site.NodeTimeout
+		return f.How != "" && slices.ContainsFunc(played.Runs, struck) && f.At+played.Site.NodeTimeout <= at && silentFor(played, f) >= played.Site.NodeTimeout
 	})
+}
+
+// silentFor returns how long the silence that a fault began lasted, if others on the same nodes carried it on with no gap.
+func silentFor(played *record.Record, first record.Fault) float64 {
+	until := first.At + first.For
+	for _, f := range slices.SortedFunc(slices.Values(played.Faults), func(a, b record.Fault) int { return cmp.Compare(a.At, b.At) }) {
+		if f.How != "" && f.Nodes == first.Nodes && first.At <= f.At && f.At <= until {
+			until = max(until, f.At+f.For)
+		}
+	}
+	return until - first.At
 }
