@@ -67,6 +67,17 @@ func TestASiteWithNoTimeServerComesBackUnaidedIfMostClocksAgree(t *testing.T) {
 	}
 }
 
+func TestOneGroupThatBootsWithNoTimeServerTakesTheOthersTime(t *testing.T) {
+	for _, group := range groups[:2] {
+		t.Run(group, func(t *testing.T) {
+			s := newStage(t, 8, noTimeServer)
+			s.blackout(group, 5, 400*day, hour)
+			s.RunUntil(15)
+			s.wantTrueStart(30)
+		})
+	}
+}
+
 func TestClocksThatHaveDriftedApartStillBringASiteBack(t *testing.T) {
 	s := newStage(t, 8, noTimeServer)
 	for i, group := range groups {
