@@ -203,3 +203,6 @@ func (e *Env) HandOver(string) { e.HandOvers++ }
 
 // Faultless implements core.SchedulerEnv.
 func (e *Env) Faultless() bool { return false }
+
+// SaveOnce has a stalled disk save what it has been given so far.
+func (e *Env) SaveOnce() { e.done, e.saved = append(e.done, e.saved...), nil }

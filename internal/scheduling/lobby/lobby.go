@@ -128,7 +128,7 @@ type Lobby struct {
 	sweeps       sweeps
 	// watches has an entry for each job, anywhere, whose end is awaited here.
 	watches map[uint64]*watch
-	// ends lists the watches whose end is yet to be passed on. It has had some since behindSince.
+	// ends lists the watches whose end is yet to be passed on. That, or reseating, has gone on since behindSince.
 	ends        []*watch
 	behindSince core.Time
 	drain       timers.Timer

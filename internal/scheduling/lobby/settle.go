@@ -35,7 +35,9 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 	w.end = &wire.JobNews_End{Job: id, State: state}
 	l.ends = append(l.ends, w)
 	if len(l.ends) == 1 {
-		l.behindSince = l.env.Now()
+		if !l.reseating() {
+			l.behindSince = l.env.Now()
+		}
 		l.timers.Set(&l.drain, l.env.Now(), l.passOnEnds)
 	}
 }
@@ -62,14 +64,18 @@ func (l *Lobby) passOnEnds() {
 
 // lettingIn reports whether some jobs whose dependencies have been met may have yet to join the queue.
 func (l *Lobby) lettingIn() bool {
-	return slices.ContainsFunc(l.ends, func(w *watch) bool { return w.fewest <= len(l.ends) }) ||
-		slices.ContainsFunc(l.chores.line, func(a *array) bool { return a.has(rows.Chore_KIND_RESEAT) })
+	return slices.ContainsFunc(l.ends, func(w *watch) bool { return w.fewest <= len(l.ends) }) || l.reseating()
 }
 
-// backlog refuses a new dependent once ends have been behind for backlogPatience. Passes wait
-// for those, so a stream of dependents could otherwise stop all starts.
+// reseating reports whether that is so of some array's tasks.
+func (l *Lobby) reseating() bool {
+	return slices.ContainsFunc(l.chores.line, func(a *array) bool { return a.has(rows.Chore_KIND_RESEAT) })
+}
+
+// backlog refuses a new dependent once letting them in has been behind for backlogPatience. Passes wait
+// for that, so a stream of dependents could otherwise stop all starts.
 func (l *Lobby) backlog(spec *tuttiv1.JobSpec) error {
-	if len(spec.After) == 0 || len(l.ends) == 0 || l.env.Now().Sub(l.behindSince) < backlogPatience || !l.lettingIn() {
+	if len(spec.After) == 0 || l.env.Now().Sub(l.behindSince) < backlogPatience || !l.lettingIn() {
 		return nil
 	}
 	return connect.NewError(connect.CodeUnavailable, "the scheduler is busy letting in other jobs whose dependencies have ended")

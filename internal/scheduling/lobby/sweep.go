@@ -57,6 +57,19 @@ func (ss *sweeps) next() *sweep {
 	return ss.line[0]
 }
 
+// moveUp takes the first sweep out of line. Users take turns, so the others of its user that have not begun go to the back.
+func (ss *sweeps) moveUp() {
+	var ahead, behind []*sweep
+	for _, s := range ss.line[1:] {
+		if s.User == ss.line[0].User && s.done == 0 {
+			behind = append(behind, s)
+		} else {
+			ahead = append(ahead, s)
+		}
+	}
+	ss.line = slices.Concat(ahead, behind)
+}
+
 func (ss *sweeps) add(s *sweep) {
 	if n := len(ss.all); n > 0 {
 		s.number = ss.all[n-1].number + 1
@@ -147,7 +160,7 @@ func (l *Lobby) sweepOn(s *sweep) {
 		l.countSlice()
 		return
 	}
-	ss.line = slices.Delete(ss.line, 0, 1)
+	ss.moveUp()
 	l.timers.Set(&ss.rest, now.Add(min(max(now.Sub(ss.began), leastSweepRest), mostSweepRest)), l.workSoon)
 	l.conclude(s)
 }

@@ -1,0 +1,49 @@
+package child
+
+import (
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/coretest"
+)
+
+// slowly lets time pass with a disk that saves ten times a second, and calls each before every save.
+func (r *rig) slowly(from, until int, each func()) {
+	r.host.DiskStalled = true
+	for tenth := 10 * from; tenth < 10*until; tenth++ {
+		r.until(float64(tenth) / 10)
+		each()
+		r.host.SaveOnce()
+	}
+}
+
+// Each array is let in before the one before it has all joined the queue.
+func TestAStreamOfDependentArraysLetsOtherJobsStart(t *testing.T) {
+	r := newRig(t)
+	later := spec("bob", 1, 60, 60)
+	later.Begin, later.Priority = zero.Seconds()+1, 5
+	id := r.submit(later)
+	gates := r.queueOf(60, true)
+	r.slowly(0, 6, func() {
+		array := after(spec("ann", 16, 60, 60), gates[0])
+		array.After[0].Kind, array.Array, array.Held = tuttiv1.Dependency_KIND_AFTER_ANY, &tuttiv1.Array{Indices: "1-800"}, true
+		coretest.Call(r.Child, "ann", &tuttiv1.SubmitRequest{Spec: array})
+		coretest.Call(r.Child, "ann", &tuttiv1.CancelRequest{Id: gates[0]})
+		gates = gates[1:]
+	})
+	if r.jobs.get(id).queued() {
+		t.Error("the other job has waited for 5 s on an idle cluster")
+	}
+}
+
+func TestOneUsersLargeChangesDoNotKeepAnothersWaiting(t *testing.T) {
+	r := newRig(t)
+	ids := r.queueOf(600, true)
+	for range 200 {
+		coretest.Call(r.Child, "ann", &tuttiv1.ChangeRequest{Ids: ids, Held: new(true)})
+	}
+	coretest.Call(r.Child, "admin", &tuttiv1.ChangeRequest{Ids: ids, Cancel: true})
+	if r.until(1); r.jobs.count != 0 {
+		t.Errorf("the admin's cancel has left %d jobs", r.jobs.count)
+	}
+}
