@@ -92,8 +92,6 @@ type Ticket struct {
 	// Outside is CAUSE_DEPENDENCY or CAUSE_THROTTLE until a task's array lets it in. It is
 	// CAUSE_HELD for a held task that counts against the throttle, since a lost attempt may be running.
 	Outside tuttiv1.Cause `protobuf:"varint,5,opt,name=outside,proto3,enum=tutti.v1.Cause" json:"outside,omitempty"`
-	// HalfCancelledBy is a user whose cancel of the job was prepared, and then neither made nor abandoned.
-	HalfCancelledBy string `protobuf:"bytes,20,opt,name=half_cancelled_by,json=halfCancelledBy,proto3" json:"half_cancelled_by,omitempty"`
 	// Tries counts those that came to nothing since the job was last released, and
 	// last_try says how the latest ended.
 	Tries   uint32 `protobuf:"varint,70,opt,name=tries,proto3" json:"tries,omitempty"`
@@ -173,13 +171,6 @@ func (x *Ticket) GetOutside() tuttiv1.Cause {
 	return tuttiv1.Cause(0)
 }
 
-func (x *Ticket) GetHalfCancelledBy() string {
-	if x != nil {
-		return x.HalfCancelledBy
-	}
-	return ""
-}
-
 func (x *Ticket) GetTries() uint32 {
 	if x != nil {
 		return x.Tries
@@ -228,8 +219,6 @@ type LobbyArray struct {
 	Over *Tally `protobuf:"bytes,6,opt,name=over,proto3" json:"over,omitempty"`
 	// Chores have yet to be done to all the tasks, in this order.
 	Chores []*Chore `protobuf:"bytes,7,rep,name=chores,proto3" json:"chores,omitempty"`
-	// HalfCancelledBy is as in a Ticket.
-	HalfCancelledBy string `protobuf:"bytes,20,opt,name=half_cancelled_by,json=halfCancelledBy,proto3" json:"half_cancelled_by,omitempty"`
 	// Weight is what the array itself counts against its owner's share of memory.
 	User          string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
 	Weight        int64  `protobuf:"varint,22,opt,name=weight,proto3" json:"weight,omitempty"`
@@ -314,13 +303,6 @@ func (x *LobbyArray) GetChores() []*Chore {
 		return x.Chores
 	}
 	return nil
-}
-
-func (x *LobbyArray) GetHalfCancelledBy() string {
-	if x != nil {
-		return x.HalfCancelledBy
-	}
-	return ""
 }
 
 func (x *LobbyArray) GetUser() string {
@@ -703,19 +685,18 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xf7\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xcb\x02\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
 	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\x12*\n" +
 	"\x05after\x18\x04 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12)\n" +
-	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12*\n" +
-	"\x11half_cancelled_by\x18\x14 \x01(\tR\x0fhalfCancelledBy\x12\x14\n" +
+	"\aoutside\x18\x05 \x01(\x0e2\x0f.tutti.v1.CauseR\aoutside\x12\x14\n" +
 	"\x05tries\x18F \x01(\rR\x05tries\x12\x19\n" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
 	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
 	"\adoubted\x18I \x01(\rR\adoubted\x12+\n" +
-	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"\xc2\x02\n" +
+	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"\x96\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -724,8 +705,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\tsubmitted\x18\x04 \x01(\x03R\tsubmitted\x12*\n" +
 	"\x05after\x18\x05 \x03(\v2\x14.tutti.v1.DependencyR\x05after\x12%\n" +
 	"\x04over\x18\x06 \x01(\v2\x11.tutti.rows.TallyR\x04over\x12)\n" +
-	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\x12*\n" +
-	"\x11half_cancelled_by\x18\x14 \x01(\tR\x0fhalfCancelledBy\x12\x12\n" +
+	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\x12\x12\n" +
 	"\x04user\x18\x15 \x01(\tR\x04user\x12\x16\n" +
 	"\x06weight\x18\x16 \x01(\x03R\x06weight\"\xed\x01\n" +
 	"\x05Chore\x12*\n" +

@@ -3238,9 +3238,11 @@ func (x *Report) GetLasting() bool {
 // End says that nothing of a job or array runs, or ever will. Its state is
 // unspecified if the id was never given out.
 type JobNews_End struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	State         tuttiv1.State          `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	State tuttiv1.State          `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	// Cancelled is set if the job was, or any task of the array. A probe leaves it out.
+	Cancelled     bool `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3287,6 +3289,13 @@ func (x *JobNews_End) GetState() tuttiv1.State {
 		return x.State
 	}
 	return tuttiv1.State(0)
+}
+
+func (x *JobNews_End) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
 }
 
 // Probe asks a job's scheduler whether the id has been given out, and comes
@@ -3481,15 +3490,16 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xa4\x03\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xc2\x03\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
 	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x12\x1b\n" +
-	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x1a>\n" +
+	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x1a\\\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x1a\xbc\x01\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1c\n" +
+	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x1a\xbc\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x10\n" +

@@ -28,7 +28,7 @@ func (l *Lobby) Change(call *core.Call, request *tuttiv1.ChangeRequest) error {
 	earlier, receipt := l.sweeps.like(s), &rows.Swept{}
 	switch {
 	case request.Step == tuttiv1.ChangeRequest_STEP_ABANDON:
-		if earlier != nil && earlier.prepared() {
+		if earlier != nil && (earlier.prepared() || earlier.lapsed()) {
 			l.abandon(earlier)
 		}
 		l.env.Reply(call, &tuttiv1.ChangeResponse{}, nil)
@@ -43,7 +43,7 @@ func (l *Lobby) Change(call *core.Call, request *tuttiv1.ChangeRequest) error {
 	case s.Receipt != nil && l.env.Get(core.Key(s.Receipt), receipt):
 		s.refused = receipt.Refused
 		l.answer(s, call)
-	case (s.prepared() || !l.isSmall(s)) && l.sweeps.crowded(s):
+	case (s.prepared() || !l.isSmall(s)) && !l.makeRoom(s):
 		return connect.Errorf(connect.CodeResourceExhausted, "%s has too many changes under way; nothing was changed", call.User)
 	default:
 		s.calls = append(s.calls, call)
@@ -84,6 +84,18 @@ func (ss *sweeps) like(s *sweep) *sweep {
 		}
 	}
 	return nil
+}
+
+// makeRoom reports whether a new sweep fits. Its user's lapsed ones give way to it, oldest first.
+func (l *Lobby) makeRoom(s *sweep) bool {
+	for l.sweeps.crowded(s) {
+		i := slices.IndexFunc(l.sweeps.all, func(other *sweep) bool { return other.User == s.User && other.lapsed() })
+		if i < 0 {
+			return false
+		}
+		l.drop(l.sweeps.all[i])
+	}
+	return true
 }
 
 // crowded reports whether a new sweep would take its user past the bounds.

@@ -16,7 +16,7 @@ func (l *Lobby) Midway() bool {
 	return ss.slicing || slices.ContainsFunc(ss.line, (*sweep).hasChanged) || ss.parent.Pending() || l.lettingIn()
 }
 
-func (s *sweep) hasChanged() bool { return s.done > len(s.refused) && !s.lapsed() }
+func (s *sweep) hasChanged() bool { return s.done > len(s.refused) }
 
 // Stays reports whether a sweep that is not complete names a job, or its array. The job keeps its
 // place and any promise, and must get no new start.
@@ -26,7 +26,9 @@ func (l *Lobby) Stays(id uint64) bool {
 	}
 	job, _ := l.host.Live(id)
 	array := job.Ticket.GetArray()
-	return slices.ContainsFunc(l.sweeps.all, func(s *sweep) bool { return s.names(id, job.User) || array != 0 && s.names(array, job.User) })
+	return slices.ContainsFunc(l.sweeps.all, func(s *sweep) bool {
+		return !s.lapsed() && (s.names(id, job.User) || array != 0 && s.names(array, job.User))
+	})
 }
 
 // names reports whether a sweep has an id, and the right to change that owner's jobs.

@@ -1,7 +1,6 @@
 package lobby
 
 import (
-	"slices"
 	"time"
 
 	"tutti/api/tuttiv1"
@@ -11,8 +10,13 @@ import (
 // A change to the jobs of several schedulers is prepared on all before it is made on any. So
 // what it ends or frees on one cannot start a job that it names on another.
 
-// lapseTick is the unit in which a prepared sweep's life is counted, so that a leader's pause uses up only one.
-const lapseTick = time.Second
+const (
+	// lapseTick is the unit in which a sweep's wait is counted, so that a leader's pause uses up only one.
+	lapseTick = time.Second
+	// lapsedLife is how long a lapsed cancel is remembered. Other schedulers may have had its second
+	// round, and an outage can delay the news of what that ended.
+	lapsedLife = 10 * time.Minute
+)
 
 // prepared reports whether a sweep's second round has yet to come.
 func (s *sweep) prepared() bool { return s.Request.Step == tuttiv1.ChangeRequest_STEP_PREPARE }
@@ -20,31 +24,27 @@ func (s *sweep) prepared() bool { return s.Request.Step == tuttiv1.ChangeRequest
 // deferred reports whether a sweep changes nothing until then.
 func (s *sweep) deferred() bool { return s.prepared() && jobspec.Withdraws(s.Request) }
 
-// lapsed reports whether a sweep is a cancel whose second round has not come in time. It then only marks its jobs.
+// lapsed reports whether a sweep is a cancel whose second round has not come in time. It has
+// changed nothing, and its jobs no longer stay. It counts only for [sweeps.canceller].
 func (s *sweep) lapsed() bool { return s.Request.Step == tuttiv1.ChangeRequest_STEP_ABANDON }
 
-// setStep follows a later round, or the lack of one. A sweep that had lapsed begins afresh.
+// setStep follows a later round, or the lack of one.
 func (l *Lobby) setStep(s *sweep, step tuttiv1.ChangeRequest_Step) {
-	if s.Request.Step == step {
-		return
+	if s.Request.Step != step {
+		l.timers.Stop(&s.lapse)
+		s.Request.Step = step
+		l.saveSweep(s)
 	}
-	if s.lapsed() {
-		l.keepRows(s, 1)
-		l.sweeps.line = slices.DeleteFunc(l.sweeps.line, func(other *sweep) bool { return other == s })
-		s.done, s.refused = 0, nil
-	}
-	l.timers.Stop(&s.lapse)
-	s.Request.Step = step
-	l.saveSweep(s)
 }
 
 func (l *Lobby) awaitSecondRound(s *sweep, left time.Duration) {
 	switch {
 	case left > 0:
 		l.timers.Set(&s.lapse, l.env.Now().Add(lapseTick), func() { l.awaitSecondRound(s, left-lapseTick) })
-	case s.Request.Cancel:
+	case s.Request.Cancel && !s.lapsed():
 		l.setStep(s, tuttiv1.ChangeRequest_STEP_ABANDON)
-		l.pursue(s)
+		l.awaitSecondRound(s, lapsedLife)
+		l.host.Resume()
 	default:
 		l.abandon(s)
 	}
@@ -52,25 +52,11 @@ func (l *Lobby) awaitSecondRound(s *sweep, left time.Duration) {
 
 // abandon lets a prepared sweep's jobs start again. What it has begun to change, it finishes.
 func (l *Lobby) abandon(s *sweep) {
-	if s.deferred() {
+	if s.deferred() || s.lapsed() {
 		l.drop(s)
 	} else {
 		l.setStep(s, 0)
 		l.pursue(s)
-	}
-}
-
-// markHalfCancelled is for a job or an array whose cancel has lapsed. Other schedulers
-// may have had the second round, and the ends that it caused there may take any time to be heard of.
-func (l *Lobby) markHalfCancelled(id uint64, by string) {
-	if a := l.arrays[id]; a != nil && len(a.row.After) > 0 {
-		a.row.HalfCancelledBy = by
-		l.save(a)
-	} else if job, ok := l.changeable(id); ok && len(job.Ticket.GetAfter()) > 0 {
-		t := revised(job.Ticket)
-		t.HalfCancelledBy = by
-		l.host.Note(id, "a cancel by "+by+" was begun, and not finished")
-		l.host.SetTicket(id, t)
 	}
 }
 

@@ -1,7 +1,6 @@
 package lobby
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -26,13 +25,26 @@ const (
 	backlogPatience = time.Second
 )
 
-// ended has an end passed on, if anyone awaits it.
+// ended takes the end of one of this scheduler's jobs or arrays.
 func (l *Lobby) ended(id uint64, state tuttiv1.State) {
-	w := l.watches[id]
+	if l.watches[id] == nil {
+		return
+	}
+	end := &wire.JobNews_End{Job: id, State: state, Cancelled: state == tuttiv1.State_STATE_CANCELLED}
+	if !end.Cancelled && state != tuttiv1.State_STATE_COMPLETED {
+		a := l.find(id)
+		end.Cancelled = a != nil && a.row.Over.Counts[tuttiv1.State_STATE_CANCELLED] > 0
+	}
+	l.passOn(end)
+}
+
+// passOn has an end passed on, if anyone awaits it.
+func (l *Lobby) passOn(end *wire.JobNews_End) {
+	w := l.watches[end.Job]
 	if w == nil || w.end != nil {
 		return
 	}
-	w.end = &wire.JobNews_End{Job: id, State: state}
+	w.end = end
 	l.ends = append(l.ends, w)
 	if len(l.ends) == 1 {
 		if !l.reseating() {
@@ -91,7 +103,7 @@ func (l *Lobby) settle(id uint64) (work int) {
 	if !ok || len(after) == 0 {
 		return 1
 	}
-	switch rest, failure := l.cross(after, cmp.Or(job.Ticket.HalfCancelledBy, l.sweeps.canceller(id, job.User))); {
+	switch rest, failure := l.cross(after, l.sweeps.canceller(id, job.User)); {
 	case failure != "":
 		l.host.Cancel(id, failure)
 	case len(rest) < len(after):
@@ -104,7 +116,7 @@ func (l *Lobby) settle(id uint64) (work int) {
 
 func (l *Lobby) settleArray(a *array) (work int) {
 	work = afterPerJob + len(a.row.After)
-	switch rest, failure := l.cross(a.row.After, cmp.Or(a.row.HalfCancelledBy, l.sweeps.canceller(a.row.Id, l.specOf(a).User))); {
+	switch rest, failure := l.cross(a.row.After, l.sweeps.canceller(a.row.Id, l.specOf(a).User)); {
 	case failure != "":
 		l.cancelArray(a, failure)
 		return work + afterPerJob*int(a.row.Tasks)
@@ -131,7 +143,7 @@ func (l *Lobby) cross(after []*tuttiv1.Dependency, canceller string) (rest []*tu
 			rest = append(rest, d)
 		case !meets(w.end.State, d):
 			return nil, whyCancelled(d, w.end.State)
-		case canceller != "" && w.end.State != tuttiv1.State_STATE_COMPLETED:
+		case canceller != "" && w.end.Cancelled:
 			return nil, cancelledBy(canceller)
 		}
 	}

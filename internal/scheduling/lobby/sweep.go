@@ -21,7 +21,7 @@ const (
 )
 
 // A sweep is a change to many jobs. It is saved whole and done a slice in each batch,
-// and the next leader goes on with it. Its jobs stay for as long as it exists.
+// and the next leader goes on with it. Its jobs stay until it ends or lapses.
 type sweep struct {
 	*rows.Sweep
 	number uint64
@@ -106,6 +106,8 @@ func (l *Lobby) resumeSweeps() {
 			}
 		case s.deferred():
 			l.awaitSecondRound(s, jobspec.PreparedLife)
+		case s.lapsed():
+			l.awaitSecondRound(s, lapsedLife)
 		default:
 			l.sweeps.line = append(l.sweeps.line, s)
 		}
@@ -176,13 +178,8 @@ func (l *Lobby) sweepSlice(s *sweep) {
 			id = ids[len(ids)-1-s.done]
 		}
 		work, slice.Count = work+l.jobsIn(id), slice.Count+1
-		switch do, err := l.vetOne(s, id); {
-		case err != nil:
+		if carryOut(l.vetOne(s, id)) != nil {
 			slice.Refused = append(slice.Refused, id)
-		case s.lapsed():
-			l.markHalfCancelled(id, s.User)
-		default:
-			do()
 		}
 		if a := l.arrays[id]; a != nil && len(a.row.Chores) > 0 {
 			a.pressing = true

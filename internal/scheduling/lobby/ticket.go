@@ -63,7 +63,7 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 // revised returns a copy of a ticket, which may be nil, for the caller to change.
 func revised(t *rows.Ticket) *rows.Ticket {
 	return &rows.Ticket{
-		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(), HalfCancelledBy: t.GetHalfCancelledBy(),
+		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(),
 	}
 }

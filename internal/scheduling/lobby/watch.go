@@ -97,7 +97,7 @@ func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
 		}
 	}
 	if end := news.End; end != nil {
-		l.ended(end.Job, end.State)
+		l.passOn(end)
 	}
 	if news.Midway != nil {
 		l.heedParent(*news.Midway)
