@@ -62,6 +62,8 @@ type line struct {
 	ctx      context.Context
 	end      context.CancelCauseFunc
 	patience time.Duration
+	// clock runs during a run.
+	clock *time.Timer
 }
 
 func newLine(ctx context.Context, patience time.Duration) *line {
@@ -76,14 +78,14 @@ func newLine(ctx context.Context, patience time.Duration) *line {
 // run sets errs at each of the places to what try returns. Once the context has ended,
 // a call sends nothing and fails as unavailable.
 func (l *line) run(places []int, errs []error, try func(place int) error) {
-	clock := time.AfterFunc(l.patience, func() { l.end(fmt.Errorf("gave up after %v", l.patience)) })
-	defer clock.Stop()
+	l.clock = time.AfterFunc(l.patience, func() { l.end(fmt.Errorf("gave up after %v", l.patience)) })
+	defer l.clock.Stop()
 	var calls errgroup.Group
 	calls.SetLimit(bulkCalls)
 	for _, i := range places {
 		calls.Go(func() error {
 			errs[i] = try(i)
-			clock.Reset(l.patience)
+			l.clock.Reset(l.patience)
 			return nil
 		})
 	}

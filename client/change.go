@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -16,12 +15,8 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-const (
-	// failoverPatience outlasts a change of leader.
-	failoverPatience = 3 * time.Second
-	// patiencePerJob is added for each id in a call, since a scheduler answers only when it has changed them all.
-	patiencePerJob = 200 * time.Microsecond
-)
+// failoverPatience outlasts a change of leader.
+const failoverPatience = 3 * time.Second
 
 // Change cancels or updates jobs, arrays and workflows of any schedulers as one. No job that it cancels or
 // holds starts because of it, and those that it releases compete in the queue's own order. It sets the request's step itself.
@@ -94,19 +89,34 @@ func (ch change) round(ctx context.Context, step tuttiv1.ChangeRequest_Step) {
 	ch.each(func(p *portion) { p.response, p.err = ch.send(ctx, p, step) })
 }
 
-func (ch change) send(ctx context.Context, p *portion, step tuttiv1.ChangeRequest_Step) (*tuttiv1.ChangeResponse, error) {
+func (ch change) send(ctx context.Context, p *portion, step tuttiv1.ChangeRequest_Step) (response *tuttiv1.ChangeResponse, _ error) {
 	request := proto.CloneOf(p.request)
 	request.Step = step
-	if ch.patience > 0 {
-		var cancel func()
-		ctx, cancel = context.WithTimeoutCause(ctx, ch.patience+time.Duration(len(request.Ids))*patiencePerJob, fmt.Errorf("gave up after %v", ch.patience))
-		defer cancel()
-	}
-	s, err := ch.client.forJob(ctx, request.Ids[0])
-	if err != nil {
-		return nil, err
-	}
-	return call(ctx, s, writes, api.Change, request)
+	l, errs := newLine(ctx, ch.patience), make([]error, 1)
+	defer l.end(nil)
+	l.run([]int{0}, errs, func(int) error {
+		s, err := ch.client.forJob(l.ctx, request.Ids[0])
+		if err == nil {
+			response, err = call(l.ctx, s, writes, l.change, request)
+		}
+		return err
+	})
+	return response, errs[0]
+}
+
+// change makes one try. A scheduler answers only when it has changed every job, and a few ids can stand
+// for a million. So patience does not run out while the replica that has the call answers others.
+func (l *line) change(replica api, ctx context.Context, request *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error) { //nolint:revive // the form of a method of api
+	trying, stop := context.WithCancel(l.ctx) // ctx has the headers of one call.
+	defer stop()
+	go func() {
+		for sleep(trying, l.patience/4); trying.Err() == nil; sleep(trying, l.patience/4) {
+			if _, err := replica.Status(trying, &tuttiv1.StatusRequest{}); err == nil {
+				l.clock.Reset(l.patience)
+			}
+		}
+	}()
+	return replica.Change(ctx, request)
 }
 
 // prepare repeats a first round that was slow, since the earliest answers may be about to lapse.
@@ -129,7 +139,7 @@ func (ch change) abandon(ctx context.Context, failure error) {
 	if cause.Is(ErrUnknown) {
 		cause.Kind = ErrUnavailable
 	}
-	cause.Message += "; other schedulers' jobs were not cancelled either, since its own may depend on them: name them alone"
+	cause.Message += "; no job was cancelled, since that could start the ones there: to cancel the rest now, leave those out"
 	ch.each(func(p *portion) {
 		_, _ = ch.send(ctx, p, tuttiv1.ChangeRequest_STEP_ABANDON) // It would lapse anyway.
 		p.err = cause
