@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -24,30 +25,36 @@ func (s *stage) changeAll(request *tuttiv1.ChangeRequest, before func(group int,
 	for _, name := range names {
 		request.Ids = append(request.Ids, s.Number(name))
 	}
+	return s.client(core.GroupOf(request.Ids[0]), before).Change(s.t.Context(), 0, request)
+}
+
+// client returns one that can only change jobs, and that reaches the first scheduler soonest.
+func (s *stage) client(first int, before func(group int, _ *tuttiv1.ChangeRequest) error) *client.Client {
 	var mu sync.Mutex
 	c, err := client.Open(apitest.StartVerbatim(s.t, func(call apitest.Call) (proto.Message, error) {
-		change, ok := call.Request.(*tuttiv1.ChangeRequest)
-		if !ok {
+		switch call.Request.(type) {
+		case *tuttiv1.ChangeRequest, *tuttiv1.CancelRequest, *tuttiv1.UpdateRequest:
+		default:
 			return nil, errSilent
 		}
-		if call.Group != core.GroupOf(request.Ids[0]) {
+		if call.Group != first {
 			time.Sleep(50 * time.Millisecond)
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if before != nil {
+		if change, ok := call.Request.(*tuttiv1.ChangeRequest); ok && before != nil {
 			if err := before(call.Group, change); err != nil {
 				return nil, err
 			}
 		}
 		defer func() { s.RunUntil(s.Now() + 0.5) }()
-		return sim.Ask[proto.Message](s.Sim, call.Group, change)
+		return sim.Ask[proto.Message](s.Sim, call.Group, call.Request)
 	}).Credential)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	defer c.Close()
-	return c.Change(s.t.Context(), 0, request)
+	s.t.Cleanup(func() { c.Close() })
+	return c
 }
 
 // errSilent makes the client give up at once, so that no test waits in real time.
@@ -197,4 +204,29 @@ func TestAClusterSeesACancelOfManyWorkflowsAsOne(t *testing.T) {
 	s.RunUntil(10)
 	s.mustChange(&tuttiv1.ChangeRequest{Cancel: true}, "left", "between", "right")
 	s.wantAt(20, "wide", running)
+}
+
+func TestACallForEachJobInAnOrderStartsNoneThatItCancels(t *testing.T) {
+	s := entangled(t)
+	c, ids := s.client(1, nil), []uint64{s.Number("first"), s.Number("flow"), s.Number("heir")}
+	if jobs, err := client.ChangeInOrder(t.Context(), 0, c.Cancel, c.CancelOrder(t.Context(), 0, ids, nil)); len(jobs) != 3 || err != nil {
+		t.Errorf("it changed %v: %v", jobs, err)
+	}
+	s.wantCancelledUnstarted("flow")
+	s.wantCancelledUnstarted("heir")
+}
+
+func TestACallForEachJobInAnOrderStartsTheHighestThatItReleases(t *testing.T) {
+	s := replicated(t)
+	s.send(0, held(job("job", "ann", hour, on("a", 8))))
+	s.send(0, held(ranked(5, job("flow", "ann", hour, on("a", 8), on("b", 8)))))
+	s.RunUntil(5)
+	c, ids := s.client(1, nil), []uint64{s.Number("job"), s.Number("flow")}
+	release := func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
+		return c.Update(ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
+	}
+	if _, err := client.ChangeInOrder(t.Context(), 0, release, c.ReleaseOrder(t.Context(), 0, ids, nil)); err != nil {
+		t.Error(err)
+	}
+	s.wantAt(15, "flow", running)
 }

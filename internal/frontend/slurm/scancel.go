@@ -4,15 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/site"
 	"tutti/internal/frontend/interrupt"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -56,7 +55,7 @@ func (c *command) scancel(ctx context.Context) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return unlisted(err)
 	}
 	if *verbose {
 		doing := "Terminating"
@@ -81,17 +80,21 @@ func (c *command) scancel(ctx context.Context) error {
 	})
 }
 
+// unlisted says what can be done if a scheduler has not listed its jobs.
+func unlisted(err error) error {
+	failure, ok := errors.AsType[*client.Error](err)
+	switch {
+	case !ok || !failure.Is(client.ErrUnavailable):
+		return err
+	case failure.Scheduler == site.ParentName:
+		return fmt.Errorf("%w; no job was changed: the clusters' own jobs can still be named by their ids alone", err)
+	}
+	return fmt.Errorf("%w; no job was changed: name the other clusters with -M, or their jobs by id", err)
+}
+
 // signalAll leaves the job that this program runs in for last, since the signal may end the program.
 // A filter also finds jobs that have not started, and those are passed over.
 func (c *command) signalAll(ctx context.Context, ids []uint64, signal *tuttiv1.Signal, filtered bool) error {
-	var others, own []uint64
-	for _, id := range ids {
-		if text := strconv.FormatUint(id, 10); text == os.Getenv("TUTTI_JOB_ID") || text == os.Getenv("TUTTI_ARRAY_ID") {
-			own = append(own, id)
-		} else {
-			others = append(others, id)
-		}
-	}
 	return interrupt.Delay(ctx, func(ctx context.Context) error {
 		_, err := client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
 			job, err := c.Signal(ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal})
@@ -99,7 +102,7 @@ func (c *command) signalAll(ctx context.Context, ids []uint64, signal *tuttiv1.S
 				err = nil
 			}
 			return job, killError(id, err)
-		}, others, own)
+		}, c.CancelOrder(ctx, patience, ids, nil).Batches...)
 		return err
 	})
 }
