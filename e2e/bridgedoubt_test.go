@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -127,5 +128,27 @@ func TestBridgeNeedNotBeUpToFreeTheNodesOfAPieceWhoseFirstIsLost(t *testing.T) {
 	}), aloneLimit)
 	check(t, mend())
 	check(t, revive())
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestBridgeRunsAWorkflowAgainOnceItsFirstNodeIsDeclaredDead(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	spec := s.workflow(counted+"[ $TUTTI_ATTEMPT != 1 ] || sleep 600", counted)
+	spec.Limit = 3600
+	id := s.submit(spec).Id
+	s.read("runs-0")
+	time.Sleep(3 * time.Second)
+	n.cut("ash1")
+	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=DOWN", "Reason=test")
+	s.awaitFate(id)
+	dead := exec.Command(s.work+"/tutti", "dead", "ash1")
+	dead.Env = []string{"TUTTI_CREDENTIAL=" + s.Folder.Credential()}
+	if output, err := dead.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }

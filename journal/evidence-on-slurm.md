@@ -40,6 +40,11 @@ On real Slurm the bridge at first dismissed such a pilot at its first call, befo
 They first mark the job's comment, which needs no receipt. So the other nodes are free within 30 s at the gate and on the first lease, and within the node timeout later. Seeds 7002606 and 7005329 pass.
 
 At first they waited for their deadline at the gate too, which passed in the model. On real Slurm the nodes were free only after 40 s, since the controller takes 20 s to end a job that has a dead node.
+Then they also emptied their nodes after 7 s. One case of the fault matrix, with a second node cut off for 35 s, no longer completed. Now they only ask Slurm, and one that cannot reach it waits a node timeout to ask again.
+The model asks again at once, so after an outage of the controller it frees the nodes sooner than real guards do.
+
+**Still open.** With the first node cut off for 35 s just at T, one run of the matrix completed once, but Slurm still had something of the bridge's 63 s later, where the test allows 30 s. The likely cause is the guards' cancel:
+in another test the controller took 83 s to end such a job on a node that had returned. That was not confirmed for this run.
 
 The model had let a cancelled job leave a dead node after `KillWait`. Slurm lists it there until it misses the node, so the model now does too, and the judge no longer counts that as a hold.
 

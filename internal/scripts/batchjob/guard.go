@@ -37,6 +37,7 @@ func guard(dir string) error {
 		voice.say(toldWord, 0)
 	}
 	for watchdog.Now() < min(deadline, graceEnds) {
+		v.mourn()
 		if v.silence() >= v.timeout {
 			voice.say(aloneWord, int64(watchdog.Now()-mark))
 			break
@@ -69,7 +70,7 @@ func guard(dir string) error {
 		}
 	}
 	if deadline != 0 {
-		v.timeout = quietTime // A pilot that lives would have put the deadline off, or called for the sweep.
+		v.patience = quietTime // A pilot that lives would have put the deadline off, or called for the sweep.
 	}
 	if err := emptyNode(node); err != nil {
 		return err

@@ -2,7 +2,6 @@ package batchjob
 
 import (
 	"bufio"
-	"cmp"
 	"fmt"
 	"maps"
 	"os"
@@ -10,12 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/scheduling/pilot"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
 )
@@ -33,8 +31,10 @@ const (
 	sweepWord = "sweep"
 	// signalWord has it send the tasks a signal. It has no answer.
 	signalWord = "signal"
-	// beatWord is no answer, and only shows that its sender is alive. The pilot's gives the guards' vigil.
+	// beatWord is no answer, and only shows that its sender is alive. The pilot's gives the node timeout.
 	beatWord = "beat"
+	// steadyWord says that the lease has grown, so that the first vigil is over. It has no answer.
+	steadyWord = "steady"
 	// aloneWord says that a guard has given its pilot up, so long after the mark, and empties its node.
 	aloneWord = "alone"
 	// toldWord is none either. It says that the guard has had SIGTERM, and will empty its node after
@@ -62,8 +62,8 @@ const commandsName = jobenv.SlurmsCommands
 type guards struct {
 	nodes  int
 	orders chan string
-	// vigil, unless it is zero, is how long they are to wait for a silent pilot. The beats read it off the loop.
-	vigil atomic.Int64
+	// steady is set once they have been sent that word.
+	steady bool
 	// said has, for each word, the number with which each node last said it.
 	said map[string]map[string]int64
 	// dismissed has the nodes that have left the job.
@@ -85,18 +85,18 @@ type guards struct {
 }
 
 // startGuards runs a step on every node, which also gets their prologs out of the way before the start.
-func startGuards(dir, commands string, roll *roll, post func(func()), fail func(why string)) (*guards, error) {
+func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(func()), fail func(why string)) (*guards, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
 	}
 	g := &guards{nodes: len(roll.nodes), orders: make(chan string, 1024), said: map[string]map[string]int64{}, dismissed: map[string]bool{}}
 	// With --overlap it takes nothing from the script's own steps.
-	srun := exec.Command(filepath.Join(commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
+	srun := exec.Command(filepath.Join(ticket.Commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
 		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-guard",
 		program, Word, guardWord, dir)
 	var complaint strings.Builder
-	srun.Stderr, srun.Env = &complaint, append(os.Environ(), commandsName+"="+commands)
+	srun.Stderr, srun.Env = &complaint, append(os.Environ(), commandsName+"="+ticket.Commands)
 	// A signal for the whole job goes to the batch script's group, and srun would kill the guards for it.
 	srun.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, err := srun.StdinPipe()
@@ -115,7 +115,7 @@ func startGuards(dir, commands string, roll *roll, post func(func()), fail func(
 		for beats := time.Tick(beatPeriod); ; {
 			select {
 			case <-beats:
-				fmt.Fprintln(input, beatWord, cmp.Or(g.vigil.Load(), int64(pilot.FirstVigil)))
+				fmt.Fprintln(input, beatWord, ticket.NodeTimeout)
 			case order := <-g.orders:
 				fmt.Fprintln(input, order)
 			case <-ended:

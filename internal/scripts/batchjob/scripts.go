@@ -68,7 +68,7 @@ func openScripts(dir string, ticket *wire.PilotTicket, post func(func()), fail f
 		return nil, err
 	}
 	s := &guardedScripts{Scripts: scripts, dir: dir, folder: folder, ticket: ticket, post: post, roll: newRoll(os.Getenv("SLURM_JOB_NODELIST"))}
-	s.recruit = func() (*guards, error) { return startGuards(dir, ticket.Commands, s.roll, post, fail) }
+	s.recruit = func() (*guards, error) { return startGuards(dir, ticket, s.roll, post, fail) }
 	if s.guards, err = s.recruit(); err != nil {
 		return nil, err
 	}
@@ -114,11 +114,11 @@ func (s *guardedScripts) keepGuards() {
 			s.guards = next
 		}
 	}
-	if s.lease > s.order.Lease && s.guards.vigil.Load() == 0 {
-		s.guards.vigil.Store(s.ticket.NodeTimeout)
-		s.guards.order(beatWord, s.ticket.NodeTimeout)
-	}
 	if s.guards.synchronise() {
+		if s.lease > s.order.Lease && !s.guards.steady {
+			s.guards.steady = true
+			s.guards.order(steadyWord, 0)
+		}
 		s.guards.allow(s.deadline(s.lease))
 		s.allowed = max(s.allowed, s.guards.allowed())
 	}

@@ -21,8 +21,10 @@ const mourners = 3
 type vigil struct {
 	// orders is nil once srun has closed it. The first node was alive for that.
 	orders <-chan string
-	// timeout is the silence after which the pilot counts as lost.
-	timeout time.Duration
+	// After a silence of timeout the guard empties its node, and after one of patience it tries to cancel the job.
+	timeout, patience time.Duration
+	// retry is how long the silence must be for another try. A guard that is itself cut off must not end the job as it returns.
+	retry time.Duration
 	// heard is when the silence began, and looked when it was last measured.
 	heard, looked core.Time
 }
@@ -35,18 +37,21 @@ func newVigil() *vigil {
 			orders <- lines.Text()
 		}
 	}()
-	return &vigil{orders: orders, timeout: math.MaxInt64}
+	return &vigil{orders: orders, timeout: math.MaxInt64, patience: pilot.FirstVigil, retry: math.MaxInt64}
 }
 
 // hear takes what came from orders.
 func (v *vigil) hear(line string, open bool) (word string, number int64) {
 	word, text, _ := strings.Cut(line, " ")
 	number, _ = strconv.ParseInt(text, 10, 64)
-	v.heard = watchdog.Now()
-	if !open {
+	v.heard, v.retry = watchdog.Now(), 0
+	switch {
+	case !open:
 		v.orders = nil
-	} else if word == beatWord {
+	case word == beatWord:
 		v.timeout = time.Duration(number)
+	case word == steadyWord:
+		v.patience = math.MaxInt64
 	}
 	return word, number
 }
@@ -63,12 +68,8 @@ func (v *vigil) silence() time.Duration {
 
 // awaitEnd returns once Slurm has signalled the guard, or the step's daemon, which would do that, has died.
 func (v *vigil) awaitEnd(ending <-chan os.Signal, daemon int) {
-	place, _ := strconv.Atoi(os.Getenv("SLURM_NODEID"))
 	for os.Getppid() == daemon {
-		if v.silence() >= v.timeout && 0 < place && place <= mourners {
-			_ = cancelLostJob() // The next round tries again.
-			v.heard, v.timeout = watchdog.Now(), quietTime
-		}
+		v.mourn()
 		select {
 		case <-ending:
 			return
@@ -79,11 +80,21 @@ func (v *vigil) awaitEnd(ending <-chan os.Signal, daemon int) {
 	}
 }
 
-// cancelLostJob first marks the job, or the bridge would take the cancel for its owner's.
-func cancelLostJob() error {
-	commands, id := os.Getenv(commandsName), os.Getenv("SLURM_JOB_ID")
-	if err := command(context.Background(), commands, "scontrol", "update", "JobId="+id, "Comment="+pilot.LostMark).Run(); err != nil {
-		return err
+// mourn tries to cancel the job, if its pilot has been silent for long enough.
+func (v *vigil) mourn() {
+	place, _ := strconv.Atoi(os.Getenv("SLURM_NODEID"))
+	if silence := v.silence(); silence >= max(min(v.patience, v.timeout), v.retry) && 0 < place && place <= mourners {
+		v.retry = silence + min(v.timeout, time.Hour)
+		go cancelLostJob()
 	}
-	return command(context.Background(), commands, "scancel", id).Run()
+}
+
+// cancelLostJob first marks the job, or the bridge would take the cancel for its owner's.
+func cancelLostJob() {
+	ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
+	defer cancel()
+	commands, id := os.Getenv(commandsName), os.Getenv("SLURM_JOB_ID")
+	if command(ctx, commands, "scontrol", "update", "JobId="+id, "Comment="+pilot.LostMark).Run() == nil {
+		_ = command(context.Background(), commands, "scancel", id).Run() // If the silence lasts, there is another try.
+	}
 }
