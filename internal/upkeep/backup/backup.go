@@ -97,16 +97,13 @@ func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, p
 
 // fetchAll copies the schedulers side by side, and reports whether that was at one moment.
 func fetchAll(ctx context.Context, caller admin.Caller, s *site.Site, copies []copied) (atOnce bool, err error) {
-	for hush := leastHush; ; hush *= 2 {
-		moment := &cut{hush: hush}
+	return tryCuts(ctx, func(moment *cut) error {
 		all, fetching := errgroup.WithContext(ctx)
 		for group := range copies {
 			all.Go(func() error { return copies[group].fetch(fetching, caller, s, group, moment) })
 		}
-		if err := all.Wait(); !errors.Is(err, errApart) {
-			return moment.clean(), err
-		}
-	}
+		return all.Wait()
+	})
 }
 
 // copied is one scheduler's rows, in a file that has no name.

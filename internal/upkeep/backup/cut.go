@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ const (
 	leastHush = 100 * time.Millisecond
 	// MostHush is the longest that a leader may be asked for.
 	MostHush = 800 * time.Millisecond
+	// respite comes between two hushes. It is as long as an answer may take, so that none waits for both.
+	respite = 2 * time.Second
 )
 
 // hushedFormat is the first whose backups can be of one moment.
@@ -28,6 +31,21 @@ type cut struct {
 
 	mu              sync.Mutex
 	asked, answered time.Time
+}
+
+// tryCuts has all schedulers copied until that is at one moment, or the hush is the longest. It reports whether it was at one moment.
+func tryCuts(ctx context.Context, copyAll func(*cut) error) (atOnce bool, err error) {
+	for hush := leastHush; ; hush *= 2 {
+		moment := &cut{hush: hush}
+		if err := copyAll(moment); !errors.Is(err, errApart) {
+			return moment.clean(), err
+		}
+		select {
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(hush + respite):
+		}
+	}
 }
 
 // note takes the times between which one copy was fixed. It fails if there is to be another try.
