@@ -31,7 +31,10 @@ At first only guesses were compared, and those allow for each clock's last error
 stayed down. Wall clocks are now compared too.
 
 This gives back one case: with no time server, most clocks wrong alike by under a day put site time off by that much. [Nothing can tell that](bugs/bug-023-wrong-clocks-after-a-power-cut.md) from a longer outage.
-A cluster with no time server that boots while the parent is out of reach still waits, and says for what.
+
+**Still open.** A cluster with no time server that boots while the parent is out of reach waits, and says for what. It starts nothing, and so releases no hold within 30 s, which the audit blames in explorer seed 537482542.
+It cannot tell itself from one whose clocks are all fast, so going on alone would bring back wrong times in the history. We chose the wait, and left the audit as it is.
+`TestKnownAClusterThatBootsAloneWithNoTimeServerKeepsItsHolds` is expected to fail. A scheduler that only released holds while it waited would keep the promise, though its nodes would idle all the same.
 
 ## Revocations
 
