@@ -34,11 +34,11 @@ func TestSacctRemembersCPUsAndEarlierRuns(t *testing.T) {
 	sh.run(0, "restart", "--site", writeFile(t, "site.toml", strings.NewReplacer("ash[1-4]", "ash[5-8]", "cpus = 4", "cpus = 6").Replace(smallSite)))
 	at, down := instant.UTC().Format("2006-01-02T15:04:05"), outage.UTC().Format("2006-01-02T15:04:05")
 	for options, want := range map[string]string{
-		"-j 1001,1000 -o AllocCPUS":                     "8 8 8",
-		"-s R -S " + at + " -E " + at + " -o JobID":     "1000+0 1000+1 1001",
+		"-j 1000001001,1000001000 -o AllocCPUS":         "8 8 8",
+		"-s R -S " + at + " -E " + at + " -o JobID":     "1000001000+0 1000001000+1 1000001001",
 		"-s PD -S " + at + " -E " + at + " -o JobID":    "",
 		"-s R -S " + down + " -E " + down + " -o JobID": "",
-		"-D -j 1001 -o State":                           "COMPLETED REQUEUED",
+		"-D -j 1000001001 -o State":                     "COMPLETED REQUEUED",
 	} {
 		if got, code := run("TZ=UTC sacct -nP " + options); strings.Join(slices.Sorted(strings.FieldsSeq(got)), " ") != want || code != 0 {
 			t.Errorf("sacct %s exited %d and printed %q, want %q", options, code, got, want)
@@ -68,10 +68,10 @@ func TestOnlyItsOwnerSeesAJobsFilesAndEachHasItsOwnLabel(t *testing.T) {
 func TestAnEnsembleShowsItsNewLimitAndItsFirstPromise(t *testing.T) {
 	sh, _ := newOperatedSite(t, smallSite)
 	sh.run(0, "submit", "--hold", "-a", "1-2", "--begin", "+10m", "--piece", "ash:1,limit=20m", "--piece", "birch:1", "-t", "3h")
-	sh.run(0, "limit", "--to", "1h", "1000")
-	if shown := sh.run(0, "show", "1000"); strings.Contains(shown, "for 20m") {
+	sh.run(0, "limit", "--to", "1h", "1000001000")
+	if shown := sh.run(0, "show", "1000001000"); strings.Contains(shown, "for 20m") {
 		t.Errorf("the old limit is in:\n%s", shown)
 	}
-	sh.run(0, "release", "1000")
-	sh.run(0, "wait", "--for", "promise", "--timeout", "1m", "1000")
+	sh.run(0, "release", "1000001000")
+	sh.run(0, "wait", "--for", "promise", "--timeout", "1m", "1000001000")
 }

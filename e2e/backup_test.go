@@ -79,7 +79,7 @@ func TestABackupOfABusySiteIsRestored(t *testing.T) {
 
 	s.refusedEverywhere(writeFile(t, "stale.pem", string(stale)))
 	s.refusedEverywhere(filepath.Join(sh.home, "bob.pem"))
-	sh.shows(sh.run(0, "show", "1001", "--credential", "ann.pem"), "completed")
+	sh.shows(sh.run(0, "show", "1000001001", "--credential", "ann.pem"), "completed")
 	if job := must(s.client.Peek(s.ctx, finished.Summary.Id))(t); job.String() != finished.String() {
 		t.Errorf("it was %v\nand is now %v", finished, job)
 	}
@@ -185,7 +185,7 @@ func TestOnlyAWholeBackupOfThisSiteIsRestored(t *testing.T) {
 	other := newShell(t)
 	other.shows(other.run(0, "restore", filepath.Join(sh.home, "site.zip")), "new site")
 	other.up()
-	other.shows(other.run(0, "queue"), `1001 .*ash:6`, `1003 .*elm:1`)
+	other.shows(other.run(0, "queue"), `1000001001 .*ash:6`, `1000001003 .*elm:1`)
 	other.run(0, "backup", "other.zip")
 
 	sh.run(0, "down")

@@ -72,14 +72,14 @@ func TestHistoryFindsAnArraysFailedTasks(t *testing.T) {
 	sh.up("--site", writeFile(t, "site.toml", smallSite))
 	sh.run(10, "submit", "-W", "-M", "ash", "-t", "1m", "--array", "0-2", "--command", "[ $TUTTI_ARRAY_INDEX != 1 ]")
 	sh.run(10, "submit", "-W", "-M", "birch", "-t", "1m", "--command", "false")
-	sh.shows(sh.run(0, "history", "--state", "failed", "-M", "ash"), `^ID .*\n1001_1 .* failed .*\n$`)
+	sh.shows(sh.run(0, "history", "--state", "failed", "-M", "ash"), `^ID .*\n1000001001_1 .* failed .*\n$`)
 }
 
 func TestBadInputIsNamedAndChangesNothing(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
 	badSite := writeFile(t, "bad.toml", strings.Replace(smallSite, "cpus = 4", "cpus = many", 1))
-	sh.shows(sh.run(2, "up", "--site", badSite), `bad.toml:8|line 8`)
+	sh.shows(sh.run(2, "up", "--site", badSite), `bad.toml:7|line 7`)
 	if left := must(os.ReadDir(sh.home))(t); len(left) > 0 {
 		t.Errorf("a bad site file left %v", left)
 	}

@@ -62,7 +62,7 @@ func TestDetailsAgreeWithGetAndHideOthersPaths(t *testing.T) {
 	owner, other := s.as(s.client.User()), s.as("someone-else")
 	asked := append([]uint64{0, 999_001, 1999, running}, ids...)
 	admins, owners, others := must(s.client.Details(s.ctx, asked))(t), must(owner.Details(s.ctx, asked))(t), must(other.Details(s.ctx, asked))(t)
-	if len(admins) != len(ids) || admins[1001].Paths[0].Output != filepath.Join(s.work, "1001.out") {
+	if len(admins) != len(ids) || admins[1000001001].Paths[0].Output != filepath.Join(s.work, "1000001001.out") {
 		t.Fatalf("details = %v", admins)
 	}
 	for _, id := range ids {

@@ -12,6 +12,7 @@ import (
 	"tutti/client"
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestAcknowledgedJobsSurviveKillOfAnyScheduler(t *testing.T) {
@@ -111,7 +112,7 @@ func TestRetryAfterALostReplyMakesOneJob(t *testing.T) {
 		id := s.submit(spec).Id
 		s.finish(id, tuttiv1.State_STATE_COMPLETED)
 		s.kill(group, trace.Leader)
-		if again := s.submit(spec); again.Id != id || id != core.JobID(group, 1) {
+		if again := s.submit(spec); again.Id != id || id != core.JobID(group, jobspec.FirstLongNumber) {
 			t.Errorf("one key made jobs %d and %d", id, again.Id)
 		}
 	}

@@ -53,7 +53,7 @@ func TestArraysHoldsAndDependenciesFromTheCommandLine(t *testing.T) {
 	shows("sweep", 0, "show", array+"_1")
 	shows("priority -2", 0, "priority", "--to", "-2", array)
 	shows("no task", 4, "release", array+"_3")
-	shows("no such job", 2, "submit", "-M", "ash", "-t", "1m", "--after", "99002")
+	shows("no such job", 2, "submit", "-M", "ash", "-t", "1m", "--after", "1000099002")
 	shows("it is held", 0, "hold", rescue)
 	sh.run(0, "release", array, rescue)
 	shows("2 completed, 1 failed", 10, "wait", array)

@@ -73,10 +73,10 @@ func TestGrowingKeepsTheQueueAndWhatIsRunning(t *testing.T) {
 
 	// Each command starts from the old credential, and has to learn of elm afresh.
 	asAnn := func(args ...string) string { return sh.run(0, append(args, "--credential", "ann.pem")...) }
-	sh.shows(asAnn("submit", "-M", "elm", "-t", "1h", "--account", "physics"), "1003")
-	sh.shows(asAnn("queue"), "1003")
-	sh.shows(asAnn("queue", "-M", "elm"), "1003")
-	sh.shows(asAnn("show", "1003"), "physics")
+	sh.shows(asAnn("submit", "-M", "elm", "-t", "1h", "--account", "physics"), "1000001003")
+	sh.shows(asAnn("queue"), "1000001003")
+	sh.shows(asAnn("queue", "-M", "elm"), "1000001003")
+	sh.shows(asAnn("show", "1000001003"), "physics")
 	sh.shows(asAnn("clusters"), "elm")
 	sh.shows(asAnn("nodes"), "elm")
 	sh.shows(asAnn("share"), "elm")
@@ -86,7 +86,7 @@ func TestGrowingKeepsTheQueueAndWhatIsRunning(t *testing.T) {
 	s.finish(script.Summary.Id, tuttiv1.State_STATE_COMPLETED)
 	sh.run(0, "down")
 	sh.run(0, "up")
-	sh.shows(asAnn("queue"), "1003", strconv.FormatUint(wide.Summary.Id, 10))
+	sh.shows(asAnn("queue"), "1000001003", strconv.FormatUint(wide.Summary.Id, 10))
 }
 
 // A machine is a folder with the files of one process.

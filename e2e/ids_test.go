@@ -5,17 +5,14 @@ import (
 	"testing"
 )
 
-// usualSite has the ids that a site has by default.
-var usualSite = strings.Replace(smallSite, "short_ids = true\n", "", 1)
-
 func TestNewIDsAreUnlikeSlurmsAndOldOnesStayValid(t *testing.T) {
-	sh, _ := newOperatedSite(t, smallSite)
+	sh, _ := newOperatedSite(t, "short_ids = true\n"+smallSite)
 	submit := func(code int, flags string) string {
 		return sh.run(code, strings.Fields("submit -t 1m --runtime 1ms "+flags)...)
 	}
 	sh.shows(submit(0, "-M ash --wait"), "Job 1001:")
 	sh.shows(submit(0, "-M ash --hold -a 1-2"), "2001")
-	sh.run(0, "restart", "--site", writeFile(t, "site.toml", usualSite))
+	sh.run(0, "restart", "--site", writeFile(t, "site.toml", smallSite))
 	for where, id := range map[string]string{"-M ash": "1000001001", "-M birch": "1000001002", "--piece ash:1 --piece birch:1": "1000001000"} {
 		sh.shows(submit(0, where+" --after 1001 --after 2001 --after 4001"), id)
 	}

@@ -88,11 +88,11 @@ scontrol show job $SLURM_JOB_ID | grep -oE 'Requeue=.|Comment=.*' | sort -u | xa
 echo error >&2; exit 3`)
 	const output = "sub arg input k 1 none air 120\n2 2,1 2(x3) 4(x3)\n6 sub 2 1024 k\nComment=note Requeue=0"
 	s.converse(
-		exchange{"mkdir sub; echo input >in; echo old | tee sub/air.out >sub/air.err; KEPT=k DROPPED=d sbatch -W --parsable het.sh arg; echo $?", "1000\n3"},
+		exchange{"mkdir sub; echo input >in; echo old | tee sub/air.out >sub/air.err; KEPT=k DROPPED=d sbatch -W --parsable het.sh arg; echo $?", "1000001000\n3"},
 		exchange{"cat sub/air.out sub/air.err", output + "\nerror"},
 		exchange{"KEPT=k sbatch -Q -W --open-mode=append het.sh arg; cat sub/air.err", "error\nerror"},
-		exchange{"sbatch -Q -H het.sh; sbatch -Q -d afterok:3000 het.sh; squeue -h -p birch -o '%i %r'", "3000+1 JobHeldUser\n4000+1 Dependency"},
-		exchange{"sbatch -Q -b 2099-01-01 -A lab het.sh; squeue -h -p birch -j 5000 -o '%a %r' | sed s/Reservation/BeginTime/", "lab BeginTime"},
+		exchange{"sbatch -Q -H het.sh; sbatch -Q -d afterok:1000003000 het.sh; squeue -h -p birch -o '%i %r'", "1000003000+1 JobHeldUser\n1000004000+1 Dependency"},
+		exchange{"sbatch -Q -b 2099-01-01 -A lab het.sh; squeue -h -p birch -j 1000005000 -o '%a %r' | sed s/Reservation/BeginTime/", "lab BeginTime"},
 	)
 }
 
@@ -144,7 +144,7 @@ func TestEachClusterAccountsForItsOwnPiece(t *testing.T) {
 	s := newSite(t)
 	id := s.submit(s.spec(2, time.Minute, "until [ -e end ]; do sleep 0.1; done", "true")).Id
 	s.await(id, "the end on birch", func(job *tuttiv1.Job) bool { return len(job.Summary.Uses) > 0 })
-	s.converse(exchange{"squeue -h -o '%P %t'; sacct -nP -j 1000 -o State", "ash R\nRUNNING\nCOMPLETING"})
+	s.converse(exchange{"squeue -h -o '%P %t'; sacct -nP -j 1000001000 -o State", "ash R\nRUNNING\nCOMPLETING"})
 	time.Sleep(3 * time.Second)
 	s.touch("end")
 	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
@@ -154,7 +154,7 @@ func TestEachClusterAccountsForItsOwnPiece(t *testing.T) {
 		}
 	}
 	s.converse(
-		exchange{"sacct -nP -j 1000 -o CPUTimeRAW | xargs | awk '{print ($1 - $2 >= 8)}'", "1"},
+		exchange{"sacct -nP -j 1000001000 -o CPUTimeRAW | xargs | awk '{print ($1 - $2 >= 8)}'", "1"},
 		exchange{"$TUTTI usage --by cluster | awk '{print $1, $2}'", "CLUSTER JOBS\nash 1\nbirch 1"},
 	)
 }

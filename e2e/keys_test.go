@@ -42,10 +42,10 @@ func withFeatures(ash, birch string) string {
 func TestAKeyedScriptFindsItsJobWhereTheSiteOncePutIt(t *testing.T) {
 	sh, s := newOperatedSite(t, withFeatures("old", "fast"))
 	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -C fast --hold\ntrue\n")
-	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
+	sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1000001002")
 	for _, edited := range []string{withFeatures("fast", "fast"), withFeatures("old", "old")} {
 		sh.run(0, "restart", "--site", writeFile(t, "site.toml", edited))
-		sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1002")
+		sh.shows(sh.run(0, "submit", "--key", "k", script), "Job 1000001002")
 	}
 	sh.run(2, "submit", "--key", "other", script)
 	if jobs := must(s.client.Jobs(s.ctx, client.Search{}))(t); len(jobs) != 1 || jobs[0].State == tuttiv1.State_STATE_RUNNING {
@@ -65,8 +65,8 @@ func (s *site) signalBirch(signal syscall.Signal) {
 func TestAKeyMakesNoSecondJobWhileItsClusterIsSilent(t *testing.T) {
 	sh, s := newOperatedSite(t, withFeatures("old", "fast"))
 	script := writeFile(t, "job.sh", "#!/bin/sh\n#SBATCH -M ash,birch -C fast --hold\ntrue\n")
-	sh.shows(sh.run(0, "submit", script), "Job 1002")
-	spec := must(s.client.Get(s.ctx, 1002))(t).Spec
+	sh.shows(sh.run(0, "submit", script), "Job 1000001002")
+	spec := must(s.client.Get(s.ctx, 1000001002))(t).Spec
 	spec.Key = "k"
 	first := s.submit(spec).Id
 	sh.run(0, "restart", "--site", writeFile(t, "site.toml", withFeatures("fast", "fast")))

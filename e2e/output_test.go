@@ -72,12 +72,12 @@ func TestOutputOfWorkflowsAndArrays(t *testing.T) {
 		}
 	}
 	workflow := s.submit(s.spec(1, time.Minute, "echo air", "printf sea; sleep 0.3; printf ' ice'")).Id
-	want(0, "out", "tutti-1000-0.out: air|tutti-1000-1.out: sea ice", "-f", workflow)
+	want(0, "out", "tutti-1000001000-0.out: air|tutti-1000001000-1.out: sea ice", "-f", workflow)
 	want(0, "out", "air", "--only-piece", 0, workflow)
 	want(2, "err", "from 0 to 1", "--only-piece", 2, workflow)
-	check(t, os.Remove(filepath.Join(s.work, "tutti-1000-0.out")))
-	want(1, "err", "tutti-1000-0.out is not on this machine", workflow)
-	want(4, "err", "no job 99001", 99001)
+	check(t, os.Remove(filepath.Join(s.work, "tutti-1000001000-0.out")))
+	want(1, "err", "tutti-1000001000-0.out is not on this machine", workflow)
+	want(4, "err", "no job 1000099001", 1000099001)
 
 	spec := s.spec(1, time.Minute, "echo $TUTTI_ARRAY_INDEX of $SLURM_ARRAY_TASK_COUNT")
 	spec.Array, spec.Held = &tuttiv1.Array{Indices: "2-6:2", Throttle: 1}, true
@@ -85,7 +85,7 @@ func TestOutputOfWorkflowsAndArrays(t *testing.T) {
 	array := s.submit(spec).Id
 	want(1, "err", "no output yet", array)
 	must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: array, Held: new(false)}))(t)
-	want(0, "out", "1001_02: 2 of 3|1001_04: 4 of 3|1001_06: 6 of 3", "-f", array)
+	want(0, "out", "1000001001_02: 2 of 3|1000001001_04: 4 of 3|1000001001_06: 6 of 3", "-f", array)
 	want(0, "out", "4 of 3", fmt.Sprint(array, "_4"))
 }
 

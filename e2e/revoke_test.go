@@ -65,7 +65,7 @@ func TestARevocationHoldsOnOpenConnectionsAndThroughEveryChange(t *testing.T) {
 
 	sh.shows(sh.run(0, "revoke"), "Every replica has confirmed")
 	sh.run(0, "credential", "ann", "--out", "again.pem")
-	sh.shows(sh.run(0, "cancel", "1001", "--credential", "again.pem"), "1001")
+	sh.shows(sh.run(0, "cancel", "1000001001", "--credential", "again.pem"), "1000001001")
 	sh.run(0, "revoke", "ann", s.client.User())
 	s.refusedEverywhere(filepath.Join(sh.home, "again.pem"))
 	sh.run(0, "queue")
@@ -171,7 +171,9 @@ func TestAScriptDoesNotRunAgainBesideItsAttemptUnderACopyOfItsAgent(t *testing.T
 	t.Cleanup(func() { sh.run(0, "down", "--dir", "moved") })
 	sh.run(0, "up", "--dir", "moved")
 	sh.run(0, "release", "--restored", "--dir", "moved")
-	s.eventually("a fence", func() bool { return strings.Contains(sh.run(0, "show", "1001", "--dir", "moved"), "may be running") })
+	s.eventually("a fence", func() bool {
+		return strings.Contains(sh.run(0, "show", "1000001001", "--dir", "moved"), "may be running")
+	})
 	sh.shows(s.read("attempts"), "^1$")
 
 	sh.run(0, "down")

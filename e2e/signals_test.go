@@ -117,7 +117,7 @@ func TestASignalComesOnceThroughRetriesAndFailures(t *testing.T) {
 	}
 	s.names("ready", 3)
 	send := func() {
-		for _, id := range []uint64{1000, 1001} {
+		for _, id := range []uint64{1000001000, 1000001001} {
 			signal := &tuttiv1.Signal{Number: int32(syscall.SIGUSR1), Target: tuttiv1.Signal_TARGET_SCRIPT}
 			must(s.client.Signal(s.ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal, Key: "once"}))(t)
 		}
@@ -133,7 +133,7 @@ func TestASignalComesOnceThroughRetriesAndFailures(t *testing.T) {
 	send()
 	check(t, must(s.Kill(folder.Agents(s.Config, ash)...))(t)())
 	s.finish(s.submit(s.spec(1, time.Hour, "sleep 1", "sleep 1")).Id, tuttiv1.State_STATE_COMPLETED)
-	s.wantHeard("1000 1001", "first job second")
+	s.wantHeard("1000001000 1000001001", "first job second")
 }
 
 func TestASignalIsRefusedWithItsCause(t *testing.T) {

@@ -30,7 +30,6 @@ func TestMain(m *testing.M) {
 }
 
 const smallSite = `name = "small"
-short_ids = true
 
 [[cluster]]
 name = "ash"

@@ -46,23 +46,23 @@ func TestSlurmsCommandsFollowJobsToTheirEnds(t *testing.T) {
 		line, want string
 		code       int
 	}{
-		{"sbatch -W -p ash -t 1 --wrap 'printf $SLURMD_NODENAME >node; exit 3'", "Submitted batch job 1001\n", 3},
-		{"sbatch --parsable -M ash -N4 --mem 1G <job.sh", "2001;ash\n", 0},
-		{"until [ $(squeue -h -j 2001 -o %t) = R ]; do sleep 0.1; done; squeue -h -o '%j %l %R %C'", "script 10:00 ash[1-4] 16\n", 0},
-		{"sbatch --test-only -p birch -d afterok:2001 job.sh 2>&1", "sbatch: Job 0 has no start yet: it waits for afterok:2001\n", 0},
+		{"sbatch -W -p ash -t 1 --wrap 'printf $SLURMD_NODENAME >node; exit 3'", "Submitted batch job 1000001001\n", 3},
+		{"sbatch --parsable -M ash -N4 --mem 1G <job.sh", "1000002001;ash\n", 0},
+		{"until [ $(squeue -h -j 1000002001 -o %t) = R ]; do sleep 0.1; done; squeue -h -o '%j %l %R %C'", "script 10:00 ash[1-4] 16\n", 0},
+		{"sbatch --test-only -p birch -d afterok:1000002001 job.sh 2>&1", "sbatch: Job 0 has no start yet: it waits for afterok:1000002001\n", 0},
 		{"sbatch --test-only -H -p ash : -p birch job.sh 2>&1", "sbatch: Job 0 has no start yet: it is held\n", 0},
-		{"sbatch -Q -p ash -a 1-5%2 job.sh && sbatch -p ash : -p birch job.sh", "Submitted batch job 1000\n", 0},
-		{"scancel 3001_4 && scontrol hold 3001_5 1000 && squeue -h -t PD -o '%i %P'", "1000+0 ash\n3001_[1-3%2] ash\n3001_5 ash\n1000+1 birch\n", 0},
-		{"scontrol release 3001_5 && squeue -h -j 3001 -o %i", "3001_[1-3,5%2]\n", 0},
-		{"scancel 1000+1", "", 1},
-		{"squeue -h -j 2001,3001_1 -o '%i %m %Z' | sed \"s|$HOME|~|\"", "3001_1 0 ~\n2001 1G ~\n", 0},
+		{"sbatch -Q -p ash -a 1-5%2 job.sh && sbatch -p ash : -p birch job.sh", "Submitted batch job 1000001000\n", 0},
+		{"scancel 1000003001_4 && scontrol hold 1000003001_5 1000001000 && squeue -h -t PD -o '%i %P'", "1000001000+0 ash\n1000003001_[1-3%2] ash\n1000003001_5 ash\n1000001000+1 birch\n", 0},
+		{"scontrol release 1000003001_5 && squeue -h -j 1000003001 -o %i", "1000003001_[1-3,5%2]\n", 0},
+		{"scancel 1000001000+1", "", 1},
+		{"squeue -h -j 1000002001,1000003001_1 -o '%i %m %Z' | sed \"s|$HOME|~|\"", "1000003001_1 0 ~\n1000002001 1G ~\n", 0},
 		{"sinfo -h -o '%P %t %N %F'", "ash* alloc ash[1-4] 4/0/0/4\nbirch idle birch[1-4] 0/4/0/4\n", 0},
-		{"scontrol show job 2001 | grep -o 'JobState=[A-Z]*'", "JobState=RUNNING\n", 0},
-		{"scancel --me -t PD && squeue -h -o %i", "2001\n", 0},
-		{"scancel -n script && scancel 2001 999999 && squeue -h -j 2001", "", 0},
-		{"squeue -h -t all -j 1001,2001,3001_4 -o '%i %t' -S i", "1001 F\n2001 CA\n3001_4 CA\n", 0},
-		{"sacct -XnP -S now-1hour --name wrap -o JobID,State,ExitCode,NodeList | sed s/$(cat node)/ITS_NODE/", "1001|FAILED|3:0|ITS_NODE\n", 0},
-		{"sacct -XnP -s CA -S now-1hour -o JobID,AllocNodes | head -n 2", "2001|4\n3001_1|0\n", 0},
+		{"scontrol show job 1000002001 | grep -o 'JobState=[A-Z]*'", "JobState=RUNNING\n", 0},
+		{"scancel --me -t PD && squeue -h -o %i", "1000002001\n", 0},
+		{"scancel -n script && scancel 1000002001 999999 && squeue -h -j 1000002001", "", 0},
+		{"squeue -h -t all -j 1000001001,1000002001,1000003001_4 -o '%i %t' -S i", "1000001001 F\n1000002001 CA\n1000003001_4 CA\n", 0},
+		{"sacct -XnP -S now-1hour --name wrap -o JobID,State,ExitCode,NodeList | sed s/$(cat node)/ITS_NODE/", "1000001001|FAILED|3:0|ITS_NODE\n", 0},
+		{"sacct -XnP -s CA -S now-1hour -o JobID,AllocNodes | head -n 2", "1000002001|4\n1000003001_1|0\n", 0},
 		{"squeue -j 999999", "", 1},
 	} {
 		if got, code := run(step.line); got != step.want || code != step.code {
@@ -75,13 +75,13 @@ func TestSlurmsListingsFailWhileAClusterIsLost(t *testing.T) {
 	s := newSite(t)
 	run := s.slurmShell()
 	run("sbatch -p ash job.sh; sbatch -p birch job.sh")
-	s.await(1001, "a start", inState(tuttiv1.State_STATE_RUNNING))
+	s.await(1000001001, "a start", inState(tuttiv1.State_STATE_RUNNING))
 	restart := s.kill(birch, trace.AllReplicas)
-	lines := []string{"squeue", "squeue -t all --me", "squeue -j 1001,1002", "sacct -X", "sacct -j 1001,1002", "sinfo", "scancel 1002", "sbatch -p birch job.sh"}
+	lines := []string{"squeue", "squeue -t all --me", "squeue -j 1000001001,1000001002", "sacct -X", "sacct -j 1000001001,1000001002", "sinfo", "scancel 1000001002", "sbatch -p birch job.sh"}
 	if got, _ := run("(" + strings.Join(lines, "; echo $?) & (") + "; echo $?) & wait"); got != strings.Repeat("1\n", len(lines)) {
 		t.Errorf("the commands and their exit codes gave %q", got)
 	}
-	if got, code := run("sacct -nP -j 1001 -o State"); got != "RUNNING\n" || code != 0 {
+	if got, code := run("sacct -nP -j 1000001001 -o State"); got != "RUNNING\n" || code != 0 {
 		t.Errorf("a job on the other cluster gave %q and %d", got, code)
 	}
 	check(t, restart())
@@ -141,11 +141,11 @@ func TestSlurmsCommandsFindAClusterThatIsNewerThanTheCredential(t *testing.T) {
 	sh.run(0, "restart", "--site", writeFile(t, "new.toml", smallSite+elm+"gpus = 1\n[[account]]\nname = \"lab\"\nusers = [\"ann\"]\n"))
 	run := s.slurmShell()
 	for _, step := range [][2]string{
-		{"sbatch --parsable --gres gpu:1 -H job.sh", "1003\n"},
-		{"squeue -h -o %i", "1003\n"},
-		{"squeue -h -p elm -o %i", "1003\n"},
-		{"squeue -h -M all -o %i", "1003\n"},
-		{"SLURM_CLUSTERS=, squeue -h -o %i", "1003\n"},
+		{"sbatch --parsable --gres gpu:1 -H job.sh", "1000001003\n"},
+		{"squeue -h -o %i", "1000001003\n"},
+		{"squeue -h -p elm -o %i", "1000001003\n"},
+		{"squeue -h -M all -o %i", "1000001003\n"},
+		{"SLURM_CLUSTERS=, squeue -h -o %i", "1000001003\n"},
 		{"sinfo -h -o %R", "ash\nbirch\nelm\n"},
 		{"sacctmgr -nP list user ann format=cluster", "ash\nbirch\nelm\n"},
 	} {

@@ -24,7 +24,7 @@ func TestABridgelessSitesScriptsReachNoJobOfARealSlurm(t *testing.T) {
 		"a profile's PATH": "echo PATH=" + bin + " >.bash_profile; HOME=$PWD bash -lc 'scancel $SLURM_JOB_ID'",
 	} {
 		t.Run(name, func(t *testing.T) {
-			s, cluster := newSiteFrom(t, usualSite), startSlurm(t, "ash", "FirstJobId=1001")
+			s, cluster := newSiteFrom(t, smallSite), startSlurm(t, "ash", "FirstJobId=1001")
 			own := strings.TrimSpace(must(cluster.Run("sbatch", "--parsable", "-N3", "--output=/dev/null", "--wrap=sleep 600"))(t))
 			state := func() string { return strings.TrimSpace(must(cluster.Run("squeue", "-ho%T"))(t)) }
 			s.eventually("Slurm's job to run", func() bool { return state() == "RUNNING" })

@@ -18,9 +18,9 @@ func TestDrainsAndWindowsSurviveARestart(t *testing.T) {
 	sh.run(0, "submit", "--piece", "ash:4", "-t", "2h")
 	sh.shows(sh.run(2, "drain", "ash[4-5]"), `no node "ash5"`)
 	sh.shows(sh.run(0, "drain", "ash[1-2],birch4", "--reason", "bad fans"), `ash\[1-2\] on ash`, `birch4 on birch`)
-	sh.shows(sh.run(0, "maintenance", "add", "rack", "--nodes", "ash[1,3]", "--from", "+1h", "--for", "1h"), `1 job may run into it.*1001`)
+	sh.shows(sh.run(0, "maintenance", "add", "rack", "--nodes", "ash[1,3]", "--from", "+1h", "--for", "1h"), `1 job may run into it.*1000001001`)
 	sh.shows(sh.run(0, "nodes"), `draining +2 .*bad fans +ash\[1-2\]\n`, `drained +1 .*bad fans +birch4\n`)
-	sh.run(0, "cancel", "1001")
+	sh.run(0, "cancel", "1000001001")
 	sh.run(0, "down")
 	sh.run(0, "up")
 
@@ -28,11 +28,11 @@ func TestDrainsAndWindowsSurviveARestart(t *testing.T) {
 	sh.shows(sh.run(0, "clusters"), `ash .* 4 +0 +0 `, `ash has 2 drained nodes`)
 	sh.shows(sh.run(0, "maintenance", "list"), `rack +ash .* ash\[1,3\]\n`)
 	sh.run(0, "submit", "--piece", "ash:2", "-t", "2h", "--runtime", "0")
-	sh.shows(sh.run(0, "show", "2001"), `maintenance rack`)
+	sh.shows(sh.run(0, "show", "1000002001"), `maintenance rack`)
 	sh.run(0, "submit", "--wait", "--piece", "ash:2", "-t", "10m", "--runtime", "0")
 	sh.run(0, "maintenance", "remove", "rack")
-	sh.run(0, "wait", "2001")
-	sh.shows(sh.run(0, "show", "2001"), `ash\[3-4\]`)
+	sh.run(0, "wait", "1000002001")
+	sh.shows(sh.run(0, "show", "1000002001"), `ash\[3-4\]`)
 	sh.shows(sh.run(2, "maintenance", "remove", "rack"), `no maintenance window`)
 	sh.run(0, "resume", "ash[1-4]", "birch4")
 	sh.run(0, "submit", "--wait", "--piece", "ash:4", "--piece", "birch:4", "-t", "1m", "--runtime", "0")
@@ -73,7 +73,7 @@ func TestNothingStartsOnNodesAfterTheCommandThatClosesThem(t *testing.T) {
 				State string
 				Start float64
 			}
-			check(t, json.Unmarshal([]byte(sh.run(0, "show", "1000", "--json")), &job))
+			check(t, json.Unmarshal([]byte(sh.run(0, "show", "1000001000", "--json")), &job))
 			if early := job.Start - back; job.State == "promised" && early > 0.1 && early < 7 {
 				t.Errorf("it starts %.1f s after the command has returned", early)
 			}
