@@ -36,7 +36,7 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 			continue
 		}
 		s := route(spec)
-		queues[s] = append(queues[s], entry{spec: keyed(spec), result: &results[i]})
+		queues[s] = append(queues[s], entry{spec: keyedSpec(spec), result: &results[i]})
 	}
 	var all sync.WaitGroup
 	for s, queue := range queues {
@@ -113,8 +113,8 @@ func (s *scheduler) settle(sent []entry, results []*tuttiv1.SubmitBatchResponse_
 		if result.Job != nil {
 			continue
 		}
-		if later := afterRefusals(e.spec, result.Error); later != nil {
-			open = append(open, entry{spec: later, result: e.result})
+		if result.Stale != nil {
+			open = append(open, entry{spec: afterRefusals(e.spec, result.Stale), result: e.result})
 			continue
 		}
 		err := connect.NewError(codeNamed(result.Code), result.Error)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
 )
 
 // Every failed call matches exactly one of these with [errors.Is].
@@ -33,6 +35,8 @@ type Error struct {
 
 	// cause is the context's error, if that is what ended the call.
 	cause error
+	// stale is set if a submission must be sent again, to prove that it is newer than its key's refusals.
+	stale *tuttiv1.StaleTry
 }
 
 func (e *Error) Error() string {

@@ -26,28 +26,20 @@ func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Su
 // SubmitFrom is Submit for a spec that is worked out afresh for each try. Origin is a digest of what
 // it is worked out from. Tries with one key and one origin are the same job, even if their specs differ.
 func (c *Client) SubmitFrom(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64) (*tuttiv1.Summary, error) {
-	for spec = keyed(spec); ; {
+	for spec = keyedSpec(spec); ; {
 		response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
-		var later *tuttiv1.JobSpec
-		if failure, ok := errors.AsType[*Error](err); ok {
-			later = afterRefusals(spec, failure.Message)
-		}
-		if later == nil {
+		failure, failed := errors.AsType[*Error](err)
+		if !failed || failure.stale == nil {
 			return response.GetJob(), withKey(err, spec.Key)
 		}
-		spec = later
+		spec = afterRefusals(spec, failure.stale)
 	}
 }
 
-// afterRefusals returns the spec to send if an answer asks for proof that a try is newer than its key's refusals, or else nil.
-// No earlier try of that spec has then made a job, or ever will.
-func afterRefusals(spec *tuttiv1.JobSpec, answer string) *tuttiv1.JobSpec {
-	refusals, asked := jobspec.RefusalsIn(answer)
-	if !asked {
-		return nil
-	}
+// afterRefusals returns the spec that proves a try newer than its key's refusals. No earlier try has made a job, or ever will.
+func afterRefusals(spec *tuttiv1.JobSpec, stale *tuttiv1.StaleTry) *tuttiv1.JobSpec {
 	later := proto.CloneOf(spec)
-	later.Refusals = refusals
+	later.Refusals = stale.Refusals
 	return later
 }
 
@@ -102,6 +94,14 @@ func keyed[M interface {
 	proto.Merge(copied.Interface(), m)
 	copied.Set(copied.Descriptor().Fields().ByName("key"), protoreflect.ValueOfString(rand.Text()))
 	return copied.Interface().(M)
+}
+
+func keyedSpec(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
+	sent := keyed(spec)
+	if sent != spec {
+		sent.FreshKey = true
+	}
+	return sent
 }
 
 // Plan says when a job would start, and saves nothing.

@@ -236,7 +236,7 @@ func (x Dependency_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Dependency_Kind.Descriptor instead.
 func (Dependency_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Signal_Target int32
@@ -288,7 +288,7 @@ func (x Signal_Target) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Signal_Target.Descriptor instead.
 func (Signal_Target) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // A change to the jobs of several schedulers takes two rounds. Each scheduler gets its own ids
@@ -342,7 +342,7 @@ func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Step.Descriptor instead.
 func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -384,8 +384,11 @@ type JobSpec struct {
 	// ForParent sends a job to the parent even if it has one piece and no choice.
 	ForParent bool `protobuf:"varint,100,opt,name=for_parent,json=forParent,proto3" json:"for_parent,omitempty"`
 	// Refusals is how often the scheduler has turned this key away. A try with another number may have been
-	// delayed, so it fails with FailedPrecondition, and a message that ends in the right number.
-	Refusals      uint32 `protobuf:"varint,101,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// delayed, so it fails with FailedPrecondition, and a StaleTry.
+	Refusals uint32 `protobuf:"varint,101,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// FreshKey says that the sender has just drawn the key, and so knows of every try with it. No refusal is
+	// then saved, and the sender must take none as final once a try has had no answer.
+	FreshKey      bool `protobuf:"varint,110,opt,name=fresh_key,json=freshKey,proto3" json:"fresh_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +556,59 @@ func (x *JobSpec) GetRefusals() uint32 {
 	return 0
 }
 
+func (x *JobSpec) GetFreshKey() bool {
+	if x != nil {
+		return x.FreshKey
+	}
+	return false
+}
+
+// StaleTry is the detail of an error for a try that may be older than a refusal of its key.
+type StaleTry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Refusals is what the next try's spec must have.
+	Refusals      uint32 `protobuf:"varint,1,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StaleTry) Reset() {
+	*x = StaleTry{}
+	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StaleTry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StaleTry) ProtoMessage() {}
+
+func (x *StaleTry) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StaleTry.ProtoReflect.Descriptor instead.
+func (*StaleTry) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StaleTry) GetRefusals() uint32 {
+	if x != nil {
+		return x.Refusals
+	}
+	return 0
+}
+
 // Array is a set of like jobs. It has an id of its own, which stands for all of
 // its tasks, and each task has an id too.
 type Array struct {
@@ -567,7 +623,7 @@ type Array struct {
 
 func (x *Array) Reset() {
 	*x = Array{}
-	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	mi := &file_tutti_v1_api_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -579,7 +635,7 @@ func (x *Array) String() string {
 func (*Array) ProtoMessage() {}
 
 func (x *Array) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[1]
+	mi := &file_tutti_v1_api_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -592,7 +648,7 @@ func (x *Array) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Array.ProtoReflect.Descriptor instead.
 func (*Array) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Array) GetIndices() string {
@@ -620,7 +676,7 @@ type Dependency struct {
 
 func (x *Dependency) Reset() {
 	*x = Dependency{}
-	mi := &file_tutti_v1_api_proto_msgTypes[2]
+	mi := &file_tutti_v1_api_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +688,7 @@ func (x *Dependency) String() string {
 func (*Dependency) ProtoMessage() {}
 
 func (x *Dependency) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[2]
+	mi := &file_tutti_v1_api_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +701,7 @@ func (x *Dependency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dependency.ProtoReflect.Descriptor instead.
 func (*Dependency) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Dependency) GetKind() Dependency_Kind {
@@ -696,7 +752,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_tutti_v1_api_proto_msgTypes[3]
+	mi := &file_tutti_v1_api_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +764,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[3]
+	mi := &file_tutti_v1_api_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +777,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{3}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Piece) GetCluster() string {
@@ -868,7 +924,7 @@ type Script struct {
 
 func (x *Script) Reset() {
 	*x = Script{}
-	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +936,7 @@ func (x *Script) String() string {
 func (*Script) ProtoMessage() {}
 
 func (x *Script) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +949,7 @@ func (x *Script) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Script.ProtoReflect.Descriptor instead.
 func (*Script) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Script) GetText() string {
@@ -1020,7 +1076,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1088,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1101,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Signal) GetNumber() int32 {
@@ -1074,7 +1130,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1142,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1155,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Warning) GetSignal() *Signal {
@@ -1129,7 +1185,7 @@ type ResourceLimit struct {
 
 func (x *ResourceLimit) Reset() {
 	*x = ResourceLimit{}
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1197,7 @@ func (x *ResourceLimit) String() string {
 func (*ResourceLimit) ProtoMessage() {}
 
 func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1210,7 @@ func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceLimit.ProtoReflect.Descriptor instead.
 func (*ResourceLimit) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ResourceLimit) GetName() string {
@@ -1184,7 +1240,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1252,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1265,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Silence) GetNodes() string {
@@ -1284,7 +1340,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1352,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1365,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Summary) GetId() uint64 {
@@ -1534,7 +1590,7 @@ type ClusterUse struct {
 
 func (x *ClusterUse) Reset() {
 	*x = ClusterUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1602,7 @@ func (x *ClusterUse) String() string {
 func (*ClusterUse) ProtoMessage() {}
 
 func (x *ClusterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1615,7 @@ func (x *ClusterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUse.ProtoReflect.Descriptor instead.
 func (*ClusterUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ClusterUse) GetPiece() int32 {
@@ -1595,7 +1651,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1663,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1676,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Correction) GetAt() float64 {
@@ -1656,7 +1712,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1724,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1737,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forecast) GetLikely() float64 {
@@ -1711,7 +1767,7 @@ type PieceUse struct {
 
 func (x *PieceUse) Reset() {
 	*x = PieceUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1779,7 @@ func (x *PieceUse) String() string {
 func (*PieceUse) ProtoMessage() {}
 
 func (x *PieceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1792,7 @@ func (x *PieceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
 func (*PieceUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PieceUse) GetEnded() float64 {
@@ -1777,7 +1833,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1845,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1858,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -1893,7 +1949,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1961,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1974,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -2006,7 +2062,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2074,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2087,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Event) GetAt() float64 {
@@ -2108,7 +2164,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2176,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2189,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -2175,7 +2231,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2187,7 +2243,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2200,7 +2256,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -2226,7 +2282,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2238,7 +2294,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2251,7 +2307,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -2270,7 +2326,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2338,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2351,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -2314,7 +2370,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2382,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2395,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -2367,7 +2423,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2435,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2448,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -2448,7 +2504,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2460,7 +2516,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2473,7 +2529,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -2499,7 +2555,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2567,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2580,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -2555,7 +2611,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2623,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2636,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -2634,7 +2690,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2646,7 +2702,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2659,7 +2715,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -2681,7 +2737,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2749,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2762,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -2726,7 +2782,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2794,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2807,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -2781,7 +2837,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2849,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2862,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Details) GetId() uint64 {
@@ -2889,7 +2945,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +2957,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +2970,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Paths) GetDir() string {
@@ -2971,7 +3027,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2983,7 +3039,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2996,7 +3052,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -3022,7 +3078,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3090,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3103,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -3082,7 +3138,7 @@ type UpdateRequest struct {
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3150,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3163,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -3175,7 +3231,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3243,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3256,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -3234,7 +3290,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3246,7 +3302,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3259,7 +3315,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ChangeRequest) GetIds() []uint64 {
@@ -3350,7 +3406,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3362,7 +3418,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3375,7 +3431,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeResponse) GetJobs() []*Summary {
@@ -3406,7 +3462,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3418,7 +3474,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3431,7 +3487,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -3464,7 +3520,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3476,7 +3532,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3489,7 +3545,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -3520,7 +3576,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3588,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3601,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -3608,7 +3664,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3620,7 +3676,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3633,7 +3689,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -3658,7 +3714,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3670,7 +3726,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3683,7 +3739,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 type NodesResponse struct {
@@ -3711,7 +3767,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3779,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3792,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -3818,7 +3874,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3830,7 +3886,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3843,7 +3899,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -3929,7 +3985,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +3997,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4010,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -4007,7 +4063,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4019,7 +4075,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4032,7 +4088,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -4051,7 +4107,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4063,7 +4119,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4076,7 +4132,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Window) GetName() string {
@@ -4127,7 +4183,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4139,7 +4195,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4152,7 +4208,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -4186,7 +4242,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4198,7 +4254,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4211,7 +4267,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -4231,7 +4287,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4299,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4312,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -4293,7 +4349,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4305,7 +4361,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4318,7 +4374,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -4431,7 +4487,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4443,7 +4499,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4456,7 +4512,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -4517,7 +4573,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +4585,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +4598,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -4561,7 +4617,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4573,7 +4629,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4586,7 +4642,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -4613,7 +4669,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4625,7 +4681,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4638,7 +4694,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Standing) GetAccount() string {
@@ -4689,13 +4745,14 @@ type SubmitBatchResponse_Result struct {
 	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Code          string                 `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
 	Error         string                 `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
+	Stale         *StaleTry              `protobuf:"bytes,4,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4764,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4777,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -4744,6 +4801,13 @@ func (x *SubmitBatchResponse_Result) GetError() string {
 	return ""
 }
 
+func (x *SubmitBatchResponse_Result) GetStale() *StaleTry {
+	if x != nil {
+		return x.Stale
+	}
+	return nil
+}
+
 // Refusal has a Connect code, and the cause.
 type ChangeResponse_Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4756,7 +4820,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4832,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4845,7 @@ func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37, 0}
 }
 
 func (x *ChangeResponse_Refusal) GetId() uint64 {
@@ -4809,7 +4873,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xa6\x04\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xc3\x04\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -4833,9 +4897,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04book\x18Z \x01(\bR\x04book\x12\x1d\n" +
 	"\n" +
 	"for_parent\x18d \x01(\bR\tforParent\x12\x1a\n" +
-	"\brefusals\x18e \x01(\rR\brefusalsB\n" +
+	"\brefusals\x18e \x01(\rR\brefusals\x12\x1b\n" +
+	"\tfresh_key\x18n \x01(\bR\bfreshKeyB\n" +
 	"\n" +
-	"\b_runtime\"=\n" +
+	"\b_runtime\"&\n" +
+	"\bStaleTry\x12\x1a\n" +
+	"\brefusals\x18\x01 \x01(\rR\brefusals\"=\n" +
 	"\x05Array\x12\x18\n" +
 	"\aindices\x18\x01 \x01(\tR\aindices\x12\x1a\n" +
 	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\"\xa9\x01\n" +
@@ -4990,13 +5057,14 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x1c\n" +
 	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"=\n" +
 	"\x12SubmitBatchRequest\x12'\n" +
-	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\"\xae\x01\n" +
+	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\"\xd9\x01\n" +
 	"\x13SubmitBatchResponse\x12>\n" +
-	"\aresults\x18\x01 \x03(\v2$.tutti.v1.SubmitBatchResponse.ResultR\aresults\x1aW\n" +
+	"\aresults\x18\x01 \x03(\v2$.tutti.v1.SubmitBatchResponse.ResultR\aresults\x1a\x81\x01\n" +
 	"\x06Result\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"4\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\x12(\n" +
+	"\x05stale\x18\x04 \x01(\v2\x12.tutti.v1.StaleTryR\x05stale\"4\n" +
 	"\vPlanRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\"\xc9\x01\n" +
 	"\fPlanResponse\x12\x14\n" +
@@ -5252,7 +5320,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -5260,158 +5328,160 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(Signal_Target)(0),                 // 3: tutti.v1.Signal.Target
 	(ChangeRequest_Step)(0),            // 4: tutti.v1.ChangeRequest.Step
 	(*JobSpec)(nil),                    // 5: tutti.v1.JobSpec
-	(*Array)(nil),                      // 6: tutti.v1.Array
-	(*Dependency)(nil),                 // 7: tutti.v1.Dependency
-	(*Piece)(nil),                      // 8: tutti.v1.Piece
-	(*Script)(nil),                     // 9: tutti.v1.Script
-	(*Signal)(nil),                     // 10: tutti.v1.Signal
-	(*Warning)(nil),                    // 11: tutti.v1.Warning
-	(*ResourceLimit)(nil),              // 12: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 13: tutti.v1.Silence
-	(*Summary)(nil),                    // 14: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 15: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 16: tutti.v1.Correction
-	(*Forecast)(nil),                   // 17: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 18: tutti.v1.PieceUse
-	(*Job)(nil),                        // 19: tutti.v1.Job
-	(*PieceRun)(nil),                   // 20: tutti.v1.PieceRun
-	(*Event)(nil),                      // 21: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 22: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 23: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 24: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 25: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 26: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 27: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 28: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 29: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 30: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 31: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 32: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 33: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 34: tutti.v1.Details
-	(*Paths)(nil),                      // 35: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 36: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 37: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 38: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 39: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 40: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 41: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 42: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 43: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 44: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 45: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 46: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 47: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 48: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 49: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 50: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 51: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 52: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 53: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 54: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 55: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 56: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 57: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 58: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 59: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 60: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 61: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 62: tutti.v1.NodesResponse.MovedFromEntry
+	(*StaleTry)(nil),                   // 6: tutti.v1.StaleTry
+	(*Array)(nil),                      // 7: tutti.v1.Array
+	(*Dependency)(nil),                 // 8: tutti.v1.Dependency
+	(*Piece)(nil),                      // 9: tutti.v1.Piece
+	(*Script)(nil),                     // 10: tutti.v1.Script
+	(*Signal)(nil),                     // 11: tutti.v1.Signal
+	(*Warning)(nil),                    // 12: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 13: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 14: tutti.v1.Silence
+	(*Summary)(nil),                    // 15: tutti.v1.Summary
+	(*ClusterUse)(nil),                 // 16: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 17: tutti.v1.Correction
+	(*Forecast)(nil),                   // 18: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 19: tutti.v1.PieceUse
+	(*Job)(nil),                        // 20: tutti.v1.Job
+	(*PieceRun)(nil),                   // 21: tutti.v1.PieceRun
+	(*Event)(nil),                      // 22: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 23: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 24: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 25: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 26: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 27: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 28: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 29: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 30: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 31: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 32: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 33: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 34: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 35: tutti.v1.Details
+	(*Paths)(nil),                      // 36: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 37: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 38: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 39: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 40: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 41: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 42: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 43: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 44: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 45: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 46: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 47: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 48: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 49: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 50: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 51: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 52: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 53: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 54: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 55: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 56: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 57: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 58: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 59: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 60: tutti.v1.Standing
+	(*SubmitBatchResponse_Result)(nil), // 61: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 62: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 63: tutti.v1.NodesResponse.MovedFromEntry
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	8,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	6,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	7,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	9,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	7,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	8,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	2,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	9,  // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	8,  // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
-	12, // 6: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	11, // 7: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	10, // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	9,  // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	13, // 6: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	12, // 7: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
 	3,  // 8: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	10, // 9: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	11, // 9: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	0,  // 10: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	17, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	18, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
 	1,  // 12: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	16, // 13: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	13, // 14: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	8,  // 15: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	18, // 16: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	15, // 17: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	14, // 18: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	17, // 13: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	14, // 14: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	9,  // 15: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	19, // 16: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	16, // 17: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	15, // 18: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
 	5,  // 19: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	20, // 20: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	21, // 21: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	8,  // 22: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	21, // 20: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	22, // 21: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	9,  // 22: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
 	5,  // 23: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	14, // 24: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	15, // 24: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
 	5,  // 25: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	60, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	61, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
 	5,  // 27: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	1,  // 28: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	17, // 29: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	19, // 30: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	14, // 31: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	34, // 32: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	8,  // 33: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	35, // 34: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	6,  // 35: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	7,  // 36: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	14, // 37: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	18, // 29: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	20, // 30: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	15, // 31: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	35, // 32: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	9,  // 33: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	36, // 34: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	7,  // 35: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	8,  // 36: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	15, // 37: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
 	0,  // 38: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	14, // 39: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	15, // 39: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
 	4,  // 40: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	14, // 41: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	61, // 42: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	10, // 43: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	14, // 44: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	14, // 45: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	48, // 46: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	51, // 47: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	48, // 48: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	62, // 49: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	8,  // 50: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	51, // 51: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	56, // 52: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	8,  // 53: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	59, // 54: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	14, // 55: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	22, // 56: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	24, // 57: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	26, // 58: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	28, // 59: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	30, // 60: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	32, // 61: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	36, // 62: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	54, // 63: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	57, // 64: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	38, // 65: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	40, // 66: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	42, // 67: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	44, // 68: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	46, // 69: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	49, // 70: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	52, // 71: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	23, // 72: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	25, // 73: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	27, // 74: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	29, // 75: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	31, // 76: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	33, // 77: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	37, // 78: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	55, // 79: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	58, // 80: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	39, // 81: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	41, // 82: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	43, // 83: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	45, // 84: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	47, // 85: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	50, // 86: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	53, // 87: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	72, // [72:88] is the sub-list for method output_type
-	56, // [56:72] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	15, // 41: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	62, // 42: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	11, // 43: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	15, // 44: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	15, // 45: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	49, // 46: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	52, // 47: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	49, // 48: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	63, // 49: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	9,  // 50: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	52, // 51: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	57, // 52: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	9,  // 53: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	60, // 54: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	15, // 55: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	6,  // 56: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	23, // 57: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	25, // 58: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	27, // 59: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	29, // 60: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	31, // 61: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	33, // 62: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	37, // 63: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	55, // 64: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	58, // 65: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	39, // 66: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	41, // 67: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	43, // 68: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	45, // 69: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	47, // 70: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	50, // 71: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	53, // 72: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	24, // 73: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	26, // 74: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	28, // 75: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	30, // 76: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	32, // 77: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	34, // 78: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	38, // 79: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	56, // 80: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	59, // 81: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	40, // 82: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	42, // 83: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	44, // 84: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	46, // 85: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	48, // 86: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	51, // 87: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	54, // 88: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	73, // [73:89] is the sub-list for method output_type
+	57, // [57:73] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -5420,17 +5490,17 @@ func file_tutti_v1_api_proto_init() {
 		return
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[4].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[15].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

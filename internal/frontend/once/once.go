@@ -64,6 +64,7 @@ const (
 func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, error) {
 	job, err := t.recall(ctx, c)
 	if job == nil && err == nil && t.Misfit == nil {
+		t.Spec.FreshKey = t.Past == Unused
 		job, err = c.SubmitFrom(ctx, t.Spec, t.Origin)
 	}
 	if job != nil {

@@ -1,15 +1,20 @@
 package child
 
 import (
-	"strings"
+	"strconv"
 	"testing"
+
+	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 func (r *rig) wantOnlyANewerTryToMakeTheJob(t *testing.T) {
-	if late := r.sendSpec(keyedSpec()); late.err == nil || !strings.HasSuffix(late.err.Error(), "set to 1") {
+	if late := r.sendSpec(keyedSpec()); jobspec.StaleTryIn(late.err).GetRefusals() != 1 {
 		t.Fatalf("the late try got %v", late)
 	}
 	newer := keyedSpec()
@@ -34,4 +39,39 @@ func TestATryThatArrivesAfterItsRepeatWentElsewhereMakesNoJob(t *testing.T) {
 	r := newRig(t)
 	r.send(&core.Call{}, &tuttiv1.SubmitRequest{Spec: keyedSpec(), Recall: true, BoundFor: "parent"})
 	r.wantOnlyANewerTryToMakeTheJob(t)
+}
+
+func (r *rig) sendToAFullDisk(spec *tuttiv1.JobSpec) connect.Code {
+	full := connect.NewError(connect.CodeResourceExhausted, "the disk is nearly full")
+	return connect.CodeOf(r.send(&core.Call{NoRoom: full}, &tuttiv1.SubmitRequest{Spec: spec}).err)
+}
+
+func TestATryThatArrivesAfterItsRepeatMetAFullDiskMakesNoJob(t *testing.T) {
+	r := newRig(t)
+	if code := r.sendToAFullDisk(keyedSpec()); code != connect.CodeResourceExhausted {
+		t.Fatalf("the repeat got %v", code)
+	}
+	r.wantOnlyANewerTryToMakeTheJob(t)
+}
+
+func TestAFloodOfRefusedKeysCannotFillTheDisk(t *testing.T) {
+	r, keys := newRig(t), 0
+	want := func(fresh bool, code connect.Code, saved bool) {
+		t.Helper()
+		keys++
+		spec := keyedSpec()
+		spec.Key, spec.FreshKey = strconv.Itoa(keys), fresh
+		got := r.sendToAFullDisk(spec)
+		if has := r.host.Get(core.TextKey('K', "ann", spec.Key), &rows.UsedKey{}); got != code || has != saved {
+			t.Fatalf("key %d got %v, and is saved: %t", keys, got, has)
+		}
+	}
+	for range lobby.MaxBarred {
+		want(false, connect.CodeResourceExhausted, true)
+	}
+	want(false, connect.CodeUnavailable, false)
+	want(true, connect.CodeResourceExhausted, false)
+	r.submit(spec("ann", 1, 60, 60))
+	want(false, connect.CodeResourceExhausted, true)
+	want(false, connect.CodeUnavailable, false)
 }

@@ -24,6 +24,8 @@ type Submission struct {
 	Elsewhere []string
 	// stated is how many refusals the try knows of, and refusals how many there have been.
 	stated, refusals uint32
+	// fresh is the spec's FreshKey.
+	fresh bool
 	// row and digests are set if the spec has a key.
 	row     core.Key
 	digests *rows.UsedKey
@@ -44,14 +46,14 @@ func Prepare(s *site.Site, group int, call *core.Call) *Submission {
 	}
 	request := call.Request.(*tuttiv1.SubmitRequest)
 	spec := cmp.Or(request.Spec, &tuttiv1.JobSpec{})
-	homely, stated := spec.Account == "", spec.Refusals
-	spec.Refusals = 0 // It describes the try, and not the job.
+	homely, stated, fresh := spec.Account == "", spec.Refusals, spec.FreshKey
+	spec.Refusals, spec.FreshKey = 0, false // They describe the try, and not the job.
 	refusal := Check(s, group, spec, call.User, call.Admin)
 	if refusal != nil {
 		settle(s, spec, call)
 	}
 	done := newSubmission(spec)
-	done.Refusal, done.recall, done.stated = refusal, request.Recall, stated
+	done.Refusal, done.recall, done.stated, done.fresh = refusal, request.Recall, stated, fresh
 	if request.Recall {
 		done.Refusal = connect.NewError(connect.CodeNotFound, "the key has made no job here")
 		if name := request.BoundFor; name != "" && name != s.GroupName(group) {

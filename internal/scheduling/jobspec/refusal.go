@@ -1,11 +1,12 @@
 package jobspec
 
 import (
-	"strconv"
-	"strings"
+	"errors"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 )
@@ -13,11 +14,15 @@ import (
 // A try can be delayed for any time, and arrive after its repeat has been turned away. So a scheduler
 // counts a key's refusals, and only a try that states that count can make the job.
 
+// MayBeARepeat reports whether the key may have had a try of which this one's sender knows nothing.
+func (s *Submission) MayBeARepeat() bool { return s.digests != nil && !s.fresh }
+
+// WasRefused reports whether the key has a refusal saved. It follows Earlier.
+func (s *Submission) WasRefused() bool { return s.refusals > 0 }
+
 // Refuse makes sure that no try which has been sent so far makes a job here. It follows Earlier.
 func (s *Submission) Refuse(env core.SchedulerEnv) {
-	if s.digests != nil {
-		env.Put(s.row, &rows.UsedKey{Refusals: s.refusals + 1})
-	}
+	env.Put(s.row, &rows.UsedKey{Refusals: s.refusals + 1})
 }
 
 // Stale returns the answer to a try that may be older than a refusal, or else nil. It follows Earlier.
@@ -25,15 +30,21 @@ func (s *Submission) Stale() error {
 	if s.digests == nil || s.stated == s.refusals {
 		return nil
 	}
-	return connect.Errorf(connect.CodeFailedPrecondition, "%s%d", staleAnswer, s.refusals)
+	value, _ := proto.Marshal(&tuttiv1.StaleTry{Refusals: s.refusals}) // A number always encodes.
+	return connect.Errorf(connect.CodeFailedPrecondition, "this try may be older than a refusal of its key, so nothing was submitted; "+
+		"upgrade tutti on this machine, or repeat the call with the spec's refusals set to %d", s.refusals).WithDetail(&connect.ErrorDetail{Type: staleTry, Value: value})
 }
 
-const staleAnswer = "this try may be older than a refusal of its key, so nothing was submitted; " +
-	"upgrade tutti on this machine, or repeat the call with the spec's refusals set to "
+const staleTry = "tutti.v1.StaleTry"
 
-// RefusalsIn reads the count from the message of an error that Stale returned.
-func RefusalsIn(message string) (refusals uint32, ok bool) {
-	count, stale := strings.CutPrefix(message, staleAnswer)
-	n, err := strconv.ParseUint(count, 10, 32)
-	return uint32(n), stale && err == nil
+// StaleTryIn returns the detail of an error that Stale returned, or nil for any other.
+func StaleTryIn(err error) *tuttiv1.StaleTry {
+	if coded, ok := errors.AsType[*connect.Error](err); ok {
+		for _, detail := range coded.Details() {
+			if stale := new(tuttiv1.StaleTry); detail.Type == staleTry && proto.Unmarshal(detail.Value, stale) == nil {
+				return stale
+			}
+		}
+	}
+	return nil
 }

@@ -120,6 +120,7 @@ type Lobby struct {
 	// long is nil where ids count from 1.
 	long *longIDs
 
+	barred barredKeys
 	census census
 	arrays map[uint64]*array
 	// arrayWeights adds up those of each user's arrays, without their tasks.
@@ -145,7 +146,7 @@ type Lobby struct {
 // New returns the lobby of a group's scheduler, which must run the timers.
 func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host) *Lobby {
 	return &Lobby{
-		env: env, timers: queue, site: s, group: group, host: host,
+		env: env, timers: queue, site: s, group: group, host: host, barred: barredKeys{},
 		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil }, arrayWeights: map[string]int{},
 		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
 		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},

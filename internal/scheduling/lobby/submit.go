@@ -24,13 +24,16 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		return id, err
 	}
 	if submission.Elsewhere != nil {
-		if call.NoRoom == nil {
-			submission.Refuse(l.env)
+		if !l.bar(submission) {
+			return 0, unbarred("the job is bound for another scheduler")
 		}
 		l.env.Reply(call, &tuttiv1.SubmitResponse{Elsewhere: submission.Elsewhere}, nil)
 		return 0, nil
 	}
-	if err := cmp.Or(submission.Refusal, call.NoRoom, submission.Stale()); err != nil {
+	if submission.Refusal == nil && call.NoRoom != nil {
+		return 0, l.turnAway(submission, call.NoRoom)
+	}
+	if err := cmp.Or(submission.Refusal, submission.Stale()); err != nil {
 		return 0, err
 	}
 	spec := submission.Spec
@@ -43,12 +46,13 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 	}
 	if err := l.refusal(spec); err != nil {
 		if connect.CodeOf(err) == connect.CodeFailedPrecondition {
-			submission.Refuse(l.env) // Any other asks for a plain repeat.
+			err = l.turnAway(submission, err) // Any other asks for a plain repeat.
 		}
 		return 0, err
 	}
 	id := l.create(spec)
 	submission.Made(l.env, id)
+	l.barred.forgive(spec.User)
 	return id, nil
 }
 

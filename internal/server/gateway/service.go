@@ -10,6 +10,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/endpoint"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // service implements the API's methods by choosing a lane for each.
@@ -185,7 +186,7 @@ func result(a answer) *tuttiv1.SubmitBatchResponse_Result {
 	if a.err == nil {
 		return &tuttiv1.SubmitBatchResponse_Result{Job: a.build().(*tuttiv1.SubmitResponse).Job}
 	}
-	refusal := &tuttiv1.SubmitBatchResponse_Result{Code: connect.CodeOf(a.err).String()}
+	refusal := &tuttiv1.SubmitBatchResponse_Result{Code: connect.CodeOf(a.err).String(), Stale: jobspec.StaleTryIn(a.err)}
 	if coded, ok := errors.AsType[*connect.Error](a.err); ok {
 		refusal.Error = coded.Message()
 	}
