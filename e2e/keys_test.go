@@ -102,3 +102,12 @@ func TestAKeyThatWasRefusedMakesItsJobOnceThereIsRoom(t *testing.T) {
 		blocker = must(submit())(t)
 	}
 }
+
+func TestALoopOfSbatchWhoseReaderWasCutOffEndsWithOneJob(t *testing.T) {
+	const line = "sbatch --parsable -p ash job.sh"
+	got, _ := newSite(t).slurmShell()("{ until [ -e gone ]; do sleep 0.05; done; " + line + "; } | { exec <&-; touch gone; }\n" +
+		line + " || " + line + "; squeue -h -o %i")
+	if got != "1000001001\n1000001001\n" {
+		t.Errorf("the tries, and then the queue, gave %q", got)
+	}
+}

@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// A Note is an empty file in the user's cache that stands for a try with no answer yet. It is written
+// A Note is a file in the user's cache that stands for a try with no answer yet. It is written
 // before the try is sent, so it outlives a command that is killed.
 //
 // Its name is SUBJECT.KEY.HOST while a command on that host has it locked, or has died. One that ended
@@ -23,9 +23,32 @@ type Note struct {
 	Earlier bool
 	// Old is set if that try was so long ago that an equal command may be meant as a new job.
 	Old bool
+	// Stage is kept as the file's length.
+	Stage Stage
 	// stem is the path less the host, and is empty if the user has no cache.
 	stem, host string
 	file       *os.File
+}
+
+// A Stage is how much a note's commands have told their user.
+type Stage int64
+
+const (
+	// Silent commands have said nothing of a job.
+	Silent Stage = iota
+	// Warned ones have named it, but only as they failed.
+	Warned
+	// Announced ones may have given it as their own.
+	Announced
+)
+
+// Reach puts the note at a stage, and starts its hour anew.
+func (n *Note) Reach(stage Stage) {
+	if n.Stage = stage; n.file != nil {
+		// It needs no room on the disk. If it fails all the same, the command has nothing better to do than go on.
+		_ = n.file.Truncate(int64(n.Stage))
+		_ = os.Chtimes(n.stem+n.host, time.Time{}, time.Now())
+	}
 }
 
 // Take returns a note of an earlier try on some subject, if no other command has it, or else a new one.
@@ -40,8 +63,11 @@ func Take(subject ...string) *Note {
 		rest, concerned := strings.CutPrefix(entry.Name(), prefix)
 		key, on, _ := strings.Cut(rest, ".")
 		n.stem = filepath.Join(dir, prefix+key+".")
-		if concerned && (on == "" || on == n.host) && n.claim(filepath.Join(dir, entry.Name()), 0) {
-			n.Key, n.Earlier, n.Old = key, true, isOld(n.stem+n.host)
+		if !concerned || on != "" && on != n.host {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && n.claim(filepath.Join(dir, entry.Name()), 0) {
+			n.Key, n.Earlier, n.Old, n.Stage = key, true, time.Since(info.ModTime()) > time.Hour, Stage(info.Size())
 			return n
 		}
 	}
@@ -103,11 +129,6 @@ func placeOf(subject []string) (dir, prefix string, _ error) {
 	return filepath.Join(cache, "tutti", "unanswered"), fmt.Sprintf("%.16x.", sha256.Sum256(fmt.Appendf(nil, "%q", subject))), err
 }
 
-func isOld(path string) bool {
-	info, err := os.Stat(path)
-	return err == nil && time.Since(info.ModTime()) > time.Hour
-}
-
 // claim locks a file and makes it the note's. The renaming fails if its last holder has removed it meanwhile.
 func (n *Note) claim(path string, flag int) bool {
 	file, err := os.OpenFile(path, os.O_RDWR|flag, 0o600)
@@ -149,7 +170,7 @@ func (n *Note) Leave() error {
 	case n.stem == "":
 		return errors.ErrUnsupported
 	case n.file == nil:
-		return os.WriteFile(n.stem, nil, 0o600)
+		return os.WriteFile(n.stem, make([]byte, n.Stage), 0o600)
 	}
 	defer n.file.Close()
 	return os.Rename(n.stem+n.host, n.stem)

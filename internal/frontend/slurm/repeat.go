@@ -49,7 +49,8 @@ func (c *command) takeNote(clock *time.Timer, origin uint64, meant intent) (*onc
 	case meant == asNew:
 		note.Drop()
 		return once.New(subject...), once.Unused
-	case meant == asRepeat:
+	case meant == asRepeat, note.Stage == once.Warned && !note.Old:
+		// A tool that knows of neither option can only insist. No other command has given it that job.
 		return note, once.Unanswered
 	default:
 		return note, once.Inherited
@@ -70,12 +71,16 @@ func (c *command) submitOnce(ctx context.Context, clock *time.Timer, try once.Tr
 	case err == nil && note.Lost():
 		return nil, nil, fmt.Errorf("this command stalled, so an equal one on another machine may have taken job %d for its own", submitted.Id)
 	case err == nil:
+		if past == once.Unanswered && meant == unsaid {
+			c.say("warning", fmt.Sprintf("this counts as a repeat of the command that made job %d, so no new job is made", submitted.Id))
+		}
 		return submitted, note, nil
 	case ambiguous && note.Old && jobspec.Finished(equal.Job.State):
 		// A command that runs every night, with nobody to answer for it, must not fail for ever.
 		note.Drop()
 		return nil, nil, fmt.Errorf("%w\nThat was over an hour ago, so the next such command makes a new job", err)
 	case ambiguous:
+		note.Reach(max(note.Stage, once.Warned))
 		return nil, nil, unanswered(note, fmt.Errorf("%w\nBegin the command with `sbatch --repeat` to take that job, or with `sbatch --new` for another", err))
 	case note.Earlier || errors.Is(err, client.ErrUnknown):
 		err = unanswered(note, err)
@@ -86,6 +91,20 @@ func (c *command) submitOnce(ctx context.Context, clock *time.Timer, try once.Tr
 		return nil, nil, err
 	}
 	return nil, nil, fmt.Errorf("Batch job submission failed: %w", err) //nolint:staticcheck // Slurm's words
+}
+
+// deliver prints the job's id, and ends the note if that could be done.
+func (c *command) deliver(note *once.Note) error {
+	before := note.Stage
+	note.Reach(once.Announced)
+	// A caller that has gone, as when its ssh is cut, must not kill the command before the note says so.
+	signal.Ignore(syscall.SIGPIPE)
+	if err := c.flush(); err != nil {
+		note.Reach(before)
+		return unanswered(note, err)
+	}
+	note.Drop()
+	return nil
 }
 
 // unanswered leaves the note of a command that fails though it may have made its job, and says what to do.

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/frontend/once"
 	"tutti/internal/lab/apitest"
 )
 
@@ -92,6 +93,10 @@ func afterAnUnprintedID(t *testing.T) *rig {
 func TestAnEqualSbatchClaimsNoEarlierJobUnlessItIsToldTo(t *testing.T) {
 	for meant, ids := range map[string][2]string{"--repeat ": {"1001", "2001"}, "--new ": {"2001", "3001"}} {
 		r := afterAnUnprintedID(t)
+		// This is the note of a command that was killed as it printed.
+		if err := os.Truncate(onlyNote(t), int64(once.Announced)); err != nil {
+			t.Fatal(err)
+		}
 		for range 2 {
 			r.fails("sbatch "+sameOptions, 1, "made job 1001")
 		}
@@ -135,4 +140,13 @@ func TestAStuckSbatchAndAnEqualOneDoNotBothClaimOneJob(t *testing.T) {
 	}
 	r.fails("sbatch "+sameOptions, 1, "job 1001")
 	r.fails("sbatch "+sameOptions, 1, "made job 1001")
+}
+
+func TestAToolThatOnlyRetriesGetsItsOneJobAndCanGoOn(t *testing.T) {
+	r := afterAnUnprintedID(t)
+	r.fails("sbatch "+sameOptions, 1, "made job 1001")
+	if id, said, code := r.run("sbatch " + sameOptions); id != "1001\n" || code != 0 || !strings.Contains(said, "no new job") {
+		t.Fatalf("the next try printed %q, said %q, and exited with %d", id, said, code)
+	}
+	r.prints("sbatch "+sameOptions, "2001")
 }

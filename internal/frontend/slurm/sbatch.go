@@ -65,11 +65,8 @@ func (c *command) sbatch(ctx context.Context) error {
 		return err
 	}
 	c.announce(job, submitted)
-	if err := c.flush(); err != nil {
-		return unanswered(note, err)
-	}
-	if note.Drop(); !job.Wait {
-		return nil
+	if err := c.deliver(note); err != nil || !job.Wait {
+		return err
 	}
 	return c.await(ctx, submitted.Id)
 }
