@@ -28,6 +28,8 @@ type trait uint16
 const (
 	// whole values overflow their column, since a part would be another value.
 	whole trait = 1 << iota
+	// identifying values are jobs' ids.
+	identifying
 	// free values are a user's own text.
 	free
 	// summed values describe a group of nodes, and do not split one.

@@ -132,6 +132,10 @@ func (l *layout[T]) line(text []byte, values bool, cell func(*column[T]) string)
 			text = appendSpaces(append(text, value...), spare)
 		}
 		text = append(text, c.suffix...)
+		// A width that left a blank after Slurm's ids may be filled by ours, which must not run into the next value.
+		if values && c.traits&identifying != 0 && c.width > 0 && spare <= 0 && c.suffix == "" && i+1 < len(l.columns) {
+			text = append(text, ' ')
+		}
 	}
 	return append(text, '\n')
 }

@@ -115,9 +115,9 @@ func queueFields(exact bool) fields[row] {
 	}
 	byID := func(r *row) float64 { return float64(r.Id) }
 	return append(fields[row]{
-		word("i JobArrayID", "JOBID", whole, (*row).label).by(byID),
-		count("A JobID", "JOBID", 0, func(r *row) int { return int(r.number()) }),
-		count("F ArrayJobID", "ARRAY_JOB_ID", 0, func(r *row) int { return int(r.family()) }),
+		word("i JobArrayID", "JOBID", whole|identifying, (*row).label).by(byID),
+		count("A JobID", "JOBID", identifying, func(r *row) int { return int(r.number()) }),
+		count("F ArrayJobID", "ARRAY_JOB_ID", identifying, func(r *row) int { return int(r.family()) }),
 		word("K ArrayTaskID", "ARRAY_TASK_ID", whole, (*row).indices).by(byID),
 		word("j Name", "NAME", free, func(r *row) string { return cmp.Or(r.Name, null) }),
 		word("u UserName", "USER", free, func(r *row) string { return r.User }),
