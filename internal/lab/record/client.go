@@ -169,13 +169,14 @@ func (f *finisher) addClients(r *Record) {
 	// An uncoupled workflow shows its first piece's answers, unless another piece's submission
 	// had none, and the state of the piece that has got least far.
 	progress := []string{Missing, Pending, Promised, Unknown, Running, Cancelled, Failed, Timeout, Completed}
-	states, failed := map[string]int{}, map[string]error{}
+	states, failed, lost := map[string]int{}, map[string]error{}, map[string]bool{}
 	for _, j := range f.submitted {
 		id, state := whole(j.line).ID, slices.Index(progress, cmp.Or(j.final, Missing))
 		// A piece that was never acknowledged may rightly be missing.
 		if other, ok := states[id]; (!ok || state < other) && (j.Err == nil || j.final != "") {
 			states[id] = state
 		}
+		lost[id] = lost[id] || j.Err == nil && cmp.Or(j.final, Missing) == Missing
 		if !IsRefusal(j.Err) {
 			failed[id] = cmp.Or(failed[id], j.Err)
 		}
@@ -184,7 +185,10 @@ func (f *finisher) addClients(r *Record) {
 	for _, j := range f.submitted {
 		if id := whole(j.line).ID; j.line.Part == 0 {
 			shown := *j
-			shown.Err = cmp.Or(failed[id], j.Err)
+			// One piece's silence does not excuse the loss of another that was acknowledged.
+			if !lost[id] {
+				shown.Err = cmp.Or(failed[id], j.Err)
+			}
 			r.Submits = append(r.Submits, f.submit(&shown))
 			r.Finals = append(r.Finals, Final{ID: id, State: progress[states[id]]})
 		}
