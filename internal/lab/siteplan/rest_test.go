@@ -146,7 +146,7 @@ func TestNewLeadersComeToTheSpecifiedPlan(t *testing.T) {
 
 // The queues go deeper than the first survey, and than the workflows on which clusters can agree.
 func TestDeepQueuesComeToTheSpecifiedPlan(t *testing.T) {
-	eachSeed(t, 1, func(t *testing.T, seed uint64) {
+	eachSeed(t, 2, func(t *testing.T, seed uint64) {
 		checkAtRest(t, seed, sim.Options{Full: true, Seed: seed}, 2, func(w *world) {
 			for at := w.Now(); len(w.lines) < 700; at += 0.01 {
 				limit := hour * (2 + 8*w.Float64())
