@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tutti/internal/contract/wire"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
 )
@@ -117,6 +118,14 @@ var orderFlaws = []flaw{
 	{"tie to the later job", "submitted earlier", true, func(d draft) { d.entry(1).Standing[0], d.entry(1).Submitted = 0, 1 }},
 	{"own jobs swapped", "submitted earlier", true, func(d draft) { d.entry(3).Submitted = 1 }},
 	{"queued jobs cost nothing", "not counted", true, func(d draft) { d.entry(4).Standing[0] = 410 }},
+	{"a part costs nothing", "not counted", true, func(d draft) {
+		e := d.Passes[1].Plan.Entries[1]
+		e.Part, e.Spared = true, true
+	}},
+	{"room kept too late", "lower rank", true, func(d draft) {
+		pass := d.Passes[0].Plan
+		pass.Spans = append(pass.Spans, &wire.Pass_Span{Job: 100, Until: 100 * second, Take: []int32{1, 3}, After: 5})
+	}},
 	{"wrong size", "asked for", true, func(d draft) { d.entry(2).Job = d.submit("last").Job }},
 	{"unknown class", "malformed", true, func(d draft) { d.entry(2).Needs[0].Classes = []int32{2} }},
 	{"running job not counted", "is ranked by", true, func(d draft) { d.Passes[1].Plan.Entries[1].Standing[0] = 100 }},

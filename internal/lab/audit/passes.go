@@ -32,7 +32,7 @@ func (h *history) checkPasses(v *Verdict) (entries int) {
 			continue
 		}
 		workers.Go(func() error {
-			replanned[i] = cmp.Or(inRankOrder(sample.Plan), replan(sample.Plan))
+			replanned[i] = cmp.Or(inRankOrder(sample.Plan), keptInTurn(sample.Plan), replan(sample.Plan))
 			return nil
 		})
 		if rolls[sample.Cluster] == nil {
