@@ -39,3 +39,11 @@ func TestSubmitGivesEachJobItsOwnFileForAPattern(t *testing.T) {
 	sh.shows(sh.run(0, "output", first), "first")
 	sh.shows(s.read("run-"+second+".log"), "second")
 }
+
+func TestAnOutputNameWithAStrayPercentSignStaysText(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	for _, name := range []string{"10%noise.log", "my%20table.log", `50%\a.log`} {
+		sh.run(0, "submit", "--wait", "-M", "ash", "-t", "1m", "-D", s.work, "-o", name, "--command", "echo kept")
+		sh.shows(s.read(name), "kept")
+	}
+}

@@ -260,7 +260,7 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 				script.Dir = folder
 			}
 			script.Output, script.Warning = cmp.Or(f.output, script.Output), cmp.Or(f.warning, script.Warning)
-			script.Patterns = script.Patterns || spec.Array != nil || strings.Contains(script.Output, "%")
+			script.Patterns = script.Patterns || spec.Array != nil || jobenv.MeantAsPattern(script.Output)
 			script.Env = append(script.Env, f.env...)
 		}
 	}

@@ -96,6 +96,12 @@ func NamesTheJob(pattern string) bool {
 	return !strings.Contains(pattern, `\`) && jobField.MatchString(strings.ReplaceAll(pattern, "%%", ""))
 }
 
+// MeantAsPattern reports whether a name that may be plain text has the job's id, or a field that begins
+// no word. So 10%noise and my%20table are text, as is any name with a backslash, which a pattern would lose.
+func MeantAsPattern(name string) bool {
+	return !strings.Contains(name, `\`) && regexp.MustCompile(`%\d*([%jJA]|[abrstnxuN](\PL|$))`).MatchString(name)
+}
+
 // ExpectedName is FileName for the script of a job that has not started, and so has no node.
 func ExpectedName(pattern string, job *tuttiv1.Summary, restarts uint32) string {
 	task := &wire.Task{Name: job.Name, User: job.User, ArrayId: job.ArrayId, ArrayIndex: job.ArrayIndex}
