@@ -106,6 +106,9 @@ func (l *layout[T]) prepare(rows []*T) {
 		}
 		if c.fitted {
 			c.width = max(len(c.header), len("PARTITION"))
+		}
+		// Programs read a ruled table by its dashes, so a long id moves those too.
+		if c.fitted || l.ruled && c.traits&identifying != 0 {
 			for _, r := range rows {
 				c.width = max(c.width, utf8.RuneCountInString(c.value(r)))
 			}

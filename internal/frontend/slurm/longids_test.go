@@ -1,6 +1,9 @@
 package slurm
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestALongIDDoesNotRunIntoTheNextColumn(t *testing.T) {
 	r := newRig(t, queued(1000001001, "basalt:4", 0))
@@ -8,4 +11,13 @@ func TestALongIDDoesNotRunIntoTheNextColumn(t *testing.T) {
 		r.prints("squeue -h "+format, "1000001001 4")
 	}
 	r.prints("squeue -h -o %.8i", "1000001001")
+}
+
+func TestSacctsColumnsStayUnderTheirDashesBesideALongID(t *testing.T) {
+	r := newRig(t, queued(1001, "basalt:4", 0), queued(318000000001001, "basalt:4", 0))
+	table, _, _ := r.run("sacct -j 1001,318000000001001 -o JobID,State")
+	lines := strings.Split(table, "\n")
+	if len(lines) != 5 || len(lines[1]) != len(lines[2]) || len(lines[1]) != len(lines[3]) {
+		t.Errorf("it printed\n%s", table)
+	}
 }

@@ -181,8 +181,8 @@ func accountingFields(unit string) fields[row] {
 	}
 	cpuTime := func(r *row) float64 { return r.charged() * float64(r.has.cpus) }
 	all := fields[row]{
-		word("JobID", "", whole, (*row).label).wide(-12),
-		count("JobIDRaw", "", 0, func(r *row) int { return int(r.number()) }).wide(-12),
+		word("JobID", "", whole|identifying, (*row).label).wide(-12),
+		count("JobIDRaw", "", identifying, func(r *row) int { return int(r.number()) }).wide(-12),
 		word("JobName", "", free, func(r *row) string { return cmp.Or(r.Name, "allocation") }),
 		word("User", "", free, func(r *row) string { return r.User }).wide(9),
 		word("UID", "", whole, func(r *row) string { return identify(r.User).uid }).wide(6),
