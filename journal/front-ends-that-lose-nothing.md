@@ -5,7 +5,7 @@ Models found each of these on real processes. None gave a warning.
 | What was lost | Now | Turned down |
 | --- | --- | --- |
 | An alternative with its own script lost its piece's folder, output, variables and signal | It keeps those that it does not give, also from `#SBATCH` lines | Merging in the scheduler. In the API an empty field has a meaning, and queued jobs would change |
-| `tutti submit -o run-%j.log` gave all jobs one file | Any output name with `%` is a pattern | Patterns for every name, which would drop backslashes and make a misspelt folder |
+| `tutti submit -o run-%j.log` gave all jobs one file | A name with the job's id, or a field that begins no word, is a pattern | Patterns for every name, which would drop backslashes and make a misspelt folder. For every name with `%`, which made `100oise.log` of `10%noise.log` |
 | Het groups emptied each other's `%j` | It is the group's id, as in `SLURM_JOB_ID_HET_GROUP_1` | Adding to one file, which a script that reads each group's would not find |
 | A workflow's scripts emptied each other's `%j` | A step adds to a file with the job's id, unless told to truncate | A suffix for the piece. Both scripts have one `SLURM_JOB_ID`, by which they look for the file |
 | `srun -c2` started one task on each node | It fills the nodes | Filling in a job with its own `-c`. On shared nodes Slurm starts one task there, so scripts would run many copies. It warns |

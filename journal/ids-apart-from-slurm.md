@@ -26,3 +26,6 @@ The rate falls from 5,000 to 4,920 a second, and the largest array may wait 8 s 
 
 **What stays.** Jobs that were queued before the upgrade keep their short ids. A script that chooses another `srun` gets that one's error.
 The simulator keeps short ids, so that its seeds keep their meaning.
+
+**The default was the less tested,** since the end-to-end tests set `short_ids`. They now have long ids. Two tables had faults: `squeue -O JobID:8,NumNodes` ran the id into the count,
+and an array's tenth task pushed `sacct`'s columns from under their dashes. The option stays: it is five lines beside a switch that the simulator needs anyway.
