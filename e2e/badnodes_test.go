@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
 // newSiteWithBadNode has an agent for each node, and runs one of ash's under a command, in which $WORK is the scripts' folder.
@@ -84,8 +85,59 @@ func TestANodeThatLacksAMountFailsNoJobWhoseTasksItWasToRun(t *testing.T) {
 	s.wantDrained("ash2", "cannot enter the working folder")
 }
 
+// A user has made a folder in the /tmp of every machine but one.
+func TestAFolderThatItsOwnerMadeOnMostNodesDrainsNoOther(t *testing.T) {
+	// The same disk is mounted there, with other things on it.
+	s := newSiteWithBadNode(t, 1, fmt.Sprintf(`unshare -m sh -c 'mount --bind %s "$WORK" && exec "$@"' -`, t.TempDir()))
+	spec := s.spec(1, time.Minute, "true")
+	spec.Pieces[0].Script.Dir = filepath.Join(s.work, "run")
+	check(t, os.Mkdir(spec.Pieces[0].Script.Dir, 0o700))
+	if job := s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 2 || s.drainsOfAsh() != nil {
+		t.Errorf("it took %d attempts, and drained %q", job.Attempt, s.drainsOfAsh())
+	}
+}
+
+func TestAJobThatRunsOnlyOnceIsNotLostToTheBadNodeThatItFinds(t *testing.T) {
+	for _, bad := range []int{1, 2} {
+		for _, scripts := range [][]string{{"srun true && echo >>ran"}, {"srun true && echo >>ran", "sleep 1"}} {
+			t.Run(fmt.Sprintf("node %d of %d pieces", bad, len(scripts)), func(t *testing.T) {
+				s := newSiteWithBadNode(t, bad, withoutMount)
+				spec, dir := s.spec(2, time.Minute, scripts...), filepath.Join(s.work, "run")
+				spec.Pieces[0].Script.Dir, spec.NoRequeue = dir, true
+				check(t, os.Mkdir(dir, 0o700))
+				s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+				s.wantDrained(fmt.Sprint("ash", bad), "cannot enter the working folder")
+				if runs := len(must(os.ReadFile(filepath.Join(dir, "ran")))(t)); runs != 1 {
+					t.Errorf("it ran %d times", runs)
+				}
+			})
+		}
+	}
+}
+
+const withSlowDisk = "strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=2500ms"
+
+func TestAJobThatRunsOnlyOnceLeavesASlowNodeBeforeItBegins(t *testing.T) {
+	s := newSiteWithBadNode(t, 2, withSlowDisk)
+	for _, spec := range []*tuttiv1.JobSpec{s.spec(2, time.Minute, "srun true"), s.spec(2, time.Minute, "srun true", "sleep 1")} {
+		spec.NoRequeue = true
+		s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+	}
+}
+
+func TestKnownAJobThatRunsOnlyOnceIsLostToASlowNodeThatHasNoSpare(t *testing.T) {
+	s := newSiteWithBadNode(t, 1, withSlowDisk)
+	spec := s.spec(4, time.Minute, "true", "sleep 8")
+	spec.NoRequeue = true
+	var wrong error
+	if job := must(s.client.Wait(s.ctx, s.submit(spec).Id))(t); job.Summary.State != tuttiv1.State_STATE_COMPLETED {
+		wrong = fmt.Errorf("it is %v, and has not waited for the node to mend", job.Summary.State)
+	}
+	knownbug.Expect(t, "a no_requeue job that is the first to meet a slow node", wrong)
+}
+
 func TestAWorkflowLeavesANodeWhoseDiskIsTooSlowForItsStarts(t *testing.T) {
-	s := newSiteWithBadNode(t, 1, "strace -D -f --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_exit=2500ms")
+	s := newSiteWithBadNode(t, 1, withSlowDisk)
 	s.finish(s.submit(s.spec(1, time.Minute, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
 	s.wantDrained("ash1", "takes over 2s")
 }
@@ -113,6 +165,15 @@ func TestAJobThatFillsMemoryDiesAloneAndSaysSo(t *testing.T) {
 	remote := s.spec(1, time.Minute, "true", "srun --het-group 1 sh hog")
 	slices.Reverse(remote.Pieces)
 	remote.Pieces[0].Script.Hetjob, remote.Pieces[1].Script.Hetjob = true, true
+	bystander := s.spec(1, time.Minute, "true", "until [ -e over ]; do sleep 0.1; done")
+	bystander.Pieces = bystander.Pieces[1:] // Its agent is on this machine too, outside the limit.
+	other := s.submit(bystander).Id
+	defer func() {
+		check(t, os.WriteFile(filepath.Join(s.work, "over"), nil, 0o600))
+		if reason := s.finish(other, tuttiv1.State_STATE_COMPLETED).Summary.Reason; strings.Contains(reason, "memory") {
+			t.Errorf("a job that lost no process has the reason %q", reason)
+		}
+	}()
 	for _, spec := range []*tuttiv1.JobSpec{s.spec(1, time.Minute, "sh hog"), s.spec(2, time.Minute, "srun sh hog"), remote} {
 		job := s.finish(s.submit(spec).Id, tuttiv1.State_STATE_FAILED)
 		if job.Attempt != 1 || !strings.Contains(job.Summary.Reason, "out of memory") || s.pids()["ash-agent-1"] != agent {

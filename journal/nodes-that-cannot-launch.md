@@ -27,7 +27,7 @@ A rehearsal needs no free node, no change to the planner, no new outcome and no 
 - Five machines are asked, spread from a random start. With 30% of a cluster lacking the mount, all five do one time in 400, and three would one time in 37. The job then fails.
 - Most must pass. With "any", a folder that exists on one node would drain all the others.
 - The suspect goes last. Users submit and then make the folder, and a suspect that went first would be blamed for that.
-- One user's jobs drain only a few machines, for an hour each. A user can make a folder on all machines but one, and nothing can tell that from a missing mount.
+- One user's jobs drain only a few machines, for an hour each. No other user may need what they lack.
 - A rehearsal has half of a launch's 4 s, or a disk that only just misses its starts would pass.
 
 | Change | Before | After |
@@ -43,11 +43,37 @@ A rehearsal needs no free node, no change to the planner, no new outcome and no 
 - We first looked only at the script's node. That is the lowest of a job's, so a bad node with a high number would have failed the steps of wide jobs for ever. A node that stands by now looks for the folder too. It starts in any case, since its job may not need the folder there.
 - Such a drain dropped promises at once, as an admin's does. The explorer's seed 67109013 lost one for a node that was back 20 s before its start. The plan now treats the node as a failed one.
 
+## A second reading
+
+Another model tried it on real processes, and found four faults.
+
+**A user's own folder drained sound nodes.** One that was in the `/tmp` of three nodes of four took the fourth out for an hour. We had thought that nothing tells this from a missing mount. But users mount nothing.
+
+| Option | Against it |
+| --- | --- |
+| Drain only where the owner may not write | Root may write anywhere, and so may anyone in a scratch folder whose disk is not mounted. |
+| Drain only if the mounts under the paths differ from the jury's | A missing interpreter, or a node that has lost its users' groups, stays in service. |
+| **Drain for either of those, for an error that no path explains, or for a second user** | While only one user meets a node of the last kind, that user's jobs use tries there. |
+
+The same digest of the mounts lets a mended node return within a minute though the owner has removed the folder. That took an hour.
+
+**A `no_requeue` job was lost to the bad node that it found,** since its script had begun elsewhere. One that had no need of the folder there was even stopped, where it used to complete.
+Such a job is armed before it starts in any case, so each of its agents now rehearses then. In four placements of a node without the mount, and two of a slow one, the job completes with one run.
+It costs a rehearsal on each machine, and at most 1 s of the 4 s window. Other jobs do not pay that, since a requeue cures them.
+Having the agent withhold its answer to the order to arm looked simpler. But that answer is also a reading of its clock, and must come within 0.4 s.
+
+**A bystander was said to be out of memory.** The machine's count of kills takes in every container and agent on it. The count is now that of the smallest control group that has one.
+The nodes of one agent still share it, so the reason says `perhaps` unless the script exited with 137. The kernel's log would name the process, but only once it is too late to ask whose it was.
+
+**A hetjob whose tasks were killed on another cluster did not say so.** Its test had passed only through that shared count. The parent now looks at every piece.
+
+Scripts, steps and a workflow of format 5 ran through an upgrade with the real old program, and ended rightly by exit, cancel and limit.
+
 ## What is left
 
-- A `no_requeue` job is still lost if one of its scripts has begun elsewhere by the time that the bad node is found. A rehearsal before the start would prevent that.
+- A `no_requeue` job is launched on a node that is slow to rehearse if there is no spare, and may then be lost. To wait for the verdict would take more than the window, and to refuse would cost a start for every slow automount. A longer phase before the start would cure both.
 - Past a user's bound, or where most nodes lack the mount, jobs use up their tries and are held. None is failed unless all who are asked lack it.
+- A user who links a folder of their own to a missing place of root's, on a few nodes only, can still drain those, within the bound.
 - A mount that only the script's own commands need is not tried.
-- `out of memory` rests on the machine's count of such kills, so where jobs share a machine it may be a neighbour's. It changes no outcome.
 
 **Tests.** `e2e/badnodes_test.go`, `internal/scheduling/fleet/inquiry_test.go`, and the explorer's seeds from 67,108,864.

@@ -382,6 +382,25 @@ func TestOvertimeYieldsToMaintenance(t *testing.T) {
 	s.finish(hour + 22*minute)
 }
 
+func TestAFrozenJobThatMayNotBeRequeuedRunsOnce(t *testing.T) {
+	for window, want := range map[float64]tuttiv1.State{24 * minute: tuttiv1.State_STATE_FAILED, 50 * minute: completed} {
+		t.Run(want.String(), func(t *testing.T) {
+			s := machines(t)
+			j := job("j", "ann", 20*minute, on("a", 4))
+			j.NoRequeue = true
+			s.send(0, j)
+			s.RunUntil(10)
+			zero := s.Zero().Seconds()
+			ask[*tuttiv1.MaintainResponse](s, "a", &tuttiv1.MaintainRequest{Window: &tuttiv1.Window{Name: "m", From: zero + window, Until: zero + hour}})
+			s.send(minute, fault(trace.Kill, "a", trace.AllReplicas, 20*minute))
+			s.wantAt(40*minute, "j", want)
+			if runs := s.finish(41 * minute).runs("j"); runs[len(runs)-1].Attempt != 1 {
+				t.Errorf("it ran again: %v", runs)
+			}
+		})
+	}
+}
+
 func TestAPieceThatWaitsOutItsLimitBesideAFrozenPartnerHasNotTimedOut(t *testing.T) {
 	s := machines(t)
 	w := job("w", "wendy", 20*minute, on("a", 2), on("b", 2))

@@ -1336,7 +1336,9 @@ type Checked struct {
 	// Trouble is empty if the check passed.
 	Trouble string `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Nodes lists those that have the trouble, unless all of the agent's do.
-	Nodes         []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Mounts is a digest of the file systems under the launch's paths. It is zero if no user could have caused the trouble.
+	Mounts        uint64 `protobuf:"fixed64,4,opt,name=mounts,proto3" json:"mounts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1390,6 +1392,13 @@ func (x *Checked) GetNodes() []int32 {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *Checked) GetMounts() uint64 {
+	if x != nil {
+		return x.Mounts
+	}
+	return 0
 }
 
 // Knock asks an agent to try the endpoint of a share that stood by for a script, and whose own
@@ -1630,7 +1639,7 @@ type ShareState struct {
 	// whether the job or the machine is to blame. The outcome assumes the job. A share that stands by
 	// starts all the same if it only lacks the owner's account or folder, which its job may not need there.
 	Misfired bool `protobuf:"varint,72,opt,name=misfired,proto3" json:"misfired,omitempty"`
-	// OutOfMemory says that its machine's kernel killed some process for lack of memory, between its launch and stopped.
+	// OutOfMemory says that the kernel killed a process, of its own or a near neighbour's, for lack of memory, between its launch and stopped.
 	OutOfMemory bool `protobuf:"varint,73,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	// FrozenAt is set while it is frozen, and frozen_for adds up the earlier times.
 	FrozenAt  int64 `protobuf:"varint,40,opt,name=frozen_at,json=frozenAt,proto3" json:"frozen_at,omitempty"`
@@ -2009,11 +2018,12 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\achecked\x18G \x01(\v2\x13.tutti.wire.CheckedR\achecked\x12)\n" +
 	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06openedJ\x04\bF\x10G\">\n" +
 	"\fCheckMachine\x12.\n" +
-	"\x06launch\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x06launch\"^\n" +
+	"\x06launch\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x06launch\"v\n" +
 	"\aChecked\x12\x19\n" +
 	"\x05share\x18\x01 \x01(\x06H\x00R\x05share\x88\x01\x01\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x14\n" +
-	"\x05nodes\x18\x03 \x03(\x05R\x05nodesB\b\n" +
+	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x16\n" +
+	"\x06mounts\x18\x04 \x01(\x06R\x06mountsB\b\n" +
 	"\x06_share\"{\n" +
 	"\x05Knock\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x120\n" +

@@ -173,7 +173,9 @@ type Task struct {
 	Alternative int32  `protobuf:"varint,80,opt,name=alternative,proto3" json:"alternative,omitempty"`
 	Where       string `protobuf:"bytes,81,opt,name=where,proto3" json:"where,omitempty"`
 	// Limits has the limit of each piece of a hetjob.
-	Limits        []int64 `protobuf:"varint,90,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	Limits []int64 `protobuf:"varint,90,rep,packed,name=limits,proto3" json:"limits,omitempty"`
+	// NoRequeue is the job's.
+	NoRequeue     bool `protobuf:"varint,140,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *Task) GetLimits() []int64 {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Task) GetNoRequeue() bool {
+	if x != nil {
+		return x.NoRequeue
+	}
+	return false
 }
 
 // Signals is the signals that users have sent to one attempt. Each
@@ -672,6 +681,8 @@ type RunStatus struct {
 	Untold bool `protobuf:"varint,71,opt,name=untold,proto3" json:"untold,omitempty"`
 	// Frozen is the longest that any of its nodes is known to have been frozen.
 	Frozen int64 `protobuf:"varint,140,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	// OutOfMemory names a node whose kernel killed a process for lack of memory while it ran.
+	OutOfMemory string `protobuf:"bytes,145,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	// Silence is set while some nodes that may be running it are out of touch.
 	Silence *Silence `protobuf:"bytes,40,opt,name=silence,proto3" json:"silence,omitempty"`
 	// Unheard names the nodes that were given up on. Until they are heard from, even a run that
@@ -916,6 +927,13 @@ func (x *RunStatus) GetFrozen() int64 {
 	return 0
 }
 
+func (x *RunStatus) GetOutOfMemory() string {
+	if x != nil {
+		return x.OutOfMemory
+	}
+	return ""
+}
+
 func (x *RunStatus) GetSilence() *Silence {
 	if x != nil {
 		return x.Silence
@@ -1079,7 +1097,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x8d\x04\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xad\x04\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1100,7 +1118,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12 \n" +
 	"\valternative\x18P \x01(\x05R\valternative\x12\x14\n" +
 	"\x05where\x18Q \x01(\tR\x05where\x12\x16\n" +
-	"\x06limits\x18Z \x03(\x03R\x06limitsB\x06\n" +
+	"\x06limits\x18Z \x03(\x03R\x06limits\x12\x1e\n" +
+	"\n" +
+	"no_requeue\x18\x8c\x01 \x01(\bR\tnoRequeueB\x06\n" +
 	"\x04_gid\"\xc9\x01\n" +
 	"\aSignals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12(\n" +
@@ -1125,7 +1145,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xf3\a\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x98\b\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1155,7 +1175,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x16\n" +
 	"\x06untold\x18G \x01(\bR\x06untold\x12\x17\n" +
-	"\x06frozen\x18\x8c\x01 \x01(\x03R\x06frozen\x12-\n" +
+	"\x06frozen\x18\x8c\x01 \x01(\x03R\x06frozen\x12#\n" +
+	"\rout_of_memory\x18\x91\x01 \x01(\tR\voutOfMemory\x12-\n" +
 	"\asilence\x18( \x01(\v2\x13.tutti.wire.SilenceR\asilence\x12\x18\n" +
 	"\aunheard\x18) \x01(\tR\aunheard\x12\x14\n" +
 	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +

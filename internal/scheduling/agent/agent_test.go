@@ -194,15 +194,15 @@ type watchdogs struct {
 	calls   []string
 }
 
-func (w *watchdogs) Adopt() []*wire.StartShare                   { return w.adopted }
-func (w *watchdogs) Start(*wire.StartShare)                      { w.calls = append(w.calls, "start") }
-func (w *watchdogs) Extend(*wire.ExtendShare)                    { w.calls = append(w.calls, "extend") }
-func (w *watchdogs) Kill(*wire.KillShare)                        { w.calls = append(w.calls, "kill") }
-func (w *watchdogs) Renew(*wire.Renewal)                         { w.calls = append(w.calls, "renew") }
-func (w *watchdogs) Signal(*wire.SignalShare)                    {}
-func (w *watchdogs) Check(_ *wire.StartShare, done func(string)) { done("") }
-func (w *watchdogs) Introduce(*wire.Roster)                      { w.calls = append(w.calls, "introduce") }
-func (w *watchdogs) Forget(uint64)                               { w.calls = append(w.calls, "forget") }
+func (w *watchdogs) Adopt() []*wire.StartShare                          { return w.adopted }
+func (w *watchdogs) Start(*wire.StartShare)                             { w.calls = append(w.calls, "start") }
+func (w *watchdogs) Extend(*wire.ExtendShare)                           { w.calls = append(w.calls, "extend") }
+func (w *watchdogs) Kill(*wire.KillShare)                               { w.calls = append(w.calls, "kill") }
+func (w *watchdogs) Renew(*wire.Renewal)                                { w.calls = append(w.calls, "renew") }
+func (w *watchdogs) Signal(*wire.SignalShare)                           {}
+func (w *watchdogs) Check(_ *wire.StartShare, done func(*wire.Checked)) { done(&wire.Checked{}) }
+func (w *watchdogs) Introduce(*wire.Roster)                             { w.calls = append(w.calls, "introduce") }
+func (w *watchdogs) Forget(uint64)                                      { w.calls = append(w.calls, "forget") }
 
 func (w *watchdogs) News() (news []*wire.ShareState) {
 	news, w.news = w.news, nil

@@ -17,9 +17,10 @@ const (
 )
 
 // A retest is a launch of the agent's own that failed again when it was rehearsed.
-// Until the given time, the machine passes no check unless that passes too.
+// Until the given time, the machine passes no check unless that passes too, or finds other mounts.
 type retest struct {
 	launch *wire.StartShare
+	mounts uint64
 	until  core.Time
 }
 
@@ -32,19 +33,21 @@ func (a *Agent) checkMachine(launch *wire.StartShare) {
 	} else if a.env.Now() < a.retest.until {
 		launch = a.retest.launch
 	}
-	done := func(trouble string) {
-		if own && trouble != "" {
-			a.retest = retest{launch, a.env.Now().Add(retestFor)}
+	done := func(found *wire.Checked) {
+		answer.Trouble, answer.Mounts = found.Trouble, found.Mounts
+		if own && found.Trouble != "" {
+			a.retest = retest{launch, found.Mounts, a.env.Now().Add(retestFor)}
+		} else if answer.Share == nil && found.Mounts != 0 && found.Mounts != a.retest.mounts {
+			answer.Trouble = "" // The mount is back, and the owner has removed the folder meanwhile.
 		}
-		answer.Trouble = trouble
 		a.send(&wire.FromAgent{Checked: answer})
 	}
 	switch answer.Nodes = a.sickAmong(tried); {
 	case answer.Nodes != nil:
 		own = false // It has no script to rehearse.
-		done(sickness)
+		done(&wire.Checked{Trouble: sickness})
 	case a.scripts == nil || launch != nil && launch.Setting == nil:
-		done("")
+		done(&wire.Checked{})
 	default:
 		a.scripts.Check(launch, done)
 	}

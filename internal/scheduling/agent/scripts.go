@@ -26,8 +26,8 @@ type Scripts interface {
 	// Signal delivers those of the signals that the script's processes have not had.
 	Signal(order *wire.SignalShare)
 	// Check tests the machine, and rehearses the launch unless that is nil. It calls done as
-	// part of a later batch, with what went wrong or with nothing.
-	Check(launch *wire.StartShare, done func(trouble string))
+	// part of a later batch, with the trouble and the mounts that it found.
+	Check(launch *wire.StartShare, done func(*wire.Checked))
 	// Knock calls opened, as part of a later batch, if the process behind an endpoint shows its key.
 	Knock(endpoint *wire.Endpoint, opened func())
 	// Forget drops what is kept of a script that has ended.
@@ -76,6 +76,9 @@ func (a *Agent) hear(news *wire.ShareState) {
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.CostsTry, s.state.Unfit, s.state.Inferred = news.CostsTry, news.Unfit, news.Inferred
+		if news.Unfit != "" {
+			a.retest = retest{} // The machine's own test is now what it must pass.
+		}
 		a.end(s, core.Time(news.Ended), news.Outcome)
 	}
 	a.mention(s)

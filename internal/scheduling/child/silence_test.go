@@ -66,12 +66,12 @@ func (r *rig) hearSecondAgent() {
 // endless takes scripts, and says no more of them.
 type endless struct{ agent.Scripts }
 
-func (endless) Adopt() []*wire.StartShare                   { return nil }
-func (endless) Start(*wire.StartShare)                      {}
-func (endless) Signal(*wire.SignalShare)                    {}
-func (endless) Check(_ *wire.StartShare, done func(string)) { done("") }
-func (endless) Introduce(*wire.Roster)                      {}
-func (endless) News() []*wire.ShareState                    { return nil }
+func (endless) Adopt() []*wire.StartShare                          { return nil }
+func (endless) Start(*wire.StartShare)                             {}
+func (endless) Signal(*wire.SignalShare)                           {}
+func (endless) Check(_ *wire.StartShare, done func(*wire.Checked)) { done(&wire.Checked{}) }
+func (endless) Introduce(*wire.Roster)                             {}
+func (endless) News() []*wire.ShareState                           { return nil }
 
 func TestANewLeaderListsNodesThatItStillAwaitsAsUnknown(t *testing.T) {
 	r := newRig(t)

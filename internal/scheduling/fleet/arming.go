@@ -67,7 +67,7 @@ func (f *Fleet) heardArmed(s *share, port int32) {
 
 // passGate keeps Ready true to the shares, and passes Go on once both are there.
 func (f *Fleet) passGate(r *Run) {
-	if ready := r.unarmed == 0; ready != r.Ready {
+	if ready := r.unarmed == 0 && r.vetting == 0; ready != r.Ready {
 		r.Ready = ready
 		f.notify(r)
 	}

@@ -1,9 +1,7 @@
 package fleet
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -16,6 +14,7 @@ import (
 // A missing folder looks the same to an agent whether its machine lacks a mount or the job has a
 // wrong path. So before a run hears of a misfire, other machines rehearse the launch, busy or not.
 //  1. If most of them pass, and the share's own machine then fails again, that machine is unfit.
+//     But for what a user could have done to it, it must also have failed another user.
 //  2. If none passes, and one fails in the same way, the job is to blame.
 //  3. Otherwise the job is tried again, if possible elsewhere.
 //
@@ -32,13 +31,15 @@ const (
 // An inquiry finds who is to blame for a share's misfire.
 type inquiry struct {
 	// end is the share's latest state. One that stands by may be running, but no step is told of it yet.
+	// It is nil if the share is being vetted.
 	end    *wire.ShareState
 	launch *wire.StartShare
 	// awaited have yet to answer: first the jury, and then perhaps the share's own agent.
 	awaited []*peer
-	// These count the jury's answers. Those that failed alike are among those that failed.
-	passed, failed, failedAlike int
-	timer                       timers.Timer
+	// passed has the mounts of each of the jury that passed. Those that failed alike are among those that failed.
+	passed              []uint64
+	failed, failedAlike int
+	timer               timers.Timer
 }
 
 // A misfire is a job's failed launch on an agent.
@@ -50,7 +51,7 @@ type misfire struct {
 // screen returns what the ledger may hear of a state, or nil if that must wait. The share is nil unless the ledger has it.
 func (f *Fleet) screen(s *share, state *wire.ShareState) *wire.ShareState {
 	switch {
-	case s != nil && s.inquiry != nil:
+	case s != nil && s.inquiry != nil && s.inquiry.end != nil:
 		s.inquiry.end = state
 		return nil
 	case !state.Misfired || s != nil && s.started:
@@ -100,13 +101,16 @@ func (f *Fleet) jury(s *share) (jury []*peer) {
 	return jury
 }
 
+// askToRehearse begins a round. In a vetting, all rounds share one timer.
 func (f *Fleet) askToRehearse(s *share, asked []*peer, timedOut func()) {
 	q := s.inquiry
 	q.awaited = asked
 	for _, p := range asked {
 		f.sendCheck(p, q.launch)
 	}
-	f.timers.Set(&q.timer, f.env.Now().Add(answersPatience), timedOut)
+	if q.end != nil {
+		f.timers.Set(&q.timer, f.env.Now().Add(answersPatience), timedOut)
+	}
 }
 
 func (f *Fleet) hearRehearsal(p *peer, answer *wire.Checked) {
@@ -117,12 +121,15 @@ func (f *Fleet) hearRehearsal(p *peer, answer *wire.Checked) {
 	q := s.inquiry
 	q.awaited = slices.DeleteFunc(q.awaited, func(other *peer) bool { return other == p })
 	switch {
+	case p == s.agent && q.end == nil:
+		f.weighVetted(s, answer)
+		return
 	case p == s.agent:
 		f.weighSuspect(s, answer)
 		return
 	case answer.Trouble == "":
-		q.passed++
-	case answer.Trouble == q.end.Detail:
+		q.passed = append(q.passed, answer.Mounts)
+	case answer.Trouble == q.end.GetDetail():
 		q.failed, q.failedAlike = q.failed+1, q.failedAlike+1
 	default:
 		q.failed++
@@ -132,14 +139,16 @@ func (f *Fleet) hearRehearsal(p *peer, answer *wire.Checked) {
 	}
 }
 
-func (q *inquiry) mostPassed() bool { return q.passed > q.failed+len(q.awaited) }
+func (q *inquiry) mostPassed() bool { return len(q.passed) > q.failed+len(q.awaited) }
 
 func (f *Fleet) weighJury(s *share) {
 	switch q := s.inquiry; {
 	case q.mostPassed():
 		// It goes last, in case the owner has made the folder only since the launch.
 		f.askToRehearse(s, []*peer{s.agent}, func() { f.closeInquiry(s, retried(q.end)) })
-	case q.passed == 0 && q.failedAlike > 0:
+	case q.end == nil:
+		f.endVetting(s)
+	case q.passed == nil && q.failedAlike > 0:
 		f.closeInquiry(s, q.end)
 	default:
 		f.closeInquiry(s, retried(q.end))
@@ -148,39 +157,21 @@ func (f *Fleet) weighJury(s *share) {
 
 // weighSuspect takes the answer of the share's own agent.
 func (f *Fleet) weighSuspect(s *share, answer *wire.Checked) {
-	r, end := s.run, retried(s.inquiry.end)
-	whose := r.row.Task.User + "'s job "
-	if answer.Trouble != "" && (!r.row.Scripted || f.mayDrainFor(whose, s.agent)) {
+	end := retried(s.inquiry.end)
+	if f.drainIfToBlame(s, answer) {
 		end.CostsTry, end.Detail = false, agent.CannotLaunch+answer.Trouble
-		if end.Ran {
-			f.miss(r, end.Detail)
+		if end.Ran && !s.run.row.Task.NoRequeue { // That has no other chance, and may not need what the node lacks.
+			f.miss(s.run, end.Detail)
 		}
-		if r.row.Scripted {
-			answer = &wire.Checked{Nodes: answer.Nodes, Trouble: fmt.Sprintf("%s%d can start elsewhere, but not here (%s)", whose, r.ID.Job, answer.Trouble)}
-		}
-		f.drainUnfit(s.agent, answer)
 	}
 	f.closeInquiry(s, end)
-}
-
-// mayDrainFor bounds the machines that one user's jobs keep out of service, since a
-// folder that the user has made on all machines but one looks just like a missing mount.
-func (f *Fleet) mayDrainFor(whose string, p *peer) bool {
-	const always, oneIn = 4, 10
-	out := map[int]bool{p.number: true}
-	for _, n := range f.drained {
-		if strings.HasPrefix(f.pool.nodes[n].drained, unfitReason+whose) {
-			out[f.agentOf(n)] = true
-		}
-	}
-	return len(out) <= min(len(f.agents)/2, max(always, len(f.agents)/oneIn))
 }
 
 // closeInquiry lets the run hear of the end. An agent that has fallen silent will tell it again.
 func (f *Fleet) closeInquiry(s *share, end *wire.ShareState) {
 	f.dropInquiry(s)
 	if end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && s.run.row.Scripted {
-		f.misfires = append(f.misfires[max(0, len(f.misfires)+1-misfiresKept):], misfire{s.row.Job, s.agent})
+		f.noteMisfire(s)
 	}
 	if s.agent.state == present {
 		end = proto.CloneOf(end)
@@ -189,8 +180,15 @@ func (f *Fleet) closeInquiry(s *share, end *wire.ShareState) {
 	}
 }
 
+func (f *Fleet) noteMisfire(s *share) {
+	f.misfires = append(f.misfires[max(0, len(f.misfires)+1-misfiresKept):], misfire{s.row.Job, s.agent})
+}
+
 func (f *Fleet) dropInquiry(s *share) {
 	if s.inquiry != nil {
+		if s.inquiry.end == nil {
+			s.run.vetting--
+		}
 		f.timers.Stop(&s.inquiry.timer)
 		s.inquiry = nil
 	}

@@ -12,20 +12,24 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-const noFolder = "there is no such folder"
+const (
+	noFolder    = "there is no such folder"
+	usualMounts = 1
+)
 
 // A mount is a machine on which a job's folder may be missing, at its launch and at a rehearsal.
 type mount struct {
 	stubborn
 	misfires bool
 	trouble  string
+	mounts   uint64
 }
 
-func (m *mount) Check(launch *wire.StartShare, done func(string)) {
+func (m *mount) Check(launch *wire.StartShare, done func(*wire.Checked)) {
 	if launch == nil {
-		done("")
+		done(&wire.Checked{})
 	} else {
-		done(m.trouble)
+		done(&wire.Checked{Trouble: m.trouble, Mounts: m.mounts})
 	}
 }
 
@@ -42,9 +46,9 @@ func (m *mount) Start(order *wire.StartShare) {
 func withMounts(t *testing.T, letters string) (w *world, mounts []*mount) {
 	w = newWorld(t, newCluster(len(letters), 1, 1))
 	for i, h := range w.hosts {
-		m := &mount{misfires: letters[i] != '.'}
+		m := &mount{misfires: letters[i] != '.', mounts: usualMounts}
 		if letters[i] == 'x' {
-			m.trouble = noFolder
+			m.trouble, m.mounts = noFolder, 0
 		}
 		w.cut(h)
 		h.agent, mounts = agent.New(h.env, w.cluster, h.number, m), append(mounts, m)
@@ -102,7 +106,7 @@ func TestAJobFindsTheOneNodeThatHasItsFolder(t *testing.T) {
 func TestOneUsersJobsDrainOnlyAFewMachines(t *testing.T) {
 	w, mounts := withMounts(t, strings.Repeat(".", 20))
 	for i, m := range mounts[:5] {
-		m.misfires, m.trouble = true, noFolder
+		m.misfires, m.trouble, m.mounts = true, noFolder, usualMounts+1
 		if end := w.tryOnce(RunID{Job: uint64(i + 1), Attempt: 1}, "ann"); !jobspec.Lost(end.Outcome) {
 			t.Errorf("job %d is %v", i+1, end)
 		}
@@ -110,6 +114,45 @@ func TestOneUsersJobsDrainOnlyAFewMachines(t *testing.T) {
 	byAnn := w.fleet.Drained()[0]
 	if w.tryOnce(job1, "bob"); byAnn != 4 || w.fleet.Drained()[0] != 5 {
 		t.Errorf("one user drained %d, and two drained %d", byAnn, w.fleet.Drained()[0])
+	}
+}
+
+func TestWhatAUserCouldHaveDoneDrainsAMachineOnlyIfItFailsAnotherUserToo(t *testing.T) {
+	w, mounts := withMounts(t, "x...")
+	mounts[0].mounts = usualMounts
+	for i, user := range []string{"bob", "ann", "ann", "ann"} {
+		if end := w.tryOnce(RunID{Job: uint64(i + 1), Attempt: 1}, user); !jobspec.Lost(end.Outcome) || w.fleet.AnyDrained() {
+			t.Fatalf("job %d is %v, with %v drained", i+1, end, w.fleet.Drained())
+		}
+		if user == "bob" {
+			w.pass(suspicionLasts)
+		}
+	}
+	if w.tryOnce(job1, "bob"); !w.fleet.AnyDrained() {
+		t.Error("it fails two users' jobs, and stays in service")
+	}
+}
+
+func TestAMachineReturnsWithItsMountThoughTheFolderHasGone(t *testing.T) {
+	w, mounts := withMounts(t, "x...")
+	if w.tryOnce(job1, "ann"); !w.fleet.AnyDrained() {
+		t.Fatal("it was not drained")
+	}
+	mounts[0].mounts = usualMounts
+	w.pass(unfitCheck + time.Second)
+	w.wantDrained("")
+}
+
+func TestACancelDuringAnInquiryFreesTheNode(t *testing.T) {
+	for step := range 8 {
+		w, _ := withMounts(t, "xxx")
+		w.launch(job1, scriptOf("ann"), 1)
+		w.pass(time.Duration(step+1) * time.Millisecond)
+		w.do(func(f *Fleet) { f.Kill(job1, wire.Outcome_OUTCOME_CANCELLED) })
+		w.pass(answersPatience)
+		if end := w.status(job1); end.Ended == 0 || jobspec.Lost(end.Outcome) || !w.hosts[0].agent.Empty() || w.fleet.AnyDrained() {
+			t.Errorf("with a cancel after %d ms, the run is %v", step+1, end)
+		}
 	}
 }
 
@@ -147,6 +190,36 @@ func TestNoFaultDuringAnInquiryBlamesASoundJob(t *testing.T) {
 			w.connectAll()
 			w.pass(2 * answersPatience)
 			if end := w.status(job1); end.Ended == 0 || !jobspec.Lost(end.Outcome) || jobspec.MayHaveRun(end) || !w.hosts[0].agent.Empty() {
+				t.Errorf("with %s after %d ms, the run is %v", name, step+1, end)
+			}
+		}
+	}
+}
+
+func TestNoFaultDuringAVettingStrandsARun(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"nothing":     func(*world) {},
+		"failover":    (*world).failOver,
+		"suspect cut": func(w *world) { w.cut(w.hosts[1]) },
+		"jury cut":    func(w *world) { w.cut(w.hosts[2]); w.cut(w.hosts[3]) },
+		"cancel":      func(w *world) { w.do(func(f *Fleet) { f.Kill(job1, wire.Outcome_OUTCOME_CANCELLED) }) },
+	} {
+		for step := range 8 {
+			w, _ := withMounts(t, ".x..")
+			task := scriptOf("ann")
+			task.NoRequeue = true
+			w.do(func(f *Fleet) {
+				if _, err := f.LaunchWarily(job1, task, []int32{2}); err != nil {
+					t.Fatal(err)
+				}
+			})
+			w.pass(time.Duration(step+1) * time.Millisecond)
+			fault(w)
+			w.pass(10 * time.Millisecond)
+			w.connectAll()
+			w.pass(vettingPatience + 100*time.Millisecond)
+			// Without a jury it is launched after all.
+			if end := w.status(job1); end.Ended == 0 || jobspec.MayHaveRun(end) && name != "jury cut" || !w.hosts[1].agent.Empty() {
 				t.Errorf("with %s after %d ms, the run is %v", name, step+1, end)
 			}
 		}

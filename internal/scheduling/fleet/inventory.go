@@ -98,6 +98,7 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 		f.sendStart(s)
 	default:
 		f.setArmed(s, true)
+		f.vet(s)
 	}
 }
 

@@ -18,13 +18,13 @@ type stubborn struct {
 	news  []*wire.ShareState
 }
 
-func (s *stubborn) Adopt() []*wire.StartShare                   { return nil }
-func (s *stubborn) Renew(*wire.Renewal)                         {}
-func (s *stubborn) Signal(*wire.SignalShare)                    {}
-func (s *stubborn) Check(_ *wire.StartShare, done func(string)) { done("") }
-func (s *stubborn) Introduce(*wire.Roster)                      {}
-func (s *stubborn) Kill(*wire.KillShare)                        {}
-func (s *stubborn) Forget(uint64)                               {}
+func (s *stubborn) Adopt() []*wire.StartShare                          { return nil }
+func (s *stubborn) Renew(*wire.Renewal)                                {}
+func (s *stubborn) Signal(*wire.SignalShare)                           {}
+func (s *stubborn) Check(_ *wire.StartShare, done func(*wire.Checked)) { done(&wire.Checked{}) }
+func (s *stubborn) Introduce(*wire.Roster)                             {}
+func (s *stubborn) Kill(*wire.KillShare)                               {}
+func (s *stubborn) Forget(uint64)                                      {}
 
 func (s *stubborn) Knock(*wire.Endpoint, func()) {}
 

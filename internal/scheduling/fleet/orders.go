@@ -15,6 +15,7 @@ func (f *Fleet) sendArm(s *share) {
 		order.WantsPort, order.KeepsPort = true, r.script.Hetjob && r.ID.Piece > 0
 	}
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: order}})
+	f.vet(s)
 }
 
 func (f *Fleet) sendStart(s *share) {
@@ -29,7 +30,7 @@ func (f *Fleet) startOrder(s *share) *wire.StartShare {
 		Task: r.row.Task, Window: s.row.Window, Lease: r.wanted,
 	}
 	if r.row.Fence != 0 {
-		order.Fence = s.row.Window.Opens + r.row.FirstFence
+		order.Fence = s.row.Window.GetOpens() + r.row.FirstFence
 	}
 	if r.script != nil {
 		f.addScript(order, s)

@@ -42,6 +42,8 @@ type peer struct {
 	heard  core.Time
 	strays map[uint64]stray
 	lost   map[uint64]*share
+
+	suspicion suspicion
 }
 
 // Connected notes a new session. Nothing changes until the agent's inventory comes.

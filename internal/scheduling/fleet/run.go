@@ -70,6 +70,8 @@ type Run struct {
 	reviews int
 	// toldEnd is the last status that the listener was given, once that had an end.
 	toldEnd *wire.RunStatus
+	// vetting counts the shares that are being vetted. Until there are none, it is not Ready.
+	vetting int
 }
 
 // FalseStarts is its job's count as the attempt began.

@@ -31,7 +31,7 @@ type share struct {
 	tries int
 	// knocked is when its endpoint was last tried.
 	knocked core.Time
-	// inquiry is set while its news is withheld from its run.
+	// inquiry is set while it is vetted, or its news is withheld from its run.
 	inquiry *inquiry
 }
 

@@ -14,11 +14,11 @@ type unfitMachine struct {
 	mended bool
 }
 
-func (m *unfitMachine) Check(_ *wire.StartShare, done func(string)) {
+func (m *unfitMachine) Check(_ *wire.StartShare, done func(*wire.Checked)) {
 	if m.mended {
-		done("")
+		done(&wire.Checked{})
 	} else {
-		done("its disk is full")
+		done(&wire.Checked{Trouble: "its disk is full"})
 	}
 }
 

@@ -102,9 +102,8 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 	status.Outcome, status.Stopped, status.Released = cause.Outcome, cause.At, cause.Ordered
 	status.Detail, status.CostsTry, status.Basis = cause.Detail, cause.CostsTry, r.basis(cause)
 	status.ExitedWithZero = jobspec.Lost(cause.Outcome) && r.exitedWithZero()
-	if row.OutOfMemory != "" && status.Detail == "" {
-		status.Detail = "out of memory: the kernel killed a process on " + row.OutOfMemory
-	}
+	status.OutOfMemory = row.OutOfMemory
+	status.Detail = cmp.Or(status.Detail, jobspec.OutOfMemory(row.Own.GetExitCode(), status))
 	if !row.Scripted {
 		status.ExitCode = row.Own.GetExitCode()
 	}

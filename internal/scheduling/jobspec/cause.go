@@ -24,6 +24,20 @@ func HeadStart(nodes, job core.Time) time.Duration {
 // HeardLate is the reason of a job that went from the queue straight to its end.
 const HeardLate = "word of that came after it had been requeued"
 
+// OutOfMemory is the detail of an exit if any of the attempt's runs met a kill for lack of memory.
+// The kernel does not say whose process that was, so only the code that SIGKILL leads to makes it sure.
+func OutOfMemory(exitCode int32, runs ...*wire.RunStatus) string {
+	const killed = 137
+	for _, run := range runs {
+		if node := run.GetOutOfMemory(); node != "" && exitCode == killed {
+			return "out of memory: the kernel killed a process on " + node
+		} else if node != "" {
+			return "perhaps out of memory: the kernel killed some process on " + node
+		}
+	}
+	return ""
+}
+
 // Lost reports whether an outcome is the site's doing, so that the job deserves another attempt.
 func Lost(outcome wire.Outcome) bool { return StateOf(outcome) == tuttiv1.State_STATE_PENDING }
 

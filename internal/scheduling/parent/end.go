@@ -99,6 +99,10 @@ func (p *Parent) stepStopping(w *workflow) {
 	case !bad:
 		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
 	case !v.lost():
+		if v.outcome == wire.Outcome_OUTCOME_FAILED && v.run.Detail == "" { // Its tasks or its partner may have died elsewhere.
+			v.run = proto.CloneOf(v.run)
+			v.run.Detail = jobspec.OutOfMemory(v.run.ExitCode, w.runs()...)
+		}
 		p.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
 	case jobspec.Decide(w.spec.NoRequeue, p.attemptOf(w, p.asLoss(w))).Fate == jobspec.Fails:
 		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())

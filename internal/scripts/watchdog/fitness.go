@@ -25,15 +25,23 @@ const (
 )
 
 // Check rehearses a launch in the background or, given none, tests the machine.
-func (s *Scripts) Check(launch *wire.StartShare, done func(trouble string)) {
-	var trouble string
+func (s *Scripts) Check(launch *wire.StartShare, done func(*wire.Checked)) {
+	var found *wire.Checked
 	s.background(func() {
 		if launch != nil {
-			trouble = s.rehearse(launch)
-		} else if err := s.check(); err != nil {
-			trouble = err.Error()
+			found = s.rehearse(launch)
+		} else {
+			found = finding(s.check())
 		}
-	}, func() { done(strings.ToValidUTF8(trouble, "?")) })
+	}, func() { done(found) })
+}
+
+// finding is the answer to a check that ended with an error, or with none.
+func finding(err error) *wire.Checked {
+	if err == nil {
+		return &wire.Checked{}
+	}
+	return &wire.Checked{Trouble: strings.ToValidUTF8(err.Error(), "?")}
 }
 
 // blameMachine looks into an end that came before the script began. If the machine

@@ -18,7 +18,7 @@ func (r *rig) isFit() (fit bool) {
 	done := make(chan struct{})
 	background := r.scripts.background
 	r.scripts.background = func(work, then func()) { work(); then(); close(done) }
-	r.scripts.Check(nil, func(trouble string) { fit = trouble == "" })
+	r.scripts.Check(nil, func(found *wire.Checked) { fit = found.Trouble == "" })
 	r.scripts.background = background
 	<-done
 	return fit

@@ -2,7 +2,6 @@ package watchdog
 
 import (
 	"errors"
-	"os"
 	"runtime"
 
 	"tutti/internal/contract/rows"
@@ -48,10 +47,7 @@ func Main(args []string) error {
 		return err
 	}
 	if len(args) > 1 && args[1] == rehearseWord {
-		if err = playLaunch(spec); err != nil {
-			_, err = os.Stdout.WriteString(err.Error())
-		}
-		return err
+		return printRehearsal(spec)
 	}
 	if len(args) > 1 && args[1] == launchWord {
 		if swapped, setting := (&wire.Roster{}), spec.Order.Setting; f.read(swapFile, swapped) == nil {

@@ -1,6 +1,12 @@
 package watchdog
 
-import "os"
+import (
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/prometheus/procfs"
+)
 
 // When memory runs out, Linux kills the largest process. Beside a job's many small ones that is the
 // agent or the watchdog, and the job would then run again, for a failed node. So a job's processes go first.
@@ -19,5 +25,30 @@ func (s oomScore) set(score string) {
 	_, _ = s.file.WriteString(score) // A container may have a floor of its own.
 }
 
-// oomKills returns how many processes the machine has killed for lack of memory.
-func oomKills() int { return counter("/proc/vmstat", "oom_kill") }
+// oomCounter returns the file that counts kills for lack of memory, in the smallest
+// control group around this process that has one. The machine's counts every neighbour's too.
+func oomCounter() string {
+	self, _ := procfs.Self()
+	groups, _ := self.Cgroups() // Without them, there is still the machine's.
+	for _, group := range groups {
+		mount, name := "/sys/fs/cgroup", "memory.events"
+		if slices.Contains(group.Controllers, "memory") {
+			mount, name = "/sys/fs/cgroup/memory", "memory.oom_control"
+		} else if group.HierarchyID != 0 {
+			continue
+		}
+		for dir := filepath.Join(mount, group.Path); len(dir) >= len(mount); dir = filepath.Dir(dir) {
+			if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
+				return filepath.Join(dir, name)
+			}
+		}
+	}
+	return "/proc/vmstat"
+}
+
+// watchOOM returns what reports whether there has been such a kill since.
+func watchOOM() func() bool {
+	file := oomCounter()
+	before := counter(file, "oom_kill")
+	return func() bool { return counter(file, "oom_kill") > before }
+}

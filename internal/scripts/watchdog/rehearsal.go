@@ -1,16 +1,20 @@
 package watchdog
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
+	"os/user"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -22,28 +26,25 @@ import (
 // A rehearsal takes the steps of a launch, with the owner's rights, and stops short of the script.
 // It runs nothing of the owner's, and leaves no file made or changed.
 
-// rehearseWord makes the watchdog verb rehearse the launch in a folder, and print what goes wrong.
+// rehearseWord makes the watchdog verb rehearse the launch in a folder, and print what it finds.
 const rehearseWord = "rehearse"
 
-// rehearse returns what goes wrong, in a launcher's words, or nothing.
-func (s *Scripts) rehearse(order *wire.StartShare) (trouble string) {
+// rehearse returns what it finds, with any trouble in a launcher's words.
+func (s *Scripts) rehearse(order *wire.StartShare) *wire.Checked {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	done := make(chan error, 1)
+	done := make(chan *wire.Checked, 1)
 	go func() { done <- s.stage(ctx, s.newSpec(order)) }()
 	select {
-	case err := <-done:
-		if err == nil {
-			return ""
-		}
-		return err.Error()
+	case found := <-done:
+		return found
 	case <-time.After(agent.RehearsalPatience):
-		return fmt.Sprint("saving it and opening its folder and files takes over ", agent.RehearsalPatience)
+		return finding(fmt.Errorf("saving it and opening its folder and files takes over %v", agent.RehearsalPatience))
 	}
 }
 
 // stage does the agent's and the watchdog's part, and has another process do the launcher's.
-func (s *Scripts) stage(ctx context.Context, spec *rows.WatchdogSpec) error {
+func (s *Scripts) stage(ctx context.Context, spec *rows.WatchdogSpec) *wire.Checked {
 	// One level down, no later agent takes it for a script's record.
 	outer, err := os.MkdirTemp(s.dir, "tutti-check-")
 	f := folder(folder(outer).path(rehearseWord))
@@ -52,40 +53,68 @@ func (s *Scripts) stage(ctx context.Context, spec *rows.WatchdogSpec) error {
 		err = f.create(spec)
 	}
 	if err != nil {
-		return fmt.Errorf("cannot write in %s: %w", s.dir, rootCause(err))
+		return finding(fmt.Errorf("cannot write in %s: %w", s.dir, rootCause(err)))
 	}
 	defer removeScratch(spec)
-	var said strings.Builder
-	cmd := step.Self("watchdog", string(f), rehearseWord)
+	var said bytes.Buffer
+	cmd, found := step.Self("watchdog", string(f), rehearseWord), &wire.Checked{}
 	cmd.Stdout, cmd.SysProcAttr = &said, &syscall.SysProcAttr{Setsid: true}
 	if err = cmd.Start(); err == nil {
 		defer context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() })() // It may have just ended.
 		err = cmd.Wait()
 	}
-	if said.Len() > 0 {
-		return errors.New(said.String())
+	if err = cmp.Or(err, proto.Unmarshal(said.Bytes(), found)); err != nil {
+		return finding(err)
+	}
+	return found
+}
+
+// printRehearsal is the launcher's part.
+func printRehearsal(spec *rows.WatchdogSpec) error {
+	data, err := proto.Marshal(playLaunch(spec))
+	if err == nil {
+		_, err = os.Stdout.Write(data)
 	}
 	return err
 }
 
-// playLaunch is the launcher's part.
-func playLaunch(spec *rows.WatchdogSpec) error {
+func playLaunch(spec *rows.WatchdogSpec) *wire.Checked {
 	owner, err := becomeOwner(spec.Order.Task)
 	if err != nil {
-		return err
+		return finding(err)
 	}
-	if standsBy(spec.Order) {
-		return findFolder(spec.Order)
+	paths, last, err := tryPaths(spec, owner)
+	found := finding(err)
+	if err == nil || usersDoing(err, last) {
+		found.Mounts = mountsUnder(paths)
 	}
-	_, dir, err := moveIn(spec, owner)
-	if err != nil {
-		return err
+	return found
+}
+
+// tryPaths returns all the paths that a launch needs, and the last that it came to.
+func tryPaths(spec *rows.WatchdogSpec, owner *user.User) (paths []string, last string, err error) {
+	order := spec.Order
+	if standsBy(order) {
+		return []string{order.Setting.Dir}, order.Setting.Dir, findFolder(order)
 	}
-	if err := openStreams(spec.Order, dir, tryStream); err != nil {
-		return err
+	script := order.Task.Script
+	dir, program := cmp.Or(script.Dir, owner.HomeDir), interpreter(clean(script.Text))[0]
+	paths = []string{dir, jobenv.Within(dir, program)}
+	for _, s := range streamsOf(order, dir) {
+		paths = append(paths, s.path)
 	}
-	_, err = findInterpreter(spec.Order.Task.Script.Text)
-	return err
+	if _, _, err = moveIn(spec, owner); err != nil {
+		return paths, dir, err
+	}
+	err = openStreams(order, dir, func(order *wire.StartShare, s stream) error {
+		last = s.path
+		return tryStream(order, s)
+	})
+	if err == nil {
+		last = paths[1]
+		_, err = findInterpreter(script.Text)
+	}
+	return paths, last, err
 }
 
 // tryStream fails where a launcher would fail to open a stream.

@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"os"
+	"syscall"
 	"testing"
 
 	"tutti/internal/contract/wire"
@@ -26,10 +27,28 @@ func TestARehearsalFailsInTheLaunchersWords(t *testing.T) {
 			}
 			spoil(r.order.Task)
 			end := r.run(wire.Outcome_OUTCOME_FAILED)
-			if err := r.scripts.stage(t.Context(), r.scripts.newSpec(r.order)); !end.Misfired || err == nil || err.Error() != end.Detail {
-				t.Errorf("the launch gave %v, and the rehearsal %v", end, err)
+			if found := r.scripts.stage(t.Context(), r.scripts.newSpec(r.order)); !end.Misfired || found.Trouble != end.Detail {
+				t.Errorf("the launch gave %v, and the rehearsal %v", end, found)
 			}
 		})
+	}
+}
+
+func TestAPathLiesWhereItsLinksLead(t *testing.T) {
+	dir := t.TempDir()
+	for name, target := range map[string]string{"away": "/proc/missing", "loop": "loop"} {
+		if err := os.Symlink(target, dir+"/"+name); err != nil {
+			t.Fatal(err)
+		}
+	}
+	under := func(path string) uint64 { return mountsUnder([]string{path}) }
+	if under(dir+"/missing/out") != under(dir) || under(dir+"/loop/out") != under(dir) || under(dir+"/away/out") != under("/proc") || under(dir) == under("/proc") {
+		t.Error("the mounts are wrong")
+	}
+	for errno, want := range map[syscall.Errno]bool{syscall.ENOENT: true, syscall.EDQUOT: true, syscall.EIO: false, syscall.ESTALE: false, syscall.EROFS: false} {
+		if usersDoing(errno, dir+"/out") != want {
+			t.Errorf("%v is put down to the wrong party", errno)
+		}
 	}
 }
 
@@ -39,8 +58,8 @@ func TestARehearsalRunsNothingAndLeavesNothing(t *testing.T) {
 	r.write("out", "results")
 	script := r.order.Task.Script
 	script.Output, script.Error, script.Patterns = "out", "logs/%j/err", true
-	if err := r.scripts.stage(t.Context(), r.scripts.newSpec(r.order)); err != nil || r.file("out") != "results" {
-		t.Errorf("it gave %v, and the output has %q", err, r.file("out"))
+	if found := r.scripts.stage(t.Context(), r.scripts.newSpec(r.order)); found.Trouble != "" || r.file("out") != "results" {
+		t.Errorf("it gave %v, and the output has %q", found, r.file("out"))
 	}
 	for dir, want := range map[string]int{r.work: 1, r.dir: 0, r.scripts.tmp: 0} {
 		if left, err := os.ReadDir(dir); len(left) != want {

@@ -62,8 +62,8 @@ type watchdog struct {
 	emptied core.Time
 	// alive is when the script was last seen not to have exited.
 	alive core.Time
-	// oomKills is the machine's count as the launch began.
-	oomKills int
+	// outOfMemory reports whether a process has been killed for that since the launch, before which it is nil.
+	outOfMemory func() bool
 }
 
 func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
@@ -241,7 +241,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		w.state.Outcome, w.state.Stopped = verdict, int64(Now())
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		w.witness.refuse()
-		w.state.OutOfMemory = w.state.Ran && oomKills() > w.oomKills
+		w.state.OutOfMemory = w.state.Ran && w.outOfMemory()
 		w.state.HadTasks = (verdict == wire.Outcome_OUTCOME_TIMEOUT || verdict == wire.Outcome_OUTCOME_NODE_FAILURE) && standsBy(w.order) && len(glimpse()) > 1
 		if Now() >= w.fence.At {
 			return
@@ -280,7 +280,7 @@ func (w *watchdog) finish() {
 func (w *watchdog) spawn() {
 	defer w.endpoint.Close()
 	defer w.witness.file.Close()
-	w.oomKills = oomKills()
+	w.outOfMemory = watchOOM()
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	said, say, err := os.Pipe()
 	if err == nil {

@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// suspicionLasts is how long one user's failure on a machine waits for another's.
+const suspicionLasts = 10 * time.Minute
+
+// A suspicion is the last failure on a machine that its user may have caused.
+type suspicion struct {
+	user  string
+	until core.Time
+}
+
+// drainIfToBlame takes the last answer of an inquiry, and reports whether the share's machine is unfit.
+func (f *Fleet) drainIfToBlame(s *share, answer *wire.Checked) bool {
+	if answer.Trouble == "" {
+		return false
+	}
+	if r := s.run; r.row.Scripted {
+		whose := r.row.Task.User + "'s job "
+		if !f.machineIsToBlame(s, answer) || !f.mayDrainFor(whose, s.agent) {
+			return false
+		}
+		answer = &wire.Checked{Nodes: answer.Nodes, Trouble: fmt.Sprintf("%s%d can start elsewhere, but not here (%s)", whose, r.ID.Job, answer.Trouble)}
+	}
+	f.drainUnfit(s.agent, answer)
+	return true
+}
+
+// machineIsToBlame weighs a failure that the jury did not share.
+func (f *Fleet) machineIsToBlame(s *share, answer *wire.Checked) bool {
+	if answer.Mounts == 0 || !slices.Contains(s.inquiry.passed, answer.Mounts) {
+		return true
+	}
+	now, user, last := f.env.Now(), s.run.row.Task.User, s.agent.suspicion
+	s.agent.suspicion = suspicion{user, now.Add(suspicionLasts)}
+	return now < last.until && last.user != user
+}
+
+// mayDrainFor bounds the machines that one user's jobs keep out of service,
+// since no other user may need the mount, program or account that they lack.
+func (f *Fleet) mayDrainFor(whose string, p *peer) bool {
+	const always, oneIn = 4, 10
+	out := map[int]bool{p.number: true}
+	for _, n := range f.drained {
+		if strings.HasPrefix(f.pool.nodes[n].drained, unfitReason+whose) {
+			out[f.agentOf(n)] = true
+		}
+	}
+	return len(out) <= min(len(f.agents)/2, max(always, len(f.agents)/oneIn))
+}

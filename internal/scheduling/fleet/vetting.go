@@ -1,0 +1,72 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// A job that may not be requeued is lost if a bad node is found after one of its scripts has begun
+// elsewhere. So its shares are vetted: each agent rehearses its launch while it is armed, and one that
+// fails has an inquiry at once. That can only move the run. Blaming the job is left to the real launch.
+
+// vettingPatience is how much of its window a run may spend on this.
+const vettingPatience = time.Second
+
+// vet follows an order to arm.
+func (f *Fleet) vet(s *share) {
+	r, now := s.run, f.env.Now()
+	until := min(now, core.Time(r.row.Start)).Add(vettingPatience)
+	alone := !r.leased() && r.size() == 1
+	if !r.row.Task.NoRequeue || r.script == nil || alone || r.Going || r.decided() || s.inquiry != nil || now >= until {
+		return
+	}
+	r.vetting++
+	s.inquiry = &inquiry{launch: f.startOrder(s)}
+	f.askToRehearse(s, []*peer{s.agent}, nil)
+	f.timers.Set(&s.inquiry.timer, until, func() { f.shun(s) })
+}
+
+// weighVetted takes an answer of the share's own agent, which goes before the jury and after it.
+func (f *Fleet) weighVetted(s *share, answer *wire.Checked) {
+	switch r := s.run; {
+	case answer.Trouble == "":
+		f.endVetting(s)
+	case s.inquiry.passed == nil:
+		f.askToRehearse(s, f.jury(s), nil)
+	case f.drainIfToBlame(s, answer):
+		if !r.decided() && (!r.leased() || f.swapStalled([]*share{s}) == 0) {
+			f.miss(r, agent.CannotLaunch+answer.Trouble)
+		}
+		f.endVetting(s)
+	default:
+		f.shun(s)
+	}
+}
+
+// shun ends a vetting that has neither cleared its machine nor drained it. A piece takes
+// spare nodes if there are any, and an ordinary job is placed afresh, once.
+func (f *Fleet) shun(s *share) {
+	switch r := s.run; {
+	case f.shares[s.row.Id] != s || !s.armed:
+	case !r.leased():
+		again := slices.ContainsFunc(f.misfires, func(m misfire) bool { return m.job == r.ID.Job })
+		if f.noteMisfire(s); !again && !r.decided() {
+			f.miss(r, f.hostList(s.row.Nodes)+" did not pass a rehearsal of its launch")
+		}
+	case !r.decided():
+		f.noteMisfire(s)
+		f.swapStalled([]*share{s})
+	}
+	f.endVetting(s)
+}
+
+func (f *Fleet) endVetting(s *share) {
+	if f.dropInquiry(s); s.run.Status.Ended == 0 {
+		f.progress(s.run)
+		f.reviewSoon(s.run)
+	}
+}
