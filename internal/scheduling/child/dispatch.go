@@ -87,5 +87,6 @@ func (c *Child) taskOf(j *job) (task *wire.Task, size int) {
 	if task.Script == nil {
 		return task, 0
 	}
+	task.Gid = task.Script.Gid
 	return task, proto.Size(task)
 }
