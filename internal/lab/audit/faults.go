@@ -97,8 +97,8 @@ func (h *history) misfireOutages(f record.Fault) (all faults) {
 			continue
 		}
 		for _, run := range h.Runs {
-			if run.ID == m.ID && run.Attempt == m.Attempt && run.Cluster == m.Cluster {
-				nodes = append(nodes, expand(run.Nodes)...)
+			if run.ID == m.ID && run.Attempt == m.Attempt && run.Cluster == m.Cluster { // Its other nodes are sound, and back at once.
+				all = append(all, outage{from: m.Start, back: m.Start, group: m.Cluster, nodes: slices.Sorted(slices.Values(expand(run.Nodes)))}.loss())
 			}
 		}
 		slices.Sort(nodes)

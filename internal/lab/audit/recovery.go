@@ -99,10 +99,14 @@ func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
 	}
 }
 
-// cutShort reports whether a run came to its limit after a freeze, which another rule must allow.
+// cutShort reports whether a run came to its limit without having had all of it, for a freeze that another rule must allow.
 func (j *job) cutShort(run *record.Run) bool {
 	limit, _ := j.limits(run)
-	return len(run.Frozen) > 0 && *run.End-run.Start >= limit-lag
+	had := *run.End - run.Start
+	for _, freeze := range run.Frozen {
+		had -= or(freeze.Until, *run.End) - freeze.From
+	}
+	return *run.End-run.Start >= limit-lag && had < limit-blur
 }
 
 // checkFailure checks that a failure is held against a job if it had all of its nodes, and not otherwise.

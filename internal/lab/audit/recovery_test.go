@@ -69,6 +69,15 @@ func TestWhatASilentMachineMayCost(t *testing.T) {
 	}
 }
 
+func TestAFrozenRunThatHadItsWholeLimitWasNotCutShort(t *testing.T) {
+	j := &job{submit: &record.Submit{Limit: 1000}}
+	for end, want := range map[float64]bool{900: false, 1000: true, 1099: true, 1100: false} {
+		if j.cutShort(&record.Run{End: &end, Frozen: []record.Freeze{{From: 700, Until: new(800.0)}}}) != want {
+			t.Errorf("of an end at %v s, it does not say %v", end, want)
+		}
+	}
+}
+
 func frozenAt(from float64, until *float64) func(draft) {
 	return func(d draft) {
 		d.end("w", "a", 1201, record.KilledAlone)
