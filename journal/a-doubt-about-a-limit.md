@@ -19,3 +19,4 @@ Expected failures showed the first on real watchdogs, and the manual admitted th
 
 An agent's word vouched for a watchdog that had been still for up to 3 s. A watchdog now beats each time that it wakes, which was already every 0.25 s, and a script's stall is told after 0.75 s.
 The silence of its agent is dated that much earlier, so the script is `unknown` 4 s after the agent's last word, and within 4.75 s of its watchdog's. A stall that is told early shows nothing by itself, so one on a busy machine costs only two reports.
+100 idle watchdogs took 26% of a core before and 24% after, and their agent 2%, in one run each on a busy machine. With all 100 scripts spinning on four cores, none of 22 listings showed one as `unknown`.
