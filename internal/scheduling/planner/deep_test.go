@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/knownbug"
@@ -74,4 +75,13 @@ func TestKnownADeepGapStaysEmptyWhileTheQueueChanges(t *testing.T) {
 		wrong = errors.New("the job did not start in 10 s of cancels")
 	}
 	knownbug.Expect(t, "a deep gap", wrong)
+}
+
+func TestTheParentIsNudgedForAPartThatOnlyALongPassReaches(t *testing.T) {
+	r, last, _ := deepGap(t)
+	r.Remove(last)
+	r.Watch(r.partOf(1_000_000, "u", 1, 20*time.Hour))
+	if r.until(9); len(r.nudges) == 0 {
+		t.Error("no nudge was sent, though the part fits the gap")
+	}
 }

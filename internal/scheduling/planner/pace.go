@@ -220,6 +220,7 @@ func (p *Planner) resumePass(now core.Time) {
 	end := outOfWork
 	if current || !old {
 		end = pass.run(pass.done() + sliceWork)
+		pass.send()
 	}
 	if old && (!current || len(pass.starts) > 0 && pass.mayPassArrival(pass.lastStarted)) {
 		for _, s := range pass.starts {

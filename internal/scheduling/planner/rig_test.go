@@ -45,6 +45,7 @@ type rig struct {
 	started  map[uint64]core.Time
 	quotes   []*wire.Quote
 	surveys  []*wire.Survey
+	nudges   []uint64
 }
 
 func newRig(t *testing.T, siteFile string) *rig {
@@ -82,7 +83,7 @@ func (r *rig) Launch(starts []Start) []Start {
 
 func (r *rig) Displace(h *Hold, _ string)                 { r.Retire(h) }
 func (r *rig) SaveHold(*Hold)                             {}
-func (r *rig) Nudge(*wire.Nudge)                          {}
+func (r *rig) Nudge(n *wire.Nudge)                        { r.nudges = append(r.nudges, n.Job) }
 func (r *rig) Quote(q *wire.Quote)                        { r.quotes = append(r.quotes, q) }
 func (r *rig) RoughEstimate(*Entry) (core.Time, string)   { return 0, "" }
 func (r *rig) QuoteLater(q *wire.Quote, _ *Entry, _ bool) { r.Quote(q) }
