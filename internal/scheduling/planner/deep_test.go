@@ -78,10 +78,14 @@ func TestKnownADeepGapStaysEmptyWhileTheQueueChanges(t *testing.T) {
 }
 
 func TestTheParentIsNudgedForAPartThatOnlyALongPassReaches(t *testing.T) {
-	r, last, _ := deepGap(t)
-	r.Remove(last)
-	r.Watch(r.partOf(1_000_000, "u", 1, 20*time.Hour))
+	r := newRig(t, twoKinds)
+	r.policy.Horizon = 1000 * time.Hour * 24
+	r.crowd(40_000)
+	r.until(5)
+	spec := r.partOf(1_000_000, "u7", 1, time.Hour)
+	spec.Pieces[0].Gpus = 1
+	r.Watch(spec)
 	if r.until(9); len(r.nudges) == 0 {
-		t.Error("no nudge was sent, though the part fits the gap")
+		t.Error("no nudge was sent, though the part has room")
 	}
 }
