@@ -33,13 +33,30 @@ of a leader's own running. A release is made in the first round, and the second 
 | Have schedulers pass the cancel on, ahead of the ends | It is exact, but any cluster could then cancel any job of the site in a user's name |
 | **Cancel nothing, and say so** | Chosen. The user can still name the others alone |
 
-A scheduler may also fall silent between the rounds, and no number of rounds closes that gap. So a lapsed cancel marks its dependents, and an end that the cancel could have caused then cancels them.
-What is left there: a named job that merely queues may start after the lapse. The command has then failed, and named it.
+A scheduler may also fall silent between the rounds, and no number of rounds closes that gap. So a lapsed cancel is remembered for 10 minutes, and if a job that its dependents await is cancelled meanwhile, so are they.
+What is left there: a named job that merely queues may start after the lapse, and a dependent after an outage of more than those 10 minutes. The command has then failed, and named it.
 
 ## Checked
 
 The explorer has seeds for it, from 6,291,456, and catches three planted bugs with them. The outside check cancels chains of dependents. With the first round made useless on purpose, its rule did not fire at
 first, since all schedulers had the second within a moment. It now also plays a client that stalls between them. That build then failed 7 of 24 checks, and the sound one none of 42, under the plan `single`.
+
+## A second reading
+
+Another model read the change, and each of these had a test that failed.
+
+- **A lapsed cancel first marked its dependents for good,** and any end but completion then cancelled them. So a command that had died, or even abandoned its cancel, cost the user a clean-up job days later.
+  The exact cure would carry the cancel's key in every end that it causes, through cascades and archives. We bounded the memory instead, and count only ends that are cancellations. No job's row is touched.
+- **The guard on dependents missed arrays.** Their tasks join the queue after the end has been passed on. Ten such arrays a second, on a disk of 100 ms, stopped all starts for as long as they came.
+- **Sweeps went first come, first served,** so an admin's cancel waited behind up to 1,024 of a user's. Users now take turns.
+- **The client's patience grew with the number of ids,** though one may be an array. A cancel of 30 arrays of 20,000 takes 15 s, and `scancel` allowed 8. It now waits while the scheduler answers status calls.
+- **`ChangeInOrder` and its orders were gone,** though the manual had named them. They are back in 90 lines: the jobs stay while the caller's own calls are made.
+
+That cancel of 600,000 tasks kept another job waiting for 12.6 s, which is the design's cost. A promised start needs no pass, and was kept through a sweep of 24 s with either leader killed.
+We guessed that changes and dependents in turn could stop passes for good. They cannot, since a batch always ends between the two. Changes at the parent and at a cluster, timed to cover each other's rests, were not tried.
+
+Pacing workflows with alternatives was measured on real processes and three cores, one run each. With room for 2,000 of 3,000, none was passed either way, and the last started after 0.9 s unpaced and 1.7 s paced.
+With room for 6,000 of 9,000, 2,280 of the first had not started after 15 s unpaced, and all had after 10 s paced. The simulator shows harm only with a narrow link, where [a larger crowd still fails](bugs/bug-1423-narrow-link.md).
 
 ## Measured
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -40,4 +41,36 @@ func TestTheTasksOfANewArrayWithAlternativesKeepTheirPlacesToo(t *testing.T) {
 	if state := behindAnEnsemble(t, either(on("a", 1), on("a", 2)), on("b", 1)); state != pending {
 		t.Errorf("the lower job is %v", state)
 	}
+}
+
+// letInTogether has one end let in half as many workflows with alternatives again as there is room for, and
+// wants the first to start. Simulated work takes no time, so narrow links stand in for busy schedulers.
+func letInTogether(t *testing.T, room int) error {
+	s := newStage(t, room, sim.Options{Full: true})
+	s.send(0, held(job("gate", "ann", 1, on("a", 1), on("b", 1))))
+	for n := range room * 3 / 2 {
+		line := job(fmt.Sprint("w", n), "ann", hour, either(on("a", 1), on("c", 1)), on("b", 1))
+		line.AfterAny = []string{"gate"}
+		s.send(1+float64(n)/500, line)
+	}
+	s.send(10, &trace.Line{Cancel: "gate"})
+	s.RunUntil(10)
+	s.Storm(sim.Weather{Bandwidth: 100_000}, minute)
+	s.RunUntil(40)
+	for _, w := range ask[*tuttiv1.ListResponse](s, parent, &tuttiv1.ListRequest{}).Jobs[:room] {
+		if w.State != running {
+			return fmt.Errorf("%d run, and %s is %v: %s", s.status("b").Running, w.Name, w.State, w.Reason)
+		}
+	}
+	return nil
+}
+
+func TestWorkflowsWithAlternativesThatAreLetInTogetherStartInOrder(t *testing.T) {
+	if err := letInTogether(t, 1000); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestKnownThousandsOfWorkflowsChokeANarrowLink(t *testing.T) {
+	knownbug.Expect(t, "a narrow link between schedulers", letInTogether(t, 2000))
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
@@ -24,6 +25,8 @@ type Weather struct {
 	Delay time.Duration
 	// Distance is added to each envelope between two groups.
 	Distance time.Duration
+	// Bandwidth, if it is set, is the bytes a second that a process can send to one of another group.
+	Bandwidth float64
 	// Jitter is the most that any envelope is held up for.
 	Jitter time.Duration
 	// Only, if it is set, limits the loss to what carries that step.
@@ -102,6 +105,11 @@ func (f *full) send(from, to *process, envelope *wire.Envelope) {
 	}
 	path := [2]*process{from, to}
 	at := max(f.now.Add(f.draw(leastLatency, mostLatency)), f.arrivals[path])
+	for _, w := range f.weather {
+		if w.Bandwidth > 0 && from.addr.Group != to.addr.Group {
+			at = at.Add(core.DurationOf(float64(proto.Size(envelope)) / w.Bandwidth))
+		}
+	}
 	f.arrivals[path] = at
 	for _, w := range f.weather {
 		if f.chance(w.Repeat) {

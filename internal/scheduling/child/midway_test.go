@@ -47,3 +47,18 @@ func TestOneUsersLargeChangesDoNotKeepAnothersWaiting(t *testing.T) {
 		t.Errorf("the admin's cancel has left %d jobs", r.jobs.count)
 	}
 }
+
+// Each end rewrites every dependent, which takes many batches, and lets none in.
+func TestEndsThatLetNobodyInStopNoPass(t *testing.T) {
+	r := newRig(t)
+	gates := r.queueOf(100, true)
+	for range 2000 {
+		s := spec("ann", 1, 60, 60)
+		for _, gate := range gates {
+			s.After = append(s.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: gate})
+		}
+		r.submit(s)
+	}
+	coretest.Call(r.Child, "ann", &tuttiv1.CancelRequest{Id: gates[0]})
+	r.want(r.submit(spec("bob", 1, 60, 60)), "running", 0)
+}

@@ -1,0 +1,9 @@
+# Thousands of workflows choke a narrow link
+
+**Found by** a reader, which is a model, in the simulator only, while looking for a test of pacing.
+
+**How it showed.** With 100 kB a second between schedulers, one end let in 3,000 workflows with alternatives. None had started 30 s later. With 1,500, or at 300 kB a second, all that fit did.
+
+**Cause.** Not proven. Asks are paced, but the messages that give the rest their places are not. They fill the link for seconds, which a session may take for silence, and a new session sends them all again.
+
+**Open.** `TestKnownThousandsOfWorkflowsChokeANarrowLink` is expected to fail. We would first see whether real processes do the same, and then bound a session's unacknowledged bytes.
