@@ -135,7 +135,11 @@ func (t *trial) judgeSpeed(call *record.Call) {
 	}
 	took, allowed := call.Back-call.Sent, float64(failover)
 	if call.Op == record.Drain || call.Op == record.Book {
-		allowed += arming + window // It is acknowledged only once no job can still start on its nodes.
+		// It is acknowledged only once no job can still start on its nodes. Only a fault makes an armed start late.
+		allowed += arming
+		if slices.ContainsFunc(t.faults, func(f record.Fault) bool { return f.From <= call.Back && call.Sent <= f.To+recovery }) {
+			allowed += window
+		}
 	}
 	t.check(prompt, took < allowed || t.hindrances(call).touch(call.Sent, call.Back), "%s of %v at %.2f took %.2f s: %s %s",
 		call.Op, call.Groups, call.Sent, took, call.Name, call.Error)
