@@ -179,3 +179,15 @@ func TestNothingStartsOnANodeAfterItsDrainOrWindowIsAcknowledged(t *testing.T) {
 		})
 	}
 }
+
+// Starts go on after the resume, so on a busy cluster the repeat would never be answered.
+func TestARepeatOfADrainThatHasBeenUndoneWaitsForNoStart(t *testing.T) {
+	s, drain := replicated(t), &tuttiv1.DrainRequest{Nodes: "a1", Key: "k"}
+	ask[*tuttiv1.DrainResponse](s, "a", drain)
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: "a1", Resume: true})
+	s.book(20, 60, 8)
+	s.RunUntil(18.2)
+	if ask[*tuttiv1.DrainResponse](s, "a", drain); s.Now() > 18.3 {
+		t.Errorf("it was answered at %.2f", s.Now())
+	}
+}

@@ -138,6 +138,8 @@ func (c *Child) answerDrain(call *core.Call, request *tuttiv1.DrainRequest) erro
 	var closed []int32
 	if !request.Resume && !request.Dead {
 		closed, _ = c.fleet.Find(request.Nodes) // The drain has found them.
+		// A repeat may come after a resume.
+		closed = slices.DeleteFunc(closed, func(node int32) bool { return c.fleet.State(int(node)).Drained == "" })
 	}
 	c.acknowledgeClosing(call, closed, 0, &tuttiv1.DrainResponse{})
 	return nil
