@@ -30,7 +30,7 @@ var bugs = []bug{
 	{"priority is reversed", "scheduling/fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
 	{"holds outlive their link", "scheduling/uplink/uplink.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
 	{"drained nodes are given out", "scheduling/fleet/pool.go", ` && n.drained == ""`, ""},
-	{"a sick node stays in service", "scheduling/fleet/inquiry.go", "f.drainUnfit(s.agent, answer)", ""},
+	{"a sick node stays in service", "scheduling/fleet/blame.go", "f.drainUnfit(s.agent, answer)", ""},
 	{"a sick node returns unmended", "scheduling/fleet/unfit.go", "{ return fails(answer, n) }", "{ return false }"},
 	{"a window's nodes are counted with the rest", "scheduling/child/calendar.go", "marks[node].in |= bit(i)", "marks[node].in |= 0 * bit(i)"},
 	{"a new leader forgets the windows", "scheduling/child/window.go", "c.loaded.windows = append(c.loaded.windows, w)", "w.Until = w.From\nc.loaded.windows = append(c.loaded.windows, w)"},

@@ -36,7 +36,9 @@ func (m *mount) Check(launch *wire.StartShare, done func(*wire.Checked)) {
 func (m *mount) Start(order *wire.StartShare) {
 	end := &wire.ShareState{Share: order.Share, Phase: wire.ShareState_PHASE_ENDED, Started: order.Window.Opens, Ended: order.Window.Opens}
 	end.Ran, end.Outcome = true, wire.Outcome_OUTCOME_COMPLETED
-	if m.misfires {
+	if order.Task.Limit == int64(time.Hour) { // It goes on, as a node that stands by does without the folder.
+		end.Phase, end.Outcome, end.Ended, end.Misfired = wire.ShareState_PHASE_RUNNING, 0, 0, m.misfires
+	} else if m.misfires {
 		end.Ran, end.Outcome, end.ExitCode, end.Detail, end.Misfired = false, wire.Outcome_OUTCOME_FAILED, 127, noFolder, true
 	}
 	m.news = append(m.news, end)
@@ -192,6 +194,19 @@ func TestNoFaultDuringAnInquiryBlamesASoundJob(t *testing.T) {
 			if end := w.status(job1); end.Ended == 0 || !jobspec.Lost(end.Outcome) || jobspec.MayHaveRun(end) || !w.hosts[0].agent.Empty() {
 				t.Errorf("with %s after %d ms, the run is %v", name, step+1, end)
 			}
+		}
+	}
+}
+
+func TestAJobThatHasBegunLeavesABadNodeOnlyIfItMayRunAgain(t *testing.T) {
+	for _, once := range []bool{false, true} {
+		w, _ := withMounts(t, ".x..")
+		task := scriptOf("ann")
+		task.Limit, task.NoRequeue = int64(time.Hour), once
+		w.launch(job1, task, 2)
+		w.pass(time.Second)
+		if run := w.status(job1); (run.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED) != once || !w.fleet.AnyDrained() {
+			t.Errorf("with no_requeue %v, the run is %v, and %v are drained", once, run, w.fleet.Drained())
 		}
 	}
 }
