@@ -43,8 +43,8 @@ At first they waited for their deadline at the gate too, which passed in the mod
 Then they also emptied their nodes after 7 s. One case of the fault matrix, with a second node cut off for 35 s, no longer completed. Now they only ask Slurm, and one that cannot reach it waits a node timeout to ask again.
 The model asks again at once, so after an outage of the controller it frees the nodes sooner than real guards do.
 
-**Still open.** With the first node cut off for 35 s just at T, one run of the matrix completed once, but Slurm still had something of the bridge's 63 s later, where the test allows 30 s. The likely cause is the guards' cancel:
-in another test the controller took 83 s to end such a job on a node that had returned. That was not confirmed for this run.
+They also cancelled while the bridge was up. With the first node cut off for 35 s at T, the workflow completed, but Slurm listed the job on that node for 45 and 63 s more, where the matrix allows 30 s.
+So they now read the bridge's pulse first, and leave the job to a bridge that lives. The model's guards do not.
 
 The model had let a cancelled job leave a dead node after `KillWait`. Slurm lists it there until it misses the node, so the model now does too, and the judge no longer counts that as a hold.
 
