@@ -188,3 +188,15 @@ func TestANodeIsDrainedOnlyUntilItIsResumed(t *testing.T) {
 		"another node":   func(f *forge) { f.call(record.Nodes, 140, "").Drained = []string{"a02"} },
 	})
 }
+
+// The agent is back for 2 s from a long absence when it is frozen, just before T = 110.
+func TestAnAgentThatHasJustReturnedCanFailAnew(t *testing.T) {
+	onlyIf(t, kept, func(f *forge) {
+		f.missStart()
+		f.fault(record.Kill, 70, 107.8, "a-agent-1")
+		f.fault(record.Freeze, 109.8, 116, "a-agent-1")
+	}, map[string]func(*forge){
+		"it had not returned": func(f *forge) { f.Faults[0].To = 112 },
+		"it stays":            func(f *forge) { f.Faults = f.Faults[:1] },
+	})
+}

@@ -113,6 +113,8 @@ func (w *weather) onsets(agents ...string) spans {
 	sets := []spans{w.during(lost, agents...)}
 	for _, agent := range agents {
 		sets = append(sets, w.during(out, agent).onsets(notice+recovery))
+		// One that has returned may fail anew within its time to recover.
+		sets = append(sets, w.during(surelySilent, agent).onsets(notice+recovery))
 	}
 	for _, fault := range w.faults {
 		if fault.Kind == record.Slow && strikes(fault, agents) {
