@@ -45,3 +45,5 @@ We read B to F as right, and as gaps in the rules. We left the rules alone, so t
 The job that was `running` too long ended 0.9 s before its machine froze, and its agent had not told of that. It is of the kind of [bug 1524](bugs/bug-1524-machine-hangs-by-steps.md).
 The five overcharges were all of real MPI ranks, of both libraries, within one minute in which builds shared the cores. In the second run we watched for ranks that were stuck in the kernel, and there was neither one of those nor an overcharge. So they are still not explained.
 A later search [found the processes](bugs/bug-1800-a-stopped-mpi-step-lingers.md).
+
+[A later entry](explaining-alarms.md) has the causes that were found, and the rules that replaced these.
