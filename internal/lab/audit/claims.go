@@ -15,6 +15,10 @@ func (r *roll) checkSpared(pass *wire.Pass) error {
 		if !e.Spared || j == nil || j.chooses() || or(j.submit.Begin, -never) > r.now || r.isUnsaved(j, e, pass) {
 			continue
 		}
+		// The stand-in of a silent run has a begin time that the record does not show.
+		if !e.Part && e.NotBefore > pass.Now && r.faults.during(-never, r.now+lag, down|cut|silent|nodeLost, nil) {
+			continue
+		}
 		if reference.Spare(needsOf(e), pass.Capacity) >= 0 {
 			return fmt.Errorf("%q is not counted against its owner, though it only waits for its turn", j.id)
 		}
