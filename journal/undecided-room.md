@@ -37,8 +37,13 @@ so that third was not idle nodes: it was lower jobs taking the room of higher en
 The time to agree on T could not be told apart on a shared host, where the p99 of `sustained-far` was 86 to 309 ms for afbd277e alone. Passes cost about twice the CPU that they did, in one profile of a direct simulation.
 A fifth of that lays undecided room down for a look, and about half of their work was in passes that looked in vain for deep holds, which we then cut back.
 
+**A loss that is open.** With 20,000 workflows of 10 s waiting for three clusters of 1,000 nodes, on real processes, afbd277e used 86% of node time in two runs. We now use 74%.
+Each figure that follows is one run on a shared host. It was 71% until a pass with no job to start took the latest joint starts as settled, and 81% if they always count at once, which lets lower jobs pass.
+So they are the main suspect. No site order gave 68%, the old ranks of holds 66%, and moves that ignore undecided room 64%. Not waiting in a survey for a part that has sunk since its aim gave 67%.
+
 ## What failed
 
+- **A long pass that sent its findings only with a start** (39b24d71). Its nudges were lost, and that load stalled. No scenario, explorer seed or simulation showed it.
 - **A veto that left no trace.** The vetoed job's own reserved start overbooked the room, and an equal job behind it then seemed not to be to blame. The audit found that in four runs of five.
 - **Asking again** when a first joint start was in the way. At 400 workflows a second on a slow host, agreement took 3.8 rounds.
 - **Nudging for every hold from surveys.** They have no undecided room, so a nudge could be in vain, and the hold then rested. They now nudge only for holds that passes do not reach.
