@@ -114,13 +114,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
 	p.vetoes, p.settledBy = vetoes{margins: p.vetoes.margins[:0]}, planner.settledBy(p.now)
-	if !s.quotes {
-		p.keepUndecided(p.liftUndecided(planner)...)
-	}
-	// Starts that were just quoted are kept from everyone.
-	for _, pt := range planner.parts.pinned {
-		p.keepUndecided(pt.pin...)
-	}
+	p.keepFromAll()
 	p.movable, p.lastKept, p.arrivals = 0, nil, nil
 	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0
 	if !s.quotes {

@@ -83,6 +83,19 @@ func (p *pass) keepUndecided(spans ...Span) {
 		p.keep(spans)
 		return
 	}
+	for _, s := range spans {
+		s.From = max(s.From, p.now)
+		for lot, n := range s.Take {
+			if n > 0 {
+				p.noteMargins(int32(lot), s)
+			}
+		}
+		p.addUndecided(s)
+	}
+}
+
+// addUndecided leaves the margins to its caller.
+func (p *pass) addUndecided(spans ...Span) {
 	v := &p.vetoes
 	for _, s := range spans {
 		if s.From = max(s.From, p.now); s.empty() {
@@ -91,13 +104,32 @@ func (p *pass) keepUndecided(spans ...Span) {
 		if v.room == nil {
 			v.room, v.byJob = plan.NewTimeline(make([]int32, len(p.capacity))), map[uint64][]Span{}
 		}
-		for lot, n := range s.Take {
-			if n > 0 {
-				p.noteMargins(int32(lot), s)
-			}
-		}
 		v.byJob[s.Job] = append(v.byJob[s.Job], s)
 		s.reserve(v.room)
+	}
+}
+
+// keepFromAll begins a pass with the room that no rank may take: the holds' undecided room, and the starts that were just quoted.
+// There may be thousands of those, so they get their margins together.
+func (p *pass) keepFromAll() {
+	keep := p.keepUndecided
+	if !p.quotes {
+		keep = p.addUndecided
+		keep(p.liftUndecided(p.planner)...)
+	}
+	for _, pt := range p.planner.parts.pinned {
+		keep(pt.pin...)
+	}
+	for lot := range int32(len(p.capacity)) {
+		least := int32(math.MaxInt32)
+		p.vetoes.eachStep(lot, p.now, plan.Never, func(from, until int64, nodes int32) {
+			for ; from < until && least > 0; p.work += lookWork {
+				if left := p.line.Lowest(lot, from, from+1) - nodes; left < least {
+					least, p.vetoes.margins = left, append(p.vetoes.margins, margin{lot, from, left})
+				}
+				from = p.line.StepEnd(lot, from)
+			}
+		})
 	}
 }
 
