@@ -136,9 +136,20 @@ func (p *pass) keepFromAll() {
 // noteMargins lets starts take no more of a lot than leaves a span its nodes at its rank. They count the other undecided room too.
 func (p *pass) noteMargins(lot int32, s Span) {
 	least, nodes := int32(math.MaxInt32), s.Take[lot]
+	if p.vetoes.left(lot, s.From+1) == 0 {
+		return
+	}
 	for from := s.From; from < s.Until && least > nodes; p.work += lookWork {
 		until := min(s.Until, p.line.StepEnd(lot, from))
-		if room := min(p.line.Lowest(lot, from, until), p.leftBeside(lot, from, until, nodes)); room < least {
+		room := p.line.Lowest(lot, from, until)
+		if p.vetoes.room != nil && room > nodes {
+			if left := room + p.vetoes.room.Lowest(lot, from, until); left >= nodes {
+				room = left
+			} else {
+				room = min(room, p.leftBeside(lot, from, until, nodes))
+			}
+		}
+		if room < least {
 			least = room
 			p.vetoes.limit(margin{lot, from, room - nodes})
 		}
