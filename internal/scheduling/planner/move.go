@@ -23,6 +23,12 @@ const (
 // movable reports whether the hold's start may still come earlier.
 func (h *Hold) movable(now int64) bool { return now < h.movesUntil }
 
+// isFixed reports whether it never may, for want of leave or because its begin time leaves too little to gain.
+func (h *Hold) isFixed() bool {
+	claim, spec := h.Row.Committed, h.Row.Part
+	return claim != nil && (spec.FixedStart || h.Row.Hope == nil && claim.Start-spec.Begin < int64(core.MoveGain(0)))
+}
+
 // gainsEnough reports whether a held part should move to a span that begins at a time.
 func (e *Entry) gainsEnough(held Span, at, now int64) bool {
 	return held.From-max(now, e.StartFor(at, now)-int64(core.ArmAhead)) >= int64(core.MoveGain(time.Duration(held.From-now)))
@@ -180,13 +186,21 @@ func (p *pass) seeksMoves() bool {
 func (p *pass) anyHoldFitsNow() bool {
 	for p.movable > 0 && len(p.movers) > 0 {
 		h := p.movers[len(p.movers)-1]
-		pt, length := h.part, min(h.part.Length, h.spans[0].From-p.now)
+		pt, length := h.part, h.part.lacksFrom(p.now)
 		if pt.state == watching && p.line.Fits(pt.Needs, p.now, length) && !p.vetoes.forbid(pt.family, pt.Nodes, p.now+length) {
 			return true
 		}
 		p.movers, p.work = p.movers[:len(p.movers)-1], p.work+lookWork
 	}
 	return false
+}
+
+// lacksFrom returns for how long a part would need nodes beside its hold's, to start now.
+func (pt *part) lacksFrom(now int64) int64 {
+	if pt.hold == nil {
+		return pt.Length
+	}
+	return max(1, min(pt.Length, pt.hold.spans[0].From-now))
 }
 
 // mayFitEarlier rules out most moves without lifting the hold. An earlier span
@@ -206,6 +220,5 @@ func (p *pass) mayFitEarlier(r *Entry, first, last, held int64) bool {
 func (p *Planner) MoveFailed(h *Hold) {
 	pt := h.part
 	wait := time.Duration(pt.hold.Committed().From - int64(p.env.Now()))
-	p.become(pt, resting)
-	p.becomeAfter(pt, min(core.MoveGain(wait/2), longestMoveRest), watching)
+	p.rest(pt, min(core.MoveGain(wait/2), longestMoveRest))
 }

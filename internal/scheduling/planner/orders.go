@@ -73,8 +73,7 @@ func (p *Planner) Decline(m *wire.Decline) {
 		p.become(pt, deferred)
 	case m.Apart:
 		pt.apart = true
-		p.become(pt, resting)
-		p.becomeAfter(pt, apartRest, watching)
+		p.rest(pt, apartRest)
 	case pt.state == pinned:
 		p.become(pt, awaitingPartners)
 	}

@@ -22,6 +22,22 @@ type rousing struct {
 	last, paidUntil core.Time
 }
 
+// rest keeps a part from nudging for a while, but for no more than rouseEvery once there are idle nodes on which it could start at once.
+func (p *Planner) rest(pt *part, d time.Duration) {
+	p.become(pt, resting)
+	if d <= rouseEvery {
+		p.becomeAfter(pt, d, watching)
+		return
+	}
+	p.timers.Set(&pt.timer, p.env.Now().Add(rouseEvery), func() {
+		left := d - rouseEvery
+		if now := int64(p.env.Now()); pt.NotBefore <= now && p.padded.Fits(pt.Needs, now, pt.lacksFrom(now)) {
+			left = 0
+		}
+		p.rest(pt, left)
+	})
+}
+
 // WorkflowYields follows a workflow's giving up nodes, or a hold.
 func (p *Planner) WorkflowYields() { p.holds.rousing.wanted = true }
 
