@@ -36,8 +36,10 @@ type forecaster struct {
 	arrivals []arrival
 	known    uint64
 
-	walk     fairshare.Walk[*planner.Entry]
-	front    []*planner.Entry
+	walk  fairshare.Walk[*planner.Entry]
+	front []*planner.Entry
+	// walked counts those of front, and the holds among them.
+	walked   int
 	restedAt core.Time
 }
 
@@ -93,12 +95,12 @@ func (f *forecaster) ended(o *occupant, others int) {
 func (c *Child) front() []*planner.Entry {
 	f := &c.forecaster
 	clear(f.front)
-	f.front = f.front[:0]
+	f.front, f.walked = f.front[:0], 0
 	if len(c.occupancy.runs) > forecast.MaxRunning {
 		return nil
 	}
 	f.walk.Reset(c.planner.Tree)
-	for range forecast.MaxQueued {
+	for ; f.walked < forecast.MaxQueued; f.walked++ {
 		item := f.walk.Next()
 		if item == nil {
 			break
@@ -138,7 +140,7 @@ func (c *Child) rehearse(entries ...*planner.Entry) map[uint64]float64 {
 		return nil
 	}
 	front := c.front()
-	work := len(front) / walkedForOne
+	work := f.walked / walkedForOne
 	var wanted []uint64
 	for _, e := range front {
 		if slices.Contains(entries, e) {

@@ -40,6 +40,7 @@ type holds struct {
 	// placed lists the holds that are in base, and covered those of them that have
 	// spares for a shortfall. armed lists those that are about to turn into runs.
 	placed, covered, armed []*Hold
+	armedByJob             map[uint64]*Hold
 	fallbacks              []fallback
 	// No hold has a priority below floor, if it is placed or has a fallback.
 	floor int64
@@ -97,7 +98,7 @@ func (p *Planner) Lay(h *Hold) {
 	p.holds.note(h)
 	h.reachedAt = int64(p.env.Now())
 	if h.Row.Committed != nil {
-		if h.Row.Tentative == nil && !h.Row.Part.FixedStart {
+		if h.Row.Tentative == nil && !h.isFixed() {
 			h.movesUntil = h.Committed().From - int64(core.MoveGain(0))
 		}
 		p.become(h.part, watching)
@@ -145,13 +146,16 @@ func (p *Planner) unbook(h *Hold) *part {
 
 // Arm keeps spares for a retired hold whose nodes have been named, until Disarm.
 func (p *Planner) Arm(h *Hold) {
-	p.holds.armed = with(p.holds.armed, h)
+	p.holds.armed, p.holds.armedByJob[h.Row.Part.Job] = with(p.holds.armed, h), h
 	p.setSpare(h, h.spareOf(h.Row.Committed))
 }
 
 // Disarm gives up a hold's spares.
 func (p *Planner) Disarm(h *Hold) {
 	p.holds.armed = without(p.holds.armed, h)
+	if job := h.Row.Part.Job; p.holds.armedByJob[job] == h {
+		delete(p.holds.armedByJob, job)
+	}
 	p.setSpare(h, nil)
 	p.ReplanSoon()
 }

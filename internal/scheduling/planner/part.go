@@ -148,6 +148,8 @@ func (p *Planner) refile(pt *part) {
 	// A narrowed pass may leave out any contender.
 	neverLeftOut := pt.saved && p.LacksParts() || p.lingers(pt)
 	switch {
+	case pt.hold != nil && pt.hold.isFixed() && pt.state == watching && !neverLeftOut:
+		kind, from = kindFixed, plan.Never
 	case pt.hold != nil || pt.state == asked || pt.state == pinned || neverLeftOut:
 		kind, from = kindVisited, math.MinInt64
 	case pt.inLine():

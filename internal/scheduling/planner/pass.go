@@ -18,6 +18,9 @@ const (
 	quoteWork = 300
 	// sliceWork is the most that a pass does at a time.
 	sliceWork = 500_000
+	// A pass that quotes may do fixedWork more for each hold that cannot move, up to mostExcused.
+	fixedWork   = 40
+	mostExcused = 8 * sliceWork
 	// Deep in a large plan a unit takes several times as long, so a real clock also ends a slice.
 	longestSlice = 8 * time.Millisecond
 )
@@ -33,6 +36,8 @@ type pass struct {
 	// version is the queue's, as the pass has it.
 	version uint64
 	work    int
+	// excused is how much work does not count against the slice.
+	excused int
 
 	// The front of the queue is the first frontWork node-seconds, and ahead is
 	// the work that has been planned and still waits.
@@ -123,7 +128,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	planner.index.prune()
 	p.pruning.reset(&planner.index, s.focus)
 	p.walk.Keep(p.skips.reset(&planner.index))
-	p.pastFront = false
+	p.pastFront, p.excused = false, 0
 	if s.quotes {
 		p.putOffBehindFrontier()
 	}
@@ -137,11 +142,13 @@ func (p *pass) run(until int) outcome {
 	env := p.planner.env
 	least, late := p.done()+sliceWork/4, env.Now().Add(longestSlice)
 	for p.wanted() {
-		if done := p.done(); done >= until || done >= least && env.Now() >= late {
+		if done := p.done() - p.excused; done >= until || done >= least && env.Now() >= late.Add(time.Duration(p.excused)*workTime) {
 			return outOfWork
 		}
 		e := p.next()
 		switch {
+		case e != nil && p.item.Kind == kindFixed:
+			p.passFixed()
 		case e != nil:
 			p.visit(e)
 		case !p.walk.Paused():
@@ -159,6 +166,15 @@ func (p *pass) run(until int) outcome {
 		}
 	}
 	return finished
+}
+
+// passFixed takes the place of a visit to a hold that cannot move. That is in the line already, and counts only as work ahead.
+// Asks must not be put off for the thousands that may be promised just before them, so those lengthen the slice.
+func (p *pass) passFixed() {
+	p.ahead += float64(p.item.Cost)
+	if p.quotes {
+		p.excused = min(p.excused+fixedWork, mostExcused)
+	}
 }
 
 func (p *pass) visit(e *Entry) {

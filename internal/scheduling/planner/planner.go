@@ -91,6 +91,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 			unsaved: unsaved{fresh: map[uint64]bool{}}, wave: &wave{}, ordered: map[uint64]sitePlace{},
 			allowance: allowance{byOwner: map[*Member]int64{}}, remnants: map[uint64]remnant{},
 		},
+		holds:    holds{armedByJob: map[uint64]*Hold{}},
 		absences: absences{row: &rows.ChildAbsences{}},
 	}
 	p.pace.divide(len(cluster.Classes))

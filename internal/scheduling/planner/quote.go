@@ -2,7 +2,6 @@ package planner
 
 import (
 	"math"
-	"slices"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -21,8 +20,7 @@ func (p *Planner) Ask(m *wire.Ask) {
 		// Earlier asks rank first, so a pass that ends between two ways of a job has answered for the one that it prefers.
 		pt.ID, pt.Cost, pt.From = math.MaxInt64+m.Id, 1, plan.Never
 		p.Add(&pt.Entry)
-	case slices.ContainsFunc(p.holds.armed, func(h *Hold) bool { return h.Row.Part.Job == m.Part.Job }),
-		known != nil && known.hold != nil && known.hold.Row.Tentative != nil:
+	case p.holds.armedByJob[m.Part.Job] != nil, known != nil && known.hold != nil && known.hold.Row.Tentative != nil:
 		p.host.Quote(&wire.Quote{Id: m.Id, Job: m.Part.Job, Reason: "it is already being booked or started"})
 		return
 	default:

@@ -10,6 +10,7 @@ import (
 const (
 	kindIdle    = iota // it reserves nothing, so always
 	kindVisited        // it awaits an answer or has a hold, so never
+	kindFixed          // it has a hold that cannot move, so never either
 	firstKind
 	// Other entries have a kind for their family and their size, up to sizeKinds.
 	sizeKinds = 32
@@ -26,7 +27,7 @@ type skipTable struct{ longest []int64 }
 func (s *skipTable) reset(x *index) []int64 {
 	kinds := firstKind + len(x.families)*sizeKinds
 	s.longest = slices.Grow(s.longest[:0], kinds)[:kinds]
-	s.longest[kindIdle], s.longest[kindVisited] = 0, plan.Never
+	s.longest[kindIdle], s.longest[kindVisited], s.longest[kindFixed] = 0, plan.Never, plan.Never
 	for _, f := range x.active {
 		sizes := s.sizes(f, 1)
 		for i := range sizes {
