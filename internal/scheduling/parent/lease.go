@@ -24,6 +24,8 @@ func (p *Parent) extendLeases(w *workflow, runs []*wire.RunStatus) {
 	if p.env.Faultless() || w.ordinary() {
 		grant = whole
 	}
+	next := beatAfter(p.env.Now())
+	sent := 0
 	for _, pt := range w.parts {
 		lacks := slices.ContainsFunc(pt.pieces, func(i int) bool { return leaseOf(runs[i], whole) < grant })
 		if !pt.link.open || !lacks || pt.sentLease >= grant {
@@ -32,13 +34,48 @@ func (p *Parent) extendLeases(w *workflow, runs []*wire.RunStatus) {
 		if !p.reached(w, w.nextExtend) {
 			return
 		}
-		pt.sentLease = grant
+		pt.sentLease, sent = grant, sent+len(pt.pieces)
 		extend := &wire.Extend{Job: w.id, Attempt: w.row.Attempt, Lease: int64(grant)}
 		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Extend{Extend: extend}})
 	}
-	// All workflows share one beat, so that their extensions travel together.
-	beat := core.Time(leasePeriod)
-	w.nextExtend = (p.env.Now()/beat + 1) * beat
+	if sent > 0 {
+		next = p.beats.book(next, sent)
+	}
+	w.nextExtend = max(w.nextExtend, core.Time(next)*core.Time(leasePeriod))
+}
+
+// All workflows share one beat, so that their extensions travel together. A beat takes piecesInBeat, or the leases
+// of a crowd would leave no time for the starts behind it. None waits for over beatsAhead, so a lease
+// still grows seven times as fast as the clock.
+const (
+	piecesInBeat = 2048
+	beatsAhead   = 13
+)
+
+// beats has the pieces that are booked for each of the next beats, at its number modulo beatsAhead.
+type beats [beatsAhead]beat
+
+type beat struct {
+	number int64
+	pieces int
+}
+
+func beatAfter(t core.Time) int64 { return int64(t)/int64(leasePeriod) + 1 }
+
+// book returns the number of the first beat that has room, or else of the emptiest.
+func (all *beats) book(first int64, pieces int) int64 {
+	var best *beat
+	for n := first; n < first+beatsAhead && (best == nil || best.pieces >= piecesInBeat); n++ {
+		b := &all[n%beatsAhead]
+		if b.number != n {
+			*b = beat{number: n}
+		}
+		if best == nil || b.pieces < best.pieces {
+			best = b
+		}
+	}
+	best.pieces += pieces
+	return best.number
 }
 
 // passOnStart has the pieces of a hetjob that started before its script count their limits from that.

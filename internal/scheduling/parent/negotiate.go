@@ -142,6 +142,7 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		w.phase = due
 		return
 	}
+	o = p.crowd.avoid(w, r, o)
 	apart := o.turn && !o.firm && !w.ordinary()
 	if passOver := p.noteQuotes(w, r, o); passOver {
 		o.firm = false

@@ -40,8 +40,8 @@ func TestEnsembleAsksInTurnsAndDelaysNoOtherWorkflow(t *testing.T) {
 	wantAsked("under a new leader", maxAsking+1)
 }
 
-// crowd has an end let in twice as many workflows on a and b as may ask, and then one on a and c. It returns their ids.
-func crowd(t *testing.T) (r *rig, ids []uint64) {
+// throng has an end let in twice as many workflows on a and b as may ask, and then one on a and c. It returns their ids.
+func throng(t *testing.T) (r *rig, ids []uint64) {
 	r = newRig(t)
 	r.submit(spec("a", "b"))
 	for i := range 2*maxAsking + 1 {
@@ -71,7 +71,7 @@ func (r *rig) wantSent(want map[string]int) {
 
 // More rounds would outlast the time for which a child keeps a quoted start.
 func TestSeparateWorkflowsThatAreLetInTogetherAskInTurns(t *testing.T) {
-	r, ids := crowd(t)
+	r, ids := throng(t)
 	if sent := r.transcript(); strings.Count(sent, "b ask") != maxAsking || strings.Count(sent, "b watch") < maxAsking {
 		t.Errorf("%d ask, and %d are only queued", strings.Count(sent, "b ask"), strings.Count(sent, "b watch"))
 	}
@@ -90,7 +90,7 @@ func TestSeparateWorkflowsThatAreLetInTogetherAskInTurns(t *testing.T) {
 }
 
 func TestACrowdWithASilentClusterKeepsNoOtherWorkflowFromAsking(t *testing.T) {
-	r, ids := crowd(t)
+	r, ids := throng(t)
 	r.wantSent(map[string]int{"c ask": 1})
 	r.submit(spec("a", "b"))
 	r.expect("a ask, b ask")
@@ -101,7 +101,7 @@ func TestACrowdWithASilentClusterKeepsNoOtherWorkflowFromAsking(t *testing.T) {
 }
 
 func TestACrowdAsksInTurnsAgainAfterACutAndUnderANewLeader(t *testing.T) {
-	r, _ := crowd(t)
+	r, _ := throng(t)
 	r.cut(b)
 	r.until(1)
 	r.transcript()

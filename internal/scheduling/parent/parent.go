@@ -78,6 +78,8 @@ type Parent struct {
 
 	bounds    *calibration.Calibrator
 	pacer     pacer
+	crowd     crowd
+	beats     beats
 	polls     map[uint64]*poll
 	inquiries map[uint64]*inquiry
 	lastPoll  uint64
@@ -107,6 +109,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		unsure:    map[uint64]bool{},
 		pacer:     pacer{separate: map[laneKey]*lane{}},
 		order:     siteOrder{agreed: map[uint64]bool{}},
+		crowd:     crowd{},
 		polls:     map[uint64]*poll{},
 		inquiries: map[uint64]*inquiry{},
 	}
@@ -186,6 +189,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	w.applyChoice()
 	w.applyChanges()
 	w.rankAsAccepted()
+	p.crowd.follow(w)
 	p.show(w, core.Time(row.ShownStart), row.Reason)
 	include(p.active, w.id, w.decided() || w.spec.Book)
 	return nil

@@ -112,6 +112,9 @@ func (p *Parent) step(w *workflow) {
 	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "") || !w.showsEnds()) && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
+	if p.live[w.id] == w {
+		p.crowd.follow(w)
+	}
 	p.syncCandidates(w)
 	if !p.needsSlot(w) {
 		p.freeSlot(w)

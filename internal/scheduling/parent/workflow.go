@@ -49,6 +49,7 @@ type workflow struct {
 	slot        slot
 	lane        *lane
 	weight      int
+	seat        seat
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
@@ -189,6 +190,7 @@ func (p *Parent) evict(w *workflow) {
 	delete(p.active, w.id)
 	delete(p.unsure, w.id)
 	p.freeSlot(w)
+	p.crowd.reseat(w, seat{})
 	delete(p.byUser[w.spec.User], w.id)
 	p.weights[w.spec.User] -= lobby.Weight(core.ParentGroup, w.asked)
 	if len(p.byUser[w.spec.User]) == 0 {
