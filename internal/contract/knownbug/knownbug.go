@@ -1,5 +1,5 @@
-// Package knownbug marks a test that shows a bug which is still open. The README's known
-// issues describe each.
+// Package knownbug marks a test that shows a bug which is still open. docs/known-issues.md
+// describes each.
 package knownbug
 
 import "testing"
@@ -10,7 +10,7 @@ import "testing"
 func Expect(t testing.TB, issue string, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Fatalf("the known issue %q no longer shows: make this an ordinary test, and take it out of the README", issue)
+		t.Fatalf("the known issue %q no longer shows: make this an ordinary test, and take it out of docs/known-issues.md", issue)
 	}
 	t.Skipf("expected failure, for the known issue %q: %v", issue, wrong)
 }
