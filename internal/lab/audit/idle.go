@@ -31,9 +31,9 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 			queue := h.rankedQueue(line, now)
 			planned += min(1, len(queue))
 			// The plan must not hang on a tie between two times.
-			j := h.firstToStart(line, queue, now, grace)
-			if j != nil && !idled[j] && j == h.firstToStart(line, queue, now, grace-1) && j == h.firstToStart(line, queue, now, grace+1) &&
-				!h.keptInDoubt(j, cluster, now) {
+			j := h.firstToStart(line, queue, now, grace, 0)
+			if j != nil && !idled[j] && j == h.firstToStart(line, queue, now, grace-1, 0) && j == h.firstToStart(line, queue, now, grace+1, 0) &&
+				j == h.firstToStart(line, queue, now, grace, h.keptInDoubt(j, cluster, now)) {
 				idled[j] = true
 				v.blame(j, "was waiting at %v, though it fitted beside every job that ranks higher", moment(now))
 			}
@@ -42,9 +42,9 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 	return planned
 }
 
-// keptInDoubt reports whether a workflow that may outrank a job keeps its place on a cluster: its piece there has
-// ended, and a machine that is silent elsewhere may yet have it requeued.
-func (h *history) keptInDoubt(j *job, cluster string, now float64) bool {
+// keptInDoubt counts the nodes that workflows which may outrank a job keep on a cluster: their pieces there have
+// ended, and a machine that is silent elsewhere, and not yet given up, may have them requeued.
+func (h *history) keptInDoubt(j *job, cluster string, now float64) (nodes int32) {
 	mayOutrank := func(priority int64) bool {
 		return slices.ContainsFunc(j.priorities(now, now), func(own int64) bool { return own <= priority })
 	}
@@ -53,17 +53,19 @@ func (h *history) keptInDoubt(j *job, cluster string, now float64) bool {
 			continue
 		}
 		for _, a := range w.attempts {
-			ended := slices.ContainsFunc(a.runs, func(run *record.Run) bool { return run.Cluster == cluster && endOf(run) <= now })
-			if ended && slices.ContainsFunc(h.faults, func(o outage) bool {
-				return o.harm&silent != 0 && o.from <= now && now <= o.back+lag && slices.ContainsFunc(a.runs, func(run *record.Run) bool {
-					return o.strikes(run) && o.from <= endOf(run)+lag
-				})
-			}) {
-				return true
+			awaited := func(o outage) bool {
+				return o.harm&silent != 0 && o.from <= now && a.firstStart <= o.back &&
+					slices.ContainsFunc(a.runs, func(run *record.Run) bool { return o.strikes(run) && o.from <= endOf(run)+lag }) &&
+					now <= h.faults.deadline(min(o.back+lag, o.until+cleanUp, w.cancelled()+lag), 0, down|cut, w.groups())
+			}
+			for _, run := range a.runs {
+				if run.Cluster == cluster && endOf(run) <= now && slices.ContainsFunc(h.faults, awaited) {
+					nodes += int32(nodesOf(run))
+				}
 			}
 		}
 	}
-	return false
+	return nodes
 }
 
 // lulls returns moments with no event on a cluster for longer than news takes, before or after.
@@ -146,12 +148,12 @@ func nextInRank(waiting []*job, standings map[string]usage) int {
 	return -1
 }
 
-// firstToStart plans a queue in order, and returns the first job that fits now, or nil.
-func (h *history) firstToStart(line *timeline, queue []*job, now, pad float64) *job {
+// firstToStart plans a queue in order on all but some kept nodes, and returns the first job that fits now, or nil.
+func (h *history) firstToStart(line *timeline, queue []*job, now, pad float64, kept int32) *job {
 	if len(queue) == 0 {
 		return nil
 	}
-	plan := reference.New([]int32{int32(h.size(line.cluster))})
+	plan := reference.New([]int32{max(0, int32(h.size(line.cluster))-kept)})
 	for _, s := range line.runs.at(now) {
 		if t := s.item; endOf(t.Run) > now {
 			end := t.Start + t.job.longest(t.Run) + pad
