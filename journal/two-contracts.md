@@ -10,7 +10,7 @@ the comparing of reasons before and after each report.
 
 | Option | Why not |
 | --- | --- |
-| Leave a `no_requeue` job `unknown`, and never give it up | Its partners and healthy nodes would wait for a dead machine until its limit. It would save a one-node job that outlasts a long cut, which is now stopped when its machine returns |
+| Leave a `no_requeue` job `unknown`, and never give it up | Its partners and healthy nodes would wait for a dead machine until its limit. |
 | Fail it at once if we have killed one of its scripts ourselves | True, but the silent piece may have failed or timed out first, and its dependents wait for the fence anyway |
 | Let `tutti dead` rerun a job that exited with 0, as it did | The admin knows that the machine is dead, and not when it died |
 | A new state for doubt | Every client and Slurm tool knows a hold already |
@@ -21,6 +21,16 @@ node itself says that it killed running tasks before the exit, so the work is kn
 **What no fix can give.** A job that may be requeued runs again if [the only word of its end is lost](bugs/bug-003-completed-but-unheard.md). A paused machine
 [can write as it wakes](bugs/bug-005-waking-past-the-fence.md), and with no bound if its clock stood still, since nothing on it can then tell. `no_requeue` now avoids both exactly. A failure in a cut that heals
 looks like any other, and holding all of those would hold every job that fails in an outage. Slurm's commands say `R` for `unknown`, since tools take an end as a reason to submit again.
+
+## What a second reading changed
+
+**A silence killed sound work.** A `no_requeue` job was given up at the node timeout like any other, killed when its machine returned, and so failed. Giving up serves a next attempt, and it has none. It now waits until
+the silent machine has surely stopped it, unless other bad news comes first. So it outlasts 10 minutes of silence, where it outlasted 2. Its dependents lose nothing, since they waited for the fence anyway, as did the nodes of a silent script.
+The price is paid when the machine is really dead and the rest hangs: those nodes are taken, and perhaps charged, for 12 minutes and not 2. We did not build the other way, which gives up and later takes the attempt back. It saves
+only a job whose machines are all silent, and must undo an end. It is still the way to save one that returns frozen, after its fence, which is an open bug. A piece on Slurm is still given up at the node timeout.
+
+**A plain release ran it twice.** Holding and releasing an array, releasing all one's jobs, and `release --restored` each ended the hold in doubt. We thought of allowing only a release that names the job alone, but a shell loop
+looks the same. So it takes `--rerun`. A job that may be requeued needs none, since its owner has accepted a second run.
 
 ## An attempt keeps everything until it has surely stopped and has its verdict
 

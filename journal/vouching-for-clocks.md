@@ -47,3 +47,6 @@ A misspelt name does need a record, which is the file `holders`. It may be incom
 
 Usage of formats 1 to 4 does not name its half-life. The roster now keeps the one from before the first edit, taken from the folder's or the backup's site file. If that file was edited in place while the old version was stopped,
 the old value is on no disk, and the site looks just like one that was never edited. A flag that every upgrade required would cover that, and break every script that upgrades.
+
+Dropping those holds needs no wall clock, but it does need a scheduler that runs and saves rows with no site time. We left it unbuilt, since it would help nobody. No job waits for the holds meanwhile, and those
+whose start has passed go as the scheduler starts. The rest are promises that can still be kept, and would be lost whenever a time server was 25 s late.

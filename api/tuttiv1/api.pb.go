@@ -3131,7 +3131,9 @@ type UpdateRequest struct {
 	Settle State `protobuf:"varint,110,opt,name=settle,proto3,enum=tutti.v1.State" json:"settle,omitempty"`
 	// FreeTurn goes with a hold. A task then stops counting against its array's throttle at once,
 	// though its last attempt may still be running on a silent machine.
-	FreeTurn      bool `protobuf:"varint,111,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
+	FreeTurn bool `protobuf:"varint,111,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
+	// Rerun goes with a release. Without it, a no_requeue job that may have completed stays held.
+	Rerun         bool `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3222,6 +3224,13 @@ func (x *UpdateRequest) GetFreeTurn() bool {
 	return false
 }
 
+func (x *UpdateRequest) GetRerun() bool {
+	if x != nil {
+		return x.Rerun
+	}
+	return false
+}
+
 type UpdateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -3284,6 +3293,7 @@ type ChangeRequest struct {
 	Priority      *int32   `protobuf:"varint,9,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	Limit         *float64 `protobuf:"fixed64,10,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	FreeTurn      bool     `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
+	Rerun         bool     `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3391,6 +3401,13 @@ func (x *ChangeRequest) GetLimit() float64 {
 func (x *ChangeRequest) GetFreeTurn() bool {
 	if x != nil {
 		return x.FreeTurn
+	}
+	return false
+}
+
+func (x *ChangeRequest) GetRerun() bool {
+	if x != nil {
+		return x.Rerun
 	}
 	return false
 }
@@ -5119,7 +5136,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\vonly_queued\x18\x02 \x01(\bR\n" +
 	"onlyQueued\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x87\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x9d\x02\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
@@ -5128,12 +5145,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05limit\x18< \x01(\x01H\x02R\x05limit\x88\x01\x01\x12\x19\n" +
 	"\bas_owner\x18d \x01(\bR\aasOwner\x12'\n" +
 	"\x06settle\x18n \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
-	"\tfree_turn\x18o \x01(\bR\bfreeTurnB\a\n" +
+	"\tfree_turn\x18o \x01(\bR\bfreeTurn\x12\x14\n" +
+	"\x05rerun\x18p \x01(\bR\x05rerunB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"5\n" +
 	"\x0eUpdateResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xa9\x03\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xbf\x03\n" +
 	"\rChangeRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\x04R\x03ids\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x120\n" +
@@ -5147,7 +5165,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bpriority\x18\t \x01(\x05H\x01R\bpriority\x88\x01\x01\x12\x19\n" +
 	"\x05limit\x18\n" +
 	" \x01(\x01H\x02R\x05limit\x88\x01\x01\x12\x1b\n" +
-	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\"@\n" +
+	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\x12\x14\n" +
+	"\x05rerun\x18p \x01(\bR\x05rerun\"@\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTEP_PREPARE\x10\x01\x12\x10\n" +

@@ -87,7 +87,7 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 	case record.Cancel:
 		return one(c.Cancel(ctx, call.ID))
 	case record.Hold, record.Release:
-		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Held: new(call.Op == record.Hold), Key: key(call)}))
+		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Held: new(call.Op == record.Hold), Rerun: call.Rerun, Key: key(call)}))
 	case record.Settle:
 		return one(c.Settle(ctx, call.ID, false))
 	case record.Priority:

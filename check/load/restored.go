@@ -31,7 +31,7 @@ func AfterRestore(ctx context.Context, config Config, restore record.Call) (err 
 	p.insist(p.admin, record.Call{Op: record.Resume, Via: record.Go, Groups: []string{"c"}, Name: "restored", Nodes: record.NodesOf("c")})
 	queue, err := p.admin.client.List(p.living, client.Filter{})
 	for _, job := range queue {
-		call := record.Call{Op: record.Release, Via: record.Go, ID: job.GetId(), Name: fmt.Sprint("restored", job.GetId())}
+		call := record.Call{Op: record.Release, Rerun: true, Via: record.Go, ID: job.GetId(), Name: fmt.Sprint("restored", job.GetId())}
 		if job.GetLimit() > 60 || job.GetName() == distantName || strings.HasPrefix(job.GetName(), duetPrefix) {
 			call.Op = record.Cancel
 		}

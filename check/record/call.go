@@ -25,6 +25,8 @@ type Call struct {
 	Nodes []string `json:"nodes,omitempty"`
 	From  float64  `json:"from,omitempty"`
 	Until float64  `json:"until,omitempty"`
+	// Rerun has a release run even a no_requeue job again.
+	Rerun bool `json:"rerun,omitempty"`
 
 	Jobs []Seen `json:"jobs,omitempty"`
 	// Ballast counts the ballast's tasks in a listing, which Jobs leaves out.

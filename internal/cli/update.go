@@ -37,14 +37,18 @@ that is not held changes nothing.`,
 }
 
 func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
-	var freeTurn bool
+	var freeTurn, rerun bool
 	if held {
 		// This gets an array past a dead machine at once. It is off since the array then passes its throttle
 		// if the machine is alive, so it is for throttles that guard nothing: see journal/two-contracts.md.
 		cmd.Flags().BoolVar(&freeTurn, "free-turn", false, "let an array's next task start, though this one may be running on a silent machine")
+	} else {
+		// This saves submitting such a job afresh. It is off since a release of many jobs would then run finished
+		// work twice, so it is for a job whose output shows that it was cut short: see journal/two-contracts.md.
+		cmd.Flags().BoolVar(&rerun, "rerun", false, "run a no_requeue job again, though it may have completed")
 	}
 	run := func(ctx context.Context, v *userVerb, args []string) error {
-		return v.changeJobs(ctx, args, describeJob, &tuttiv1.ChangeRequest{Held: &held, FreeTurn: freeTurn})
+		return v.changeJobs(ctx, args, describeJob, &tuttiv1.ChangeRequest{Held: &held, FreeTurn: freeTurn, Rerun: rerun})
 	}
 	if !held {
 		run = orRestored(cmd, run)

@@ -402,6 +402,7 @@ type Change struct {
 	// These are as in an UpdateRequest.
 	Settle        tuttiv1.State `protobuf:"varint,10,opt,name=settle,proto3,enum=tutti.v1.State" json:"settle,omitempty"`
 	FreeTurn      bool          `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
+	Rerun         bool          `protobuf:"varint,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +482,13 @@ func (x *Change) GetSettle() tuttiv1.State {
 func (x *Change) GetFreeTurn() bool {
 	if x != nil {
 		return x.FreeTurn
+	}
+	return false
+}
+
+func (x *Change) GetRerun() bool {
+	if x != nil {
+		return x.Rerun
 	}
 	return false
 }
@@ -718,7 +726,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\xfa\x01\n" +
+	"\vKIND_CANCEL\x10\x04\"\x90\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
@@ -727,7 +735,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\x01H\x02R\x05limit\x88\x01\x01\x12'\n" +
 	"\x06settle\x18\n" +
 	" \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
-	"\tfree_turn\x18\v \x01(\bR\bfreeTurnB\a\n" +
+	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\x12\x14\n" +
+	"\x05rerun\x18\f \x01(\bR\x05rerunB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"~\n" +

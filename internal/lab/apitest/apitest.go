@@ -57,7 +57,7 @@ func oneByOne(call Call, r *tuttiv1.ChangeRequest, answer func(Call) (proto.Mess
 		return response, nil
 	}
 	for _, id := range r.Ids {
-		call.Request = &tuttiv1.UpdateRequest{Id: id, Key: r.Key, Held: r.Held, AsOwner: r.AsOwner, FreeTurn: r.FreeTurn, Priority: r.Priority, Limit: r.Limit}
+		call.Request = &tuttiv1.UpdateRequest{Id: id, Key: r.Key, Held: r.Held, AsOwner: r.AsOwner, FreeTurn: r.FreeTurn, Rerun: r.Rerun, Priority: r.Priority, Limit: r.Limit}
 		if r.Cancel {
 			call.Request = &tuttiv1.CancelRequest{Id: id, OnlyQueued: r.OnlyQueued}
 		}

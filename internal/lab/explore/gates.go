@@ -90,9 +90,9 @@ func (r *run) releaseHeld() {
 				continue
 			}
 			r.sim.Name(job.Name, cmp.Or(job.ArrayId, job.Id))
-			line := &trace.Line{At: r.sim.Now(), Update: job.Name, Gates: trace.Gates{Held: new(false)}}
+			line := &trace.Line{At: r.sim.Now(), Update: job.Name, Rerun: true, Gates: trace.Gates{Held: new(false)}}
 			if job.ArrayId == 0 && strings.Contains(job.Reason, "may have completed") {
-				line.Held, line.Settle = nil, pick(r.dice, record.Completed, record.Failed)
+				line.Held, line.Rerun, line.Settle = nil, false, pick(r.dice, record.Completed, record.Failed)
 			}
 			r.sim.At(r.sim.Now(), func() { r.sim.Send(line) })
 		}

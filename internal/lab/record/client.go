@@ -213,7 +213,7 @@ func (f *finisher) addChange(r *Record, o observation) {
 		}
 		r.Updates = append(r.Updates, Update{
 			ID: id, Due: l.At, Sent: sent, Replied: replied, Answer: answer, Error: cause,
-			Held: l.Held, Settle: l.Settle, Priority: l.Change(0).Priority, WholeArray: l.Task == nil && id != l.Update,
+			Held: l.Held, Settle: l.Settle, Rerun: l.Rerun, Priority: l.Change(0).Priority, WholeArray: l.Task == nil && id != l.Update,
 		})
 	}
 }

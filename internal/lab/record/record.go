@@ -137,6 +137,7 @@ type Update struct {
 	Held     *bool   `json:"held,omitempty"`
 	Priority *int32  `json:"priority,omitempty"`
 	Settle   string  `json:"settle,omitempty"`
+	Rerun    bool    `json:"rerun,omitempty"`
 	// Halt is set on one that stands for a scheduler's hold, or for its lifting. No record has such a line.
 	Halt bool `json:"-"`
 	// WholeArray is set if the request named the task's array.

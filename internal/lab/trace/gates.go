@@ -78,7 +78,7 @@ func (l *Line) Change(number uint64) *tuttiv1.UpdateRequest {
 		return &tuttiv1.UpdateRequest{Id: number, Settle: state}
 	}
 	if l.Held != nil {
-		return &tuttiv1.UpdateRequest{Id: number, Held: l.Held}
+		return &tuttiv1.UpdateRequest{Id: number, Held: l.Held, Rerun: l.Rerun}
 	}
 	return &tuttiv1.UpdateRequest{Id: number, Priority: &l.Priority}
 }

@@ -91,6 +91,8 @@ type Line struct {
 	Update string `json:"update,omitempty"`
 	// Settle is "completed" or "failed", in an update that ends a job which is in doubt.
 	Settle string `json:"settle,omitempty"`
+	// Rerun goes with a release, as in the API.
+	Rerun bool `json:"rerun,omitempty"`
 	// Task narrows a cancel, status or update to one task of an array.
 	Task *int `json:"task,omitempty"`
 

@@ -37,7 +37,7 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 			row.Attempt, begun = row.Attempt+1, 0
 		}
 		if !jobspec.Finished(row.State) {
-			row.Ticket = r.Ticket(row.Id, row.Ticket, begun)
+			row.Ticket = r.Ticket(row.Id, row.Ticket, begun, row.Spec.GetNoRequeue())
 		}
 		value, err = proto.Marshal(row)
 	case key.Table() == tableHolds || key.Table() == tableParts:

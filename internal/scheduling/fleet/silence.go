@@ -14,7 +14,7 @@ import (
 
 // Silence raises three questions, each with its own clock:
 //  1. What are users told? Status.Silence says who is out of touch, and since when.
-//  2. When does a run stop waiting? At the site's node timeout, as hearing.go counts it.
+//  2. When does a run stop waiting? At the site's node timeout, as hearing.go counts it, if waiting cannot save it.
 //  3. When may its job run again? Once the share has surely stopped, by fence.go.
 
 // planPatience is how long the plan counts on a silent agent's busy nodes. If a
@@ -108,9 +108,13 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		f.judge(r)
 	}
 	stopped, due := f.surelyStopped(s), f.waitFor(s.agent)
-	if r.pastCaring() {
+	switch {
+	case r.pastCaring():
 		// A leader that could not hear until now gives the agent time to say what was used.
 		due = min(due, max(stopped, f.hearing.heardBy))
+	case r.row.Task.NoRequeue && !r.decided():
+		// Nothing will run in its place, so it is left alone for as long as it may be running.
+		due = max(due, stopped)
 	}
 	if now >= due {
 		f.giveUp(s, stopped, s.failure("the agent of "+f.hostList(s.row.Nodes)+" fell silent"))

@@ -115,7 +115,7 @@ func (l *Lobby) vetOne(s *sweep, id uint64) (do func(), _ error) {
 	if r.Cancel {
 		return l.vetCancel(by, &tuttiv1.CancelRequest{Id: id, OnlyQueued: r.OnlyQueued})
 	}
-	return l.vetUpdate(by, &tuttiv1.UpdateRequest{Id: id, Held: r.Held, AsOwner: r.AsOwner, FreeTurn: r.FreeTurn, Priority: r.Priority, Limit: r.Limit})
+	return l.vetUpdate(by, &tuttiv1.UpdateRequest{Id: id, Held: r.Held, AsOwner: r.AsOwner, FreeTurn: r.FreeTurn, Rerun: r.Rerun, Priority: r.Priority, Limit: r.Limit})
 }
 
 // answer tells a call what came of a sweep. It gathers that a slice in each batch.

@@ -91,3 +91,38 @@ func (l *Lobby) takeWord(id uint64, c *rows.Change) {
 		l.reseat(l.arrays[job.Ticket.Array], id, job)
 	}
 }
+
+func releases(c *rows.Change) bool { return c.Hold != nil && *c.Hold == 0 }
+
+// rerunsUnasked reports whether a change would give a second run to a job that is to have one at most.
+// A plain release cannot mean that, since it may name an array, or all of a user's jobs.
+func rerunsUnasked(c *rows.Change, job Job) bool {
+	return releases(c) && !c.Rerun && job.NoRequeue && untold(job.Ticket) && job.Ticket.Doubted != 0
+}
+
+// checkRerun refuses a release that would end no other hold.
+func (l *Lobby) checkRerun(c *rows.Change, named uint64, ids []uint64) (err error) {
+	if c.Rerun && !releases(c) {
+		return connect.NewError(connect.CodeInvalidArgument, "only a release can run a job again")
+	}
+	for _, id := range ids {
+		switch job, _ := l.host.Live(id); {
+		case holdOn(job.Ticket) == 0:
+		case holdOn(job.Ticket) != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || !rerunsUnasked(c, job):
+			return nil
+		case err == nil:
+			err = connect.Errorf(connect.CodeFailedPrecondition,
+				"job %d has no_requeue and may have completed: end it with tutti settle, or run it again with tutti release --rerun", named)
+		}
+	}
+	return err
+}
+
+// keepInDoubt leaves a job with only its scheduler's hold. One that was restored while running gets that as it is requeued.
+func (l *Lobby) keepInDoubt(id uint64, job Job, by string) {
+	if !job.Begun {
+		t := revised(job.Ticket)
+		l.holdAfterTry(id, t, "released by "+by+", and still held since it may have completed")
+		l.saveTries(id, t)
+	}
+}

@@ -86,6 +86,8 @@ type Job struct {
 	// Ticket may be nil. It is replaced, never changed.
 	Ticket *rows.Ticket
 	State  tuttiv1.State
+	// NoRequeue is its spec's.
+	NoRequeue bool
 	// Begun is set once it is too late to keep the job from starting.
 	Begun bool
 	// Due is the earliest that it can start, once it has begun. Started is set when it is known to have.

@@ -23,7 +23,7 @@ type Restoration struct {
 }
 
 // Ticket returns what an unfinished job's ticket, which may be nil, becomes. Begun is the attempt that was under way, or 0.
-func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32) *rows.Ticket {
+func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32, noRequeue bool) *rows.Ticket {
 	t := revised(was)
 	if t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 		t.Restored = t.Hold // No late word lifts it now.
@@ -34,6 +34,9 @@ func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32) *rows.Tic
 		SetApart(t, "it ended while the backup that was restored was being taken")
 	}
 	t.Tries, t.Doubted = 0, max(t.Doubted, begun)
+	if noRequeue && t.Doubted != 0 {
+		SetApart(t, "it had been started before the backup that was restored")
+	}
 	if begun == 0 {
 		t.Hold = cmp.Or(t.Hold, t.Restored)
 		if t.Array != 0 {

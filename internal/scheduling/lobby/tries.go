@@ -55,7 +55,7 @@ func (l *Lobby) holdAfterTry(id uint64, t *rows.Ticket, note string) {
 
 func heldAfterTries(t *rows.Ticket) string {
 	if untold(t) {
-		return "it may have completed, so it is held: end it with tutti settle, release it to run it again, or cancel it; " + t.LastTry
+		return "it may have completed, so it is held: end it with tutti settle, run it again with tutti release --rerun, or cancel it; " + t.LastTry
 	}
 	return fmt.Sprintf("it is held after %d tries, until it is released; in the last, %s", t.Tries, t.LastTry)
 }

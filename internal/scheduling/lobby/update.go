@@ -32,9 +32,9 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 		return nil, jobspec.NotFound(l.site, l.group, request.Id)
 	}
 	change := &rows.Change{By: by.user, Admin: by.admin, Hold: holdOf(request, by.user == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
-	change.Settle, change.FreeTurn = request.Settle, request.FreeTurn
+	change.Settle, change.FreeTurn, change.Rerun = request.Settle, request.FreeTurn, request.Rerun
 	err := cmp.Or(l.MayUpdate(request), jobspec.MayUpdate(owner, by.user, by.admin, request),
-		l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids))
+		l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids), l.checkRerun(change, request.Id, ids))
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +67,11 @@ func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
 func (l *Lobby) change(id uint64, c *rows.Change) {
 	job, _ := l.host.Live(id)
 	was := holdOn(job.Ticket)
-	if c.Hold != nil && was != *c.Hold && (was != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || c.Admin) {
+	switch {
+	case c.Hold == nil || was == *c.Hold || was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && !c.Admin:
+	case rerunsUnasked(c, job):
+		l.keepInDoubt(id, job, c.By)
+	default:
 		l.setHold(id, *c.Hold, c.By)
 	}
 	l.takeWord(id, c)

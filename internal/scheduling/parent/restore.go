@@ -39,7 +39,7 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 	case key.Table() == submissionTable:
 		row := &rows.ParentSubmission{}
 		err = proto.Unmarshal(value, row)
-		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook(), Begin: row.Spec.GetBegin()}
+		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook(), Begin: row.Spec.GetBegin(), NoRequeue: row.Spec.GetNoRequeue()}
 		for _, piece := range row.Spec.GetPieces() {
 			spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Nodes: piece.Nodes})
 		}
@@ -63,14 +63,15 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 
 // restoreProgress holds a workflow. One that had not had go loses any promise, and may have run since, so an attempt is counted for that.
 func (p *Restorer) restoreProgress(row *rows.ParentProgress, r lobby.Restoration) {
+	once := p.specs[row.Job].GetNoRequeue()
 	if row.Stage >= rows.ParentProgress_STAGE_GO {
-		row.Ticket = r.Ticket(row.Job, row.Ticket, row.Attempt)
+		row.Ticket = r.Ticket(row.Job, row.Ticket, row.Attempt, once)
 		if p.ChargedUntil != 0 && row.State == tuttiv1.State_STATE_RUNNING {
 			chargeUntil(row, p.specs[row.Job].GetPieces(), p.ChargedUntil)
 		}
 		return
 	}
-	row.Ticket, row.Attempt = r.Ticket(row.Job, row.Ticket, 0), row.Attempt+1
+	row.Ticket, row.Attempt = r.Ticket(row.Job, row.Ticket, 0, once), row.Attempt+1
 	row.Accepted = row.Accepted || p.specs[row.Job].GetBook() && row.Acknowledged != 0
 	row.Stage, row.State = rows.ParentProgress_STAGE_OPEN, tuttiv1.State_STATE_WAITING
 	row.Revision, row.Acknowledged, row.Start, row.ShownStart, row.Fallback = 0, 0, 0, 0, nil
