@@ -106,7 +106,7 @@ func (t *trial) spoilt(j *job, a *attempt) bool {
 	if t.lostNode(j, a) || t.partlyStarted(j, a) || !j.whole(a) && spoiltStart(j, a.launch) {
 		return true
 	}
-	silence := union(j.cut, t.waitedFor(t.agentsIn(j, a)...)).longer(shortLease)
+	silence := union(j.cut, t.waitedFor(j, t.agentsIn(j, a)...)).longer(shortLease)
 	return j.Workflow() && (silence.touch(a.launch, min(a.to, a.launch+longLived)) || j.cut.longer(overlong).touch(a.launch, a.to))
 }
 

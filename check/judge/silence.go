@@ -20,6 +20,8 @@ const (
 	// A machine may freeze its jobs after fence with no word, and they run again within rerun.
 	fence = 600
 	rerun = 900
+	// By surelyFenced its scheduler knows that it has.
+	surelyFenced = 780
 	// An outage that lasts overlong, with its recovery, is longer than a job is promised to outlast.
 	overlong = fence + recovery + 2
 	// waking is how long a machine that was paused has to stop what is overdue.
@@ -27,11 +29,14 @@ const (
 )
 
 // waitedFor gives the times at which a scheduler may still be waiting for word from some agents.
-// After an outage, a silence may be counted afresh.
-func (w *weather) waitedFor(agents ...string) (all spans) {
+// After an outage, a silence may be counted afresh. A no_requeue job has until its limit or its fence.
+func (w *weather) waitedFor(j *job, agents ...string) (all spans) {
 	for _, agent := range agents {
 		for _, s := range w.during(out, agent) {
 			due := s.from + nodeTimeout
+			if j.NoRequeue {
+				due = max(due, s.from+min(j.Limit+cleanup, surelyFenced))
+			}
 			for _, change := range w.during(out, groupOf(agent)) {
 				if change.from <= due && change.to >= s.from {
 					due = max(due, change.to+nodeTimeout)
@@ -58,13 +63,13 @@ func (t *trial) givenUp(j *job, a *attempt) float64 {
 
 // endHeard is when the schedulers may have been able to hear that an attempt had ended.
 func (t *trial) endHeard(j *job, a *attempt) float64 {
-	return union(j.cut, t.waitedFor(t.agentsIn(j, a)...)).deadline(a.to, 1)
+	return union(j.cut, t.waitedFor(j, t.agentsIn(j, a)...)).deadline(a.to, 1)
 }
 
 // stopBy is when a process must be dead, after something that should stop it. The schedulers must be in reach,
 // must hear the agents that have the news or give them up, and must reach the process's own.
 func (t *trial) stopBy(j *job, note *record.Note, at float64, sources ...string) float64 {
-	return union(j.cut, t.waitedFor(sources...), t.during(out, t.agentOf(note))).passed(at) + cleanup
+	return union(j.cut, t.waitedFor(j, sources...), t.during(out, t.agentOf(note))).passed(at) + cleanup
 }
 
 // usedBy lists the agents of an attempt's processes that were alive at some time.

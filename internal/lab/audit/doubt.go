@@ -26,14 +26,14 @@ func (j *job) haltedIn(from, until float64) bool {
 	return slices.ContainsFunc(j.updates, func(u *record.Update) bool { return u.Halt && *u.Held && from <= u.Replied && u.Replied <= until+blur })
 }
 
-// waived reports whether, after an attempt began and by some time, the job was held by its scheduler and then released by a person.
+// waived reports whether, after an attempt began and by some time, the job was held by its scheduler and a person then asked for another run.
 func (j *job) waived(a *attempt, by float64) bool {
 	return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
 		answered := u.Replied
 		if u.Answer == record.Unknown {
 			answered = by
 		}
-		return !u.Halt && u.Held != nil && !*u.Held && u.Sent <= by && j.haltedIn(a.firstStart, answered)
+		return u.Rerun && u.Sent <= by && j.haltedIn(a.firstStart, answered)
 	})
 }
 

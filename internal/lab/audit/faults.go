@@ -287,8 +287,25 @@ func (all faults) deadline(from, allowance float64, harm harm, groups []string) 
 // news comes from the nodes of the sources, if there are any.
 func (h *history) outlives(j *job, run *record.Run, news float64, sources ...*record.Run) bool {
 	end := min(endOf(run), h.closed)
-	return end > news+cleanUp &&
-		end > h.faults.on(append(sources, run)...).keeping(run).deadline(news, cleanUp, down|cut|silent, j.groups())
+	if end <= news+cleanUp {
+		return false
+	}
+	own := h.faults.on(append(sources, run)...)
+	for i, o := range own {
+		if slices.ContainsFunc(sources, o.strikes) {
+			own[i].until = h.waitedFor(j, o)
+		}
+	}
+	return end > own.keeping(run).deadline(news, cleanUp, down|cut|silent, j.groups())
+}
+
+// waitedFor is an outage's until, for a job of which there is no other bad news. One that is not to be requeued has until its fence.
+func (h *history) waitedFor(j *job, o outage) float64 {
+	const fenceBeyond = 180
+	if o.harm&mute == 0 || j.submit == nil || !j.submit.NoRequeue {
+		return o.until
+	}
+	return max(o.until, min(o.back, o.from+max(longOutage, h.nodeTimeout)+fenceBeyond))
 }
 
 // groups returns the groups that a job depends on, or nil if any might be one.

@@ -47,7 +47,7 @@ func (a *attempt) firstBroken() (first *record.Run) {
 }
 
 // checkPartners checks that the rest of an attempt stops once a part of it has broken,
-// or has been silent for the node timeout.
+// or has been silent for the node timeout. One that is not to be requeued has until its fence.
 func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
 	if len(a.runs) < 2 {
 		return
@@ -63,7 +63,7 @@ func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
 		return
 	}
 	for _, o := range h.faults {
-		if o.harm&mute == 0 || o.back < o.until+cleanUp || o.from < a.lastStart {
+		if o.harm&mute == 0 || o.back < h.waitedFor(j, o)+cleanUp || o.from < a.lastStart {
 			continue
 		}
 		for _, run := range a.runs {
@@ -81,6 +81,13 @@ func (h *history) mayBeGivenUp(j *job, a *attempt, by float64) bool {
 	return own.lasted(h.nodeTimeout, a.firstStart, by, silent, groups) || j.workflow && own.lasted(longOutage, a.firstStart, by, down, groups)
 }
 
+// leftAlone reports whether no silence can have cost an attempt by some time: it is not to be
+// requeued, its start was confirmed, and its fence has not come.
+func (h *history) leftAlone(j *job, a *attempt, by float64) bool {
+	own, groups := h.faults.on(a.runs...), j.groups()
+	return j.submit.NoRequeue && !own.during(a.firstStart-lag, a.lastStart+lag, down|silent, groups) && !own.lasted(longOutage, a.firstStart, by, down|silent, groups)
+}
+
 func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
 	first := a.firstBroken()
 	if first == nil || a.short || j.workflow && !j.together(a) || a.has(record.Failed, record.Timeout) {
@@ -90,7 +97,7 @@ func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
 	own, groups := h.faults.on(a.runs...), j.groups()
 	switch {
 	case j.cancelSent() < end, j.holdSent(a.firstStart-tooLate) < a.firstStart:
-	case own.during(a.firstStart-lag, end, nodeLost, groups), h.mayBeGivenUp(j, a, end):
+	case own.during(a.firstStart-lag, end, nodeLost, groups), h.mayBeGivenUp(j, a, end) && !h.leftAlone(j, a, end):
 	case j.cutShort(first):
 	case j.workflow && own.during(a.firstStart-lag, min(end, a.firstStart+young), down|cut|silent, groups):
 	case j.workflow && own.lasted(longOutage, a.firstStart, end, down|cut|silent, groups):

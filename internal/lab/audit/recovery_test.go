@@ -164,7 +164,7 @@ func TestAFailoverWellBeforeANearStartLeavesItBinding(t *testing.T) {
 	}
 }
 
-// The machine is cut off for good, and the job is held at 430 unless the case says otherwise.
+// The machine is cut off for good, its partner fails, and the job is held at 430 unless the case says otherwise.
 func TestWhatMayBecomeOfAJobThatIsNotToBeRequeued(t *testing.T) {
 	update := func(d draft, at float64, u record.Update) {
 		u.ID, u.Due, u.Sent, u.Replied, u.Answer = "w", at, at, at+1, record.OK
@@ -179,17 +179,20 @@ func TestWhatMayBecomeOfAJobThatIsNotToBeRequeued(t *testing.T) {
 		change func(draft)
 	}{
 		"it runs again":           {"not to be requeued", func(draft) {}},
-		"it is released":          {"", func(d draft) { update(d, 500, record.Update{Held: new(false)}) }},
-		"a release came too soon": {"not to be requeued", func(d draft) { update(d, 400, record.Update{Held: new(false)}) }},
+		"it is released":          {"", func(d draft) { update(d, 500, record.Update{Held: new(false), Rerun: true}) }},
+		"by a plain release":      {"not to be requeued", func(d draft) { update(d, 500, record.Update{Held: new(false)}) }},
+		"a release came too soon": {"not to be requeued", func(d draft) { update(d, 400, record.Update{Held: new(false), Rerun: true}) }},
 		"its hold is lifted":      {"released by its scheduler", func(d draft) { d.Halts = append(d.Halts, record.Halt{ID: "w", At: 500, Lifted: true}) }},
 		"it fails":                {"had been silent", func(d draft) { endsAs(d, record.Failed) }},
 		"it is settled as failed": {"", func(d draft) { endsAs(d, record.Failed); settle(d, record.Failed) }},
 		"or as completed":         {"", func(d draft) { endsAs(d, record.Completed); settle(d, record.Completed) }},
 		"it ends the other way":   {"no attempt had completed", func(d draft) { endsAs(d, record.Completed); settle(d, record.Failed) }},
+		"its silence stops it":    {"silent for long", func(d draft) { d.Faults = d.Faults[:1] }},
 		"it was never held":       {"had not held it", func(d draft) { endsAs(d, record.Failed); settle(d, record.Failed); d.Halts = nil }},
 	} {
 		d := struckAt300(trace.Isolate, 9000)
 		d.end("w", "a", 900, record.KilledAlone)
+		d.Faults = append(d.Faults, record.Fault{At: 425, NodeDown: "b1", Nodes: "b1", For: 1})
 		d.submit("w").NoRequeue, d.Halts, d.Stop.Closed = true, []record.Halt{{ID: "w", At: 430}}, 3001
 		c.change(d)
 		if report := Check(d.Record); report.OK() != (c.want == "") || !strings.Contains(report.String(), c.want) {
