@@ -17,7 +17,11 @@ func (s *site) heldAfterRestore(ids ...uint64) {
 	s.Helper()
 	for _, id := range ids {
 		s.await(id, "its hold", func(job *tuttiv1.Job) bool {
-			return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && job.Summary.State < tuttiv1.State_STATE_PROMISED
+			want := tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE
+			if job.Spec.NoRequeue {
+				want = tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES
+			}
+			return job.Summary.Cause == want && job.Summary.State < tuttiv1.State_STATE_PROMISED
 		})
 	}
 }
@@ -25,12 +29,14 @@ func (s *site) heldAfterRestore(ids ...uint64) {
 func TestARestoreRunsNothingAgainUnasked(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	const script = "echo $TUTTI_JOB_ID >>runs; until [ -e done ]; do sleep 0.1; done"
-	var ids []uint64
+	var ids, ranOnce []uint64
 	for _, scripts := range [][]string{{script}, {script, script}} {
 		for _, once := range []bool{false, true} {
 			spec := s.spec(1, time.Hour, scripts...)
 			spec.NoRequeue = once
-			s.running(spec)
+			if job := s.running(spec); once {
+				ranOnce = append(ranOnce, job.Summary.Id)
+			}
 		}
 	}
 	array := s.spec(1, time.Minute, script)
@@ -63,6 +69,10 @@ func TestARestoreRunsNothingAgainUnasked(t *testing.T) {
 	}
 	sh.run(0, "settle", fmt.Sprint(ids[0]), "--as", "completed")
 	sh.run(0, "release", "--restored")
+	for _, id := range ranOnce {
+		sh.shows(sh.run(1, "release", fmt.Sprint(id)), "--rerun")
+		sh.run(0, "release", "--rerun", fmt.Sprint(id))
+	}
 	s.allComplete(ids)
 }
 

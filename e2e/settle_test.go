@@ -13,7 +13,7 @@ import (
 
 func TestAJobWhoseEndNobodyKnowsIsSettledFromTheCommandLine(t *testing.T) {
 	sh, s := newOperatedSite(t, machines("5s"))
-	spec := s.spec(1, time.Hour, "sleep 600")
+	spec := s.spec(1, 10*time.Second, "sleep 600") // It is waited for until its limit.
 	spec.NoRequeue = true
 	job := s.running(spec)
 	id := fmt.Sprint(job.Summary.Id)
@@ -22,7 +22,25 @@ func TestAJobWhoseEndNobodyKnowsIsSettledFromTheCommandLine(t *testing.T) {
 	s.pauseAgentOf(job)
 	s.await(job.Summary.Id, "its hold", func(job *tuttiv1.Job) bool { return jobspec.Held(job.Summary.Cause) })
 	sh.shows(sh.run(0, "show", id), "tutti settle")
+	sh.shows(sh.run(1, "release", id), "--rerun")
+	sh.run(0, "credential", "bob")
+	sh.shows(sh.run(3, "settle", "--as", "failed", id, "--credential", "bob.pem"), "admin")
 	sh.shows(sh.run(0, "settle", "--as", "completed", id), "completed; settled by")
+}
+
+func TestAScriptThatMayNotBeRequeuedRunsOnPastTheNodeTimeout(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	const script = "until [ -e done ]; do sleep 0.1; done"
+	spec := s.spec(1, time.Hour, script, script)
+	spec.NoRequeue = true
+	job := s.running(spec)
+	time.Sleep(3 * time.Second) // Its lease grows.
+	resume := s.pauseAgentOf(job)
+	time.Sleep(15 * time.Second)
+	resume()
+	s.await(job.Summary.Id, "word of it", inState(tuttiv1.State_STATE_RUNNING))
+	s.touch("done")
+	s.finish(job.Summary.Id, tuttiv1.State_STATE_COMPLETED)
 }
 
 // A task that was cancelled behind its fence, and outside its throttle, once crashed every leader of the parent.
@@ -45,7 +63,7 @@ func TestATaskThatHasFreedItsTurnCanBeCancelledBehindItsFence(t *testing.T) {
 }
 
 // pauseAgentOf pauses the agent of a job's first node until the test ends.
-func (s *site) pauseAgentOf(job *tuttiv1.Job) {
+func (s *site) pauseAgentOf(job *tuttiv1.Job) (resume func()) {
 	s.Helper()
 	agent := s.agentOf(job.Runs[0].Nodes)
 	pid := must(s.process(fmt.Sprint(s.Config.GroupName(agent.Group), "-agent-", agent.Agent)).Holder())(s)
@@ -53,14 +71,16 @@ func (s *site) pauseAgentOf(job *tuttiv1.Job) {
 		s.Fatal("the agent is not running")
 	}
 	check(s, syscall.Kill(pid, syscall.SIGSTOP))
-	s.Cleanup(func() { check(s, syscall.Kill(pid, syscall.SIGCONT)) })
+	resume = func() { check(s, syscall.Kill(pid, syscall.SIGCONT)) }
+	s.Cleanup(resume)
+	return resume
 }
 
 func TestAHetjobKeepsItsOtherNodesUnchargedUntilItsScriptsMachineIsDeclaredDead(t *testing.T) {
 	s := newSiteFrom(t, machines("5s"))
 	spec := s.spec(1, time.Hour, signs+"exec sleep 600", signs+"exec sleep 600")
 	nodes := int32(len(s.Config.Cluster("birch").Nodes))
-	spec.NoRequeue, spec.Pieces[1].Nodes = true, nodes
+	spec.Pieces[1].Nodes = nodes
 	for _, piece := range spec.Pieces {
 		piece.Script.Hetjob = true
 	}
@@ -70,7 +90,8 @@ func TestAHetjobKeepsItsOtherNodesUnchargedUntilItsScriptsMachineIsDeclaredDead(
 	time.Sleep(3 * time.Second) // Its lease grows.
 	ran := s.die(lost).Sub(started)
 	next := s.submit(simulated(nodes, time.Second, "birch")).Id
-	s.await(id, "its hold", func(job *tuttiv1.Job) bool { return jobspec.Held(job.Summary.Cause) })
+	s.await(id, "its requeue", inState(tuttiv1.State_STATE_WAITING))
+	must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(true)}))(t)
 	time.Sleep(3 * time.Second)
 	if job := must(s.client.Peek(s.ctx, next))(t); job.Summary.State != tuttiv1.State_STATE_PENDING {
 		t.Errorf("another job has had its nodes: %v", job)
@@ -78,7 +99,8 @@ func TestAHetjobKeepsItsOtherNodesUnchargedUntilItsScriptsMachineIsDeclaredDead(
 	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: lost.node, Dead: true}))
 	s.finish(next, tuttiv1.State_STATE_COMPLETED)
 	most := float64(1+nodes) * (ran + core.KillGrace + time.Second).Seconds()
-	if job := s.finish(id, tuttiv1.State_STATE_FAILED); job.Summary.NodeSeconds > most {
+	must(s.client.Cancel(s.ctx, id))(t)
+	if job := s.finish(id, tuttiv1.State_STATE_CANCELLED); job.Summary.NodeSeconds > most {
 		t.Errorf("it ran for %v, and is %v", ran, job)
 	}
 }

@@ -13,7 +13,7 @@ import (
 
 // withOnce runs a job "j" that may not be requeued, and on c its dependents "ok" and "notok".
 func withOnce(t *testing.T, name string, runtime float64, test func(s *stage, queued tuttiv1.State)) {
-	for queued, pieces := range map[tuttiv1.State][]trace.Piece{pending: {on("a", 1)}, waiting: {on("a", 1), on("b", 1)}} {
+	for queued, pieces := range map[tuttiv1.State][]trace.Piece{pending: {on("a", 2)}, waiting: {on("a", 2), on("b", 1)}} {
 		t.Run(name+"/"+queued.String(), func(t *testing.T) {
 			s := machines(t)
 			j, ok, notOK := job("j", "ann", runtime, pieces...), job("ok", "ann", 1, on("c", 1)), job("notok", "ann", 1, on("c", 1))
@@ -25,6 +25,12 @@ func withOnce(t *testing.T, name string, runtime float64, test func(s *stage, qu
 			test(s, queued)
 		})
 	}
+}
+
+// loseInSilence silences the first machine of "j", and has its second fail, so that it is given up at the node timeout.
+func (s *stage) loseInSilence(how string, length float64) {
+	s.send(s.Now()+10, nodeDown(s.nodeOf("j", 1), 10))
+	s.silence(how, s.nodeOf("j", 0), length)
 }
 
 // wantDependents checks, after the fence, that the one which the job's end calls for has run, and not the other.
@@ -60,7 +66,8 @@ func TestAJobThatMayNotBeRequeuedGetsNoVerdictUntilItsMachineIsHeard(t *testing.
 func TestASettledJobsDependentsGoByThatWordAfterItsFence(t *testing.T) {
 	for word, end := range map[string]tuttiv1.State{record.Completed: completed, record.Failed: tuttiv1.State_STATE_FAILED} {
 		withOnce(t, word, hour, func(s *stage, _ tuttiv1.State) {
-			s.silence(trace.Isolate, s.nodeOf("j", 0), 13*minute)
+			s.loseInSilence(trace.Isolate, 13*minute)
+			s.send(7*minute, fault(trace.Kill, groups[core.GroupOf(s.Number("j"))], trace.Leader, 5))
 			s.send(4*minute, &trace.Line{Update: "j", Settle: word}) // That is too soon.
 			s.wantAt(4*minute+5, "j", unknown)
 			s.send(6*minute, &trace.Line{Update: "j", Settle: word})
@@ -73,10 +80,10 @@ func TestASettledJobsDependentsGoByThatWordAfterItsFence(t *testing.T) {
 }
 
 func TestAnAdminsWordThatItsMachineIsDeadFailsAJobThatMayNotBeRequeued(t *testing.T) {
-	withOnce(t, "dead", hour, func(s *stage, queued tuttiv1.State) {
+	withOnce(t, "dead", hour, func(s *stage, _ tuttiv1.State) {
 		node := s.nodeOf("j", 0)
 		s.silence(trace.Die, node, 0)
-		s.wantAt(6*minute, "j", queued)
+		s.wantAt(6*minute, "j", unknown)
 		ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
 		s.wantAt(6*minute+10, "j", tuttiv1.State_STATE_FAILED)
 		s.wantAt(s.Now(), "notok", completed)
@@ -85,8 +92,8 @@ func TestAnAdminsWordThatItsMachineIsDeadFailsAJobThatMayNotBeRequeued(t *testin
 
 func TestAReleaseFromADoubtOutlastsWordThatTheAttemptWasLost(t *testing.T) {
 	withOnce(t, "released", hour, func(s *stage, _ tuttiv1.State) {
-		s.silence(trace.Die, s.nodeOf("j", 0), 5*minute)
-		s.send(6*minute, &trace.Line{Update: "j", Gates: trace.Gates{Held: new(false)}})
+		s.loseInSilence(trace.Die, 5*minute)
+		s.send(6*minute, &trace.Line{Update: "j", Rerun: true, Gates: trace.Gates{Held: new(false)}})
 		s.finish(9*minute).wantRerun("j", 8*minute, 8*minute+10)
 	})
 }
@@ -108,7 +115,7 @@ func TestAStartThatIsLostWithItsMachineDoesNotFailAJobThatMayNotBeRequeued(t *te
 	if reason := s.wantAt(minute, "j", pending).Reason; !strings.Contains(reason, "not known whether it began") {
 		t.Errorf("the reason is %q", reason)
 	}
-	s.send(minute+1, &trace.Line{Update: "j", Gates: trace.Gates{Held: new(false)}})
+	s.send(minute+1, &trace.Line{Update: "j", Rerun: true, Gates: trace.Gates{Held: new(false)}})
 	s.finish(3 * minute).wantUndisturbed("j")
 }
 

@@ -38,7 +38,7 @@ func TestABookingThatMayHaveCompletedWaitsForWordOfThat(t *testing.T) {
 		"it had lasted": {func(r *rig) { r.report(a, stopped(a, completed, 103, 0)) }, tuttiv1.State_STATE_COMPLETED, ""},
 		"it had failed": {func(r *rig) { r.report(a, stopped(a, nodeFailure, 101, 0)) }, tuttiv1.State_STATE_FAILED, "lost a node"},
 		"it is released": {func(r *rig) {
-			response[*tuttiv1.UpdateResponse](r, r.call("bea", &tuttiv1.UpdateRequest{Id: first, Held: new(false)}))
+			response[*tuttiv1.UpdateResponse](r, r.call("bea", &tuttiv1.UpdateRequest{Id: first, Held: new(false), Rerun: true}))
 		}, tuttiv1.State_STATE_FAILED, "may not be requeued"},
 	} {
 		t.Run(name, func(t *testing.T) {

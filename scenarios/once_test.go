@@ -1,0 +1,105 @@
+package scenarios
+
+import (
+	"fmt"
+	"testing"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
+)
+
+func TestAJobThatMayNotBeRequeuedRunsOnThroughTenMinutesOfSilence(t *testing.T) {
+	for _, how := range []string{trace.Isolate, trace.Pause} {
+		withOnce(t, how, 15*minute, func(s *stage, _ tuttiv1.State) {
+			s.silence(how, s.nodeOf("j", 0), 10*minute)
+			s.send(6*minute, fault(trace.Kill, "a", trace.Leader, 5))
+			s.wantAt(12*minute, "j", unknown)
+			s.wantAt(14*minute, "j", running)
+			s.wantDependents(completed)
+		})
+	}
+}
+
+func TestAJobThatMayNotBeRequeuedIsGivenUpAtItsFence(t *testing.T) {
+	withOnce(t, "dead", hour, func(s *stage, queued tuttiv1.State) {
+		s.silence(trace.Die, s.nodeOf("j", 0), 0)
+		s.send(4*minute, job("next", "bob", 1, on("a", 3)))
+		s.wantAt(16*minute, "j", queued)
+		s.wantAt(s.Now(), "next", completed)
+		s.finish(20 * minute)
+	})
+}
+
+func TestKnownAJobThatMayNotBeRequeuedIsKilledIfItReturnsFrozen(t *testing.T) {
+	withOnce(t, "cut off", 20*minute, func(s *stage, _ tuttiv1.State) {
+		s.silence(trace.Isolate, s.nodeOf("j", 0), 14*minute)
+		s.RunUntil(30 * minute)
+		var wrong error
+		if j := s.summaryOf(groups[core.GroupOf(s.Number("j"))], s.Number("j")); j.State != completed {
+			wrong = fmt.Errorf("it is %v: %s", j.State, j.Reason)
+		}
+		knownbug.Expect(s.t, "a no_requeue job whose machine is silent past its fence", wrong)
+	})
+}
+
+func TestAPlainReleaseGivesNoSecondRunToAJobThatMayNotBeRequeued(t *testing.T) {
+	withOnce(t, "released", hour, func(s *stage, _ tuttiv1.State) {
+		s.loseInSilence(trace.Die, 5*minute)
+		for i, held := range []bool{false, true, false} {
+			s.send(6*minute+float64(i), &trace.Line{Update: "j", Gates: trace.Gates{Held: &held}})
+		}
+		s.wantDependents(tuttiv1.State_STATE_FAILED)
+	})
+}
+
+func TestASettlementAndLateWordLeaveOneVerdict(t *testing.T) {
+	for _, after := range []float64{-0.1, 0.001, 0.05, 0.3, 1, 5} {
+		withOnce(t, fmt.Sprint(after), 4*minute, func(s *stage, _ tuttiv1.State) {
+			s.silence(trace.Pause, s.nodeOf("j", 0), 13*minute)
+			s.send(16*minute+after, &trace.Line{Update: "j", Settle: record.Failed})
+			s.send(16*minute+after, fault(trace.Kill, groups[core.GroupOf(s.Number("j"))], trace.Leader, 5))
+			s.RunUntil(16*minute + 15)
+			s.wantDependents(s.summaryOf(groups[core.GroupOf(s.Number("j"))], s.Number("j")).State)
+		})
+	}
+}
+
+func TestATaskInDoubtOutlastsItsArraysReleaseAndKeepsItsTurnOnceSettled(t *testing.T) {
+	for group, pieces := range map[string][]*tuttiv1.Piece{
+		"a":    {{Cluster: "a", Nodes: 2}},
+		parent: {{Cluster: "a", Nodes: 2}, {Cluster: "b", Nodes: 1, Or: []*tuttiv1.Piece{{Cluster: "c", Nodes: 1}}}},
+	} {
+		t.Run(group, func(t *testing.T) {
+			s := machines(t)
+			spec := &tuttiv1.JobSpec{Limit: hour, Pieces: pieces, NoRequeue: true, Array: &tuttiv1.Array{Indices: "1-3", Throttle: 1}}
+			array := ask[*tuttiv1.SubmitResponse](s, group, &tuttiv1.SubmitRequest{Spec: spec}).Job.Id
+			wantAt := func(at float64, task int, state tuttiv1.State, cause tuttiv1.Cause) {
+				t.Helper()
+				s.RunUntil(at)
+				if got := s.summaryOf(group, jobspec.TaskID(array, task)); state != 0 && got.State != state || got.Cause != cause {
+					t.Fatalf("task %d is %v", task, got)
+				}
+			}
+			s.RunUntil(3 * minute)
+			s.silence(trace.Isolate, "a1", 6*minute)
+			s.send(4*minute, nodeDown("a2", 10))
+			s.RunUntil(6 * minute)
+			for _, held := range []bool{true, false} {
+				ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: array, Held: &held})
+			}
+			wantAt(7*minute, 0, 0, tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
+			for range 2 {
+				ask[*tuttiv1.UpdateResponse](s, group, &tuttiv1.UpdateRequest{Id: array, Settle: completed, Key: "once"})
+			}
+			s.send(7*minute+5, fault(trace.Kill, group, trace.Leader, 5))
+			wantAt(8*minute, 1, 0, tuttiv1.Cause_CAUSE_THROTTLE)
+			wantAt(10*minute, 0, completed, 0)
+			wantAt(s.Now(), 1, running, 0)
+			wantAt(s.Now(), 2, 0, tuttiv1.Cause_CAUSE_THROTTLE)
+		})
+	}
+}
