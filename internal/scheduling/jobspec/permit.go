@@ -21,7 +21,7 @@ func MayUpdate(owner, user string, admin bool, request *tuttiv1.UpdateRequest) e
 	if request.Limit != nil {
 		return mayChange("change", owner, user, admin)
 	}
-	return mayChange("hold or release", owner, user, admin)
+	return mayChange("hold, release or settle", owner, user, admin)
 }
 
 const onlyAdmins = "only an admin may set a priority"
