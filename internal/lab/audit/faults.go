@@ -187,7 +187,8 @@ func (h *history) waitEnds(all faults, silence outage) float64 {
 	}
 	due := silence.from + wait
 	for _, o := range all {
-		if o.from <= due && o.back+cleanUp >= silence.from && o.does(down, []string{silence.group}) && o.harm&failover == 0 {
+		// A machine that is back just in time has lag to be heard, so an outage that begins then still comes first.
+		if o.from <= due+lag && o.back+cleanUp >= silence.from && o.does(down, []string{silence.group}) && o.harm&failover == 0 {
 			due = max(due, o.back+lag+wait)
 		}
 	}
