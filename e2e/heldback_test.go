@@ -130,7 +130,7 @@ func TestReleasingAllThatARestoreHoldsFailsNoBookingThatMayHaveCompleted(t *test
 	s.await(distant, "its promise", inState(tuttiv1.State_STATE_PROMISED))
 	for _, id := range ran {
 		job := s.await(id, "the end of its run", func(job *tuttiv1.Job) bool { return job.Attempt > 1 })
-		sh.shows(job.Summary.Reason, "may have completed.*a release fails it")
+		sh.shows(job.Summary.Reason, "may have completed.*cannot run again")
 		sh.run(0, "settle", fmt.Sprint(id), "--as", "completed")
 	}
 	s.finish(dependent, tuttiv1.State_STATE_COMPLETED)

@@ -112,7 +112,7 @@ func (l *Lobby) checkRerun(c *rows.Change, named uint64, ids []uint64) (err erro
 			return nil
 		case err == nil:
 			err = connect.Errorf(connect.CodeFailedPrecondition,
-				"job %d has no_requeue and may have completed: end it with tutti settle, or run it again with tutti release --rerun", named)
+				"job %d has no_requeue and may have completed: end it with tutti settle, or ask for a second run with tutti release --rerun", named)
 		}
 	}
 	return err

@@ -38,7 +38,7 @@ func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
 func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 	var doubt string
 	if untold(t) {
-		doubt = "; it may have completed, and a release runs it again; " + t.LastTry
+		doubt = "; it may have completed, and tutti release --rerun runs it again; " + t.LastTry
 	}
 	switch {
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD:

@@ -24,7 +24,7 @@ const (
 	// notBooked starts the reason of a booking that was refused.
 	notBooked = "not booked: "
 	// heldBooking starts the reason of one that is in doubt.
-	heldBooking = "it may have completed, so it is held: a booking cannot run again, so a release fails it; "
+	heldBooking = "it may have completed, so it is held: a booking cannot run again, so end it with tutti settle, or cancel it; "
 )
 
 func (w *workflow) bookedStart() core.Time { return core.TimeOf(w.spec.Begin) }

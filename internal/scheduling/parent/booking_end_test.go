@@ -47,7 +47,7 @@ func TestABookingThatMayHaveCompletedWaitsForWordOfThat(t *testing.T) {
 			r.report(a, doubtful())
 			r.report(b, stopped(b, completed, 102, 0))
 			r.until(300)
-			r.wantState(tuttiv1.State_STATE_WAITING, "a release fails it")
+			r.wantState(tuttiv1.State_STATE_WAITING, "cannot run again")
 			if r.call("bea", &tuttiv1.UpdateRequest{Id: first, Held: new(false), Limit: new(5.0)}).Err == nil {
 				t.Error("its limit was changed")
 			}
