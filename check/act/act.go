@@ -89,6 +89,8 @@ func Play(argument string) (int, error) {
 			progress.Step, step = &code, nil
 			if part.Follow && code != 0 {
 				over = nil
+			} else if code < 0 && over == nil {
+				over = time.After(3 * beat) // The SIGTERM that ended srun has time to be noted.
 			}
 		case <-terms:
 			progress.Term, terms = record.Now(), nil
