@@ -14,15 +14,16 @@ These are all that were made, on seven shared cores of a virtual machine. Each b
 | `machines` 7 | b61e9ed3 | 1 | Passed |
 | `mixed` 4 | 3c12ecdc | 73 | Failed, with 912 alarms. Five were a backup's, and the rest came while it was starved |
 | `lone` 1 | 33308bb1 | 39 | Failed, with 508 alarms. One was a gap in a rule, and the rest came while it was starved |
+| `any` 7 | bf44c832 | 21 | Failed, with 16 alarms. One was a race in the check's script, and the rest came while it was starved |
 
-`both` 3 was not run. `mixed` and `lone` have yet to pass, and need a machine that keeps its CPUs.
+`both` 3 was not run. `any`, `mixed` and `lone` have yet to pass, and need a machine that keeps its CPUs.
 
 ## What was slow
 
 A probe timed flushes, file operations and a wake-up on each core, and read the steal time. We had suspected the disk and other tests' work.
 
 **The host.** It took 60 to 95% of our cores for up to 20 s at a time. Answers were then late, starts `unknown` or lost, and nine jobs overcharged, by at most 9 node-seconds.
-One of those had one node and no step, and lasted 2.2 s past its last heartbeat. So an overcharge needs no MPI, though [the PMIx server](steps.md) had a delay of its own.
+One of those had one node and no step, and lasted 2.2 s past its last heartbeat. So an overcharge needs no MPI, though [the PMIx server](mpi.md) had a delay of its own.
 No rule on shared nodes, second runs of completed work, lost jobs or wrong states failed meanwhile.
 
 **The disk (A).** Six of the eight slowest starts of the first `any`, at 0.42 to 0.56 s, came within 0.6 s of a flush of 0.11 to 0.24 s. The median was 0.04 s.
@@ -57,6 +58,9 @@ Each exception has a forged record that passes, and near misses that fail, in `c
 | H | a script that is frozen past its limit or lease is over | it outlives the waking by 1 s |
 | | a promise lapses as the attempt before is heard to have ended | its machine was not silent |
 | | an agent fails 2 s after it returned, and costs a start | it had not returned |
+
+One job seemed to complete and run again. A paused agent had missed its start, so it was stopped before any task began. Its `srun` died of a signal, and its script wrote down an exit with 0 within 10 ms of the requeue.
+We read that as the script not yet having noted its own SIGTERM, and it now waits 0.3 s for one. No run has tried that.
 
 ## Doubts
 
