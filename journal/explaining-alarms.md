@@ -15,6 +15,7 @@ These are all that were made, on seven shared cores of a virtual machine. Each b
 | `mixed` 4 | 3c12ecdc | 73 | Failed, with 912 alarms. Five were a backup's, and the rest came while it was starved |
 | `lone` 1 | 33308bb1 | 39 | Failed, with 508 alarms. One was a gap in a rule, and the rest came while it was starved |
 | `any` 7 | bf44c832 | 21 | Failed, with 16 alarms. One was a race in the check's script, and the rest came while it was starved |
+| `single` 1 | c3b4075d | | Passed |
 
 `both` 3 was not run. `any`, `mixed` and `lone` have yet to pass, and need a machine that keeps its CPUs.
 
