@@ -15,10 +15,19 @@ func (j *job) keepsBooking(by float64) bool {
 }
 
 // granted reports whether a booking's owner was told that it stands, or a start was agreed for it
-// with no outage to keep the parent from hearing that its clusters were bound.
+// with no outage to keep the parent from hearing that its clusters were bound, and no admin to unbind them first.
 func (h *history) granted(j *job) bool {
 	return j.acknowledged() || slices.ContainsFunc(j.answers, func(q *record.Query) bool { return q.State == record.Promised }) ||
-		slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) })
+		!h.takenBeforeAnswer(j) &&
+			slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) })
+}
+
+// takenBeforeAnswer reports whether a booking lost a hold as a drain or window came to that cluster, and was then refused.
+func (h *history) takenBeforeAnswer(j *job) bool {
+	return j.submit.Answer == record.Refused && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool {
+		released := or(hold.Released, never)
+		return released <= j.submit.Replied+blur && h.tookNodes(released-blur, min(released+blur, j.submit.Replied), []string{hold.Cluster})
+	})
 }
 
 // onlyRefused reports whether all that is left of a booking is its refusal, which the history keeps for retries.

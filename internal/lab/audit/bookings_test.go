@@ -71,3 +71,25 @@ func TestARefusedBookingMayOnlyBeInTheHistory(t *testing.T) {
 		t.Errorf("it still waits:\n%v", report)
 	}
 }
+
+func TestADrainExcusesTheRefusalOfAnAgreedBookingOnlyIfItCameBetween(t *testing.T) {
+	for name, c := range map[string]struct {
+		cluster           string
+		drained, released float64
+		excused           bool
+	}{
+		"between":               {"b", 300.1, 300.1, true},
+		"on another cluster":    {"a", 300.1, 300.1, false},
+		"before the hold":       {"b", 299, 300.1, false},
+		"after the refusal":     {"b", 301, 301, false},
+		"the hold outlasted it": {"b", 300.1, 330, false},
+	} {
+		d := missed()
+		s := d.submit("booked")
+		s.Answer, s.Start, s.Replied, d.Holds[len(d.Holds)-1].Released = record.Refused, nil, 300.3, &c.released
+		d.Upkeep = []record.Upkeep{{Upkeep: trace.Upkeep{Drain: c.cluster + "1"}, Cluster: c.cluster, Sent: c.drained, Replied: c.drained + 0.1, Answer: record.OK}}
+		if report := Check(d.Record); strings.Contains(report.String(), "was refused, but exists") == c.excused {
+			t.Errorf("%s:\n%v", name, report)
+		}
+	}
+}
