@@ -33,7 +33,7 @@ func (h *history) checkUpkeep(v *Verdict) {
 			for _, run := range runsOn[node] {
 				if !seen[run] && run.Start < undone(node) {
 					seen[run] = true
-					h.checkKeptClear(v, u, node, run)
+					h.checkKeptClear(v, u, node, run, undone(node))
 				}
 			}
 		}
@@ -64,7 +64,7 @@ func (h *history) undone(u *record.Upkeep) func(node string) float64 {
 	}
 }
 
-func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run *record.Run) {
+func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run *record.Run, undone float64) {
 	j := h.byID[run.ID]
 	afterwards := run.Start > u.Replied+blur
 	if u.Drain != "" {
@@ -81,6 +81,7 @@ func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run 
 	case reach <= from || run.Start >= from+u.For-clockSlack:
 	case afterwards:
 		v.blame(j, "started at %v on %q, and could run into the window %q, which was booked at %v", moment(run.Start), node, u.ID, moment(u.Replied))
+	case undone <= u.Replied && len(u.Overlapping) == 0: // The answer may be to a repeat, which found the window gone.
 	case endOf(run) > u.Replied+lag && run.Outcome == record.Completed && !slices.Contains(u.Overlapping, j.id) &&
 		!h.faults.during(-never, endOf(run), struck|nodeLost, j.groups()):
 		v.blame(j, "could run on %q into the window %q, but was not reported when that was booked", node, u.ID)
