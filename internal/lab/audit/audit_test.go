@@ -76,6 +76,7 @@ var nodeFlaws = []flaw{
 	}},
 	{"start into a window", "could run into", false, func(d draft) { d.keepUp(80, trace.Upkeep{Maintenance: "b2"}, 170) }},
 	{"overlap is not reported", "not reported", false, func(d draft) { d.keepUp(110, trace.Upkeep{Maintenance: "b2"}, 170) }},
+	{"overlap is not reported before the window goes", "not reported", false, func(d draft) { d.bookAndRemove(110.2) }},
 	{"one job twice on a node", `node "a1"`, false, func(d draft) { d.addRun("one", 1, "a[1-2]", 1, 2, record.Completed) }},
 	{"duplicate start", "more nodes", true, func(d draft) { d.addRun("one", 1, "a[7-8]", 1, 2, record.Completed) }},
 	{"completes twice", "ran again", false, func(d draft) { d.addRun("one", 2, "a[1-2]", 300, 350, record.Completed) }},
@@ -121,6 +122,14 @@ var orderFlaws = []flaw{
 	{"a part costs nothing", "not counted", true, func(d draft) {
 		e := d.Passes[1].Plan.Entries[1]
 		e.Part, e.Spared = true, true
+	}},
+	{"a job costs nothing after another cluster's fault", "not counted", true, func(d draft) {
+		d.fault(25, trace.Isolate, "b", trace.AllReplicas, 10)
+		d.spareAsStandIn()
+	}},
+	{"a job costs nothing long after a fault", "not counted", true, func(d draft) {
+		d.fault(-100, trace.Isolate, "a", trace.AllReplicas, 10)
+		d.spareAsStandIn()
 	}},
 	{"room kept too late", "lower rank", true, func(d draft) {
 		pass := d.Passes[0].Plan
@@ -373,4 +382,9 @@ func TestFailedNodesExcuseNoStartThatHadEnoughLeft(t *testing.T) {
 			t.Errorf("%s: got %+v", name, got)
 		}
 	}
+}
+
+func (d draft) spareAsStandIn() {
+	e := d.Passes[1].Plan.Entries[1]
+	e.NotBefore, e.Spared = e.Start, true
 }

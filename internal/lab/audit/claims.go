@@ -16,7 +16,7 @@ func (r *roll) checkSpared(pass *wire.Pass) error {
 			continue
 		}
 		// The stand-in of a silent run has a begin time that the record does not show.
-		if !e.Part && e.NotBefore > pass.Now && r.faults.during(-never, r.now+lag, down|cut|silent|nodeLost, nil) {
+		if !e.Part && e.NotBefore > pass.Now && !j.submit.NoRequeue && r.maySeemSilent() {
 			continue
 		}
 		if reference.Spare(needsOf(e), pass.Capacity) >= 0 {
@@ -24,6 +24,13 @@ func (r *roll) checkSpared(pass *wire.Pass) error {
 		}
 	}
 	return nil
+}
+
+// maySeemSilent reports whether the cluster may lack word of one of its machines.
+func (r *roll) maySeemSilent() bool {
+	return slices.ContainsFunc(r.faults, func(o outage) bool {
+		return o.does(down|cut|silent|nodeLost, []string{r.cluster}) && o.from <= r.now+lag && o.back >= r.now-lag
+	})
 }
 
 // keptInTurn refuses room that is said to be kept only after entries which rank below its job, since those could take it.

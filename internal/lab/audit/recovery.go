@@ -113,7 +113,7 @@ func (j *job) cutShort(run *record.Run) bool {
 	for _, freeze := range run.Frozen {
 		had -= or(freeze.Until, *run.End) - freeze.From
 	}
-	return *run.End-run.Start >= limit-lag && had < limit-blur
+	return len(run.Frozen) > 0 && *run.End-run.Start >= limit-lag && had < limit-blur
 }
 
 // checkFailure checks that a failure is held against a job if it had all of its nodes, and not otherwise.

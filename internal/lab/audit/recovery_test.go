@@ -76,6 +76,9 @@ func TestAFrozenRunThatHadItsWholeLimitWasNotCutShort(t *testing.T) {
 			t.Errorf("of an end at %v s, it does not say %v", end, want)
 		}
 	}
+	if j.cutShort(&record.Run{End: new(999.0)}) {
+		t.Error("a run that was never frozen may be lost just before its limit")
+	}
 }
 
 func frozenAt(from float64, until *float64) func(draft) {

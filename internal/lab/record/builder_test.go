@@ -200,12 +200,14 @@ func TestUncoupledPiecesFoldIntoTheirWorkflow(t *testing.T) {
 }
 
 func TestAnUnansweredPieceHidesNoLossOfAnAcknowledgedOne(t *testing.T) {
-	r := rig{NewBuilder(site.Harrowgate())}
-	lines := (&trace.Trace{Lines: []*trace.Line{workflow}}).Uncoupled().Lines
-	r.Submitted(lines[0], Exchange{}, &tuttiv1.Summary{Id: core.JobID(1, 1)})
-	r.Submitted(lines[1], Exchange{Err: connect.NewError(connect.CodeUnavailable, "no answer")}, nil)
-	rec := r.finish()
-	if expect(t, rec, "final", "id:w,state:missing"); rec.Submits[0].Answer != Queued {
-		t.Errorf("got %+v", rec.Submits)
+	for lost := range 2 {
+		r := rig{NewBuilder(site.Harrowgate())}
+		lines := (&trace.Trace{Lines: []*trace.Line{workflow}}).Uncoupled().Lines
+		r.Submitted(lines[lost], Exchange{}, &tuttiv1.Summary{Id: core.JobID(1, 1)})
+		r.Submitted(lines[1-lost], Exchange{Err: connect.NewError(connect.CodeUnavailable, "no answer")}, nil)
+		rec := r.finish()
+		if expect(t, rec, "final", "id:w,state:missing"); rec.Submits[0].Answer != Queued {
+			t.Errorf("got %+v", rec.Submits)
+		}
 	}
 }

@@ -169,14 +169,16 @@ func (f *finisher) addClients(r *Record) {
 	// An uncoupled workflow shows its first piece's answers, unless another piece's submission
 	// had none, and the state of the piece that has got least far.
 	progress := []string{Missing, Pending, Promised, Unknown, Running, Cancelled, Failed, Timeout, Completed}
-	states, failed, lost := map[string]int{}, map[string]error{}, map[string]bool{}
+	states, failed, lost := map[string]int{}, map[string]error{}, map[string]*job{}
 	for _, j := range f.submitted {
 		id, state := whole(j.line).ID, slices.Index(progress, cmp.Or(j.final, Missing))
 		// A piece that was never acknowledged may rightly be missing.
 		if other, ok := states[id]; (!ok || state < other) && (j.Err == nil || j.final != "") {
 			states[id] = state
 		}
-		lost[id] = lost[id] || j.Err == nil && cmp.Or(j.final, Missing) == Missing
+		if j.Err == nil && cmp.Or(j.final, Missing) == Missing {
+			lost[id] = j
+		}
 		if !IsRefusal(j.Err) {
 			failed[id] = cmp.Or(failed[id], j.Err)
 		}
@@ -186,8 +188,8 @@ func (f *finisher) addClients(r *Record) {
 		if id := whole(j.line).ID; j.line.Part == 0 {
 			shown := *j
 			// One piece's silence does not excuse the loss of another that was acknowledged.
-			if !lost[id] {
-				shown.Err = cmp.Or(failed[id], j.Err)
+			if shown.Err = cmp.Or(failed[id], j.Err); shown.Err != nil && lost[id] != nil {
+				shown = *lost[id]
 			}
 			r.Submits = append(r.Submits, f.submit(&shown))
 			r.Finals = append(r.Finals, Final{ID: id, State: progress[states[id]]})
