@@ -70,7 +70,8 @@ func (t *trial) endedBefore(j *job, promise record.Event, later []record.Event) 
 	}
 	last := j.attempts[len(j.attempts)-1]
 	return last.launch < promise.At && slices.ContainsFunc(t.agentsIn(j, last), func(agent string) bool {
-		return t.during(out, agent).touch(promise.At, promise.At) && !t.during(surelySilent, agent).cover(promise.At, later[0].At+slack)
+		runsOn := slices.ContainsFunc(last.scripts, func(script *record.Note) bool { return t.agentOf(script) == agent && script.Last > later[0].At+slack })
+		return !runsOn && t.during(out, agent).touch(promise.At, promise.At) && !t.during(surelySilent, agent).cover(promise.At, later[0].At+slack)
 	})
 }
 

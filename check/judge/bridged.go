@@ -36,7 +36,8 @@ func (t *trial) slurmFailing(j *job) spans {
 // lostBySlurm reports whether a promise stood while Slurm failed, or while the bridge was away for long enough to be reaped.
 func (t *trial) lostBySlurm(j *job, promise record.Event, lostAt float64) bool {
 	return t.slurmFailing(j).touch(promise.At, lostAt+window) ||
-		slices.Contains(j.Clusters(), record.Bridged) && (t.during(apart, record.Bridged).longer(reaped).touch(promise.At, lostAt) || t.completing(lostAt))
+		slices.Contains(j.Clusters(), record.Bridged) &&
+			(t.during(apart, record.Bridged).longer(reaped).touch(promise.At, lostAt) || t.completing(lostAt) && t.completing(promise.T-arming))
 }
 
 // completing reports whether Slurm may have been keeping a node at some time for a step that had ended while its controller was away.

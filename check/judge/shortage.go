@@ -83,8 +83,15 @@ func (t *trial) lastScriptOn(node string, by float64) (owner *job, last *record.
 // waitedForRoom reports whether a workflow was promised a start within 30 s of the beginning of a wait,
 // and its clusters at no time in it left enough nodes idle for 30 s.
 func (t *trial) waitedForRoom(j *job, wait span) bool {
+	// Its owner's later jobs rank below it, so they may start only on nodes that are too few for it.
+	behind := func(other *job, script *record.Note) bool {
+		return script.Start > wait.from+slack && !other.Workflow() && other.owner == j.owner && other.Account == j.Account &&
+			other.end.Submitted > j.end.Submitted && other.Priority <= j.Priority && other.firstSent(record.Priority) == never
+	}
 	for from := wait.from; from+cleanup <= wait.to; from++ {
-		if !slices.ContainsFunc(j.Pieces, func(piece record.Piece) bool { return t.idleNodes(piece.Cluster, from, from+cleanup) < piece.Nodes }) {
+		if !slices.ContainsFunc(j.Pieces, func(piece record.Piece) bool {
+			return t.idleNodes(piece.Cluster, from, from+cleanup, behind) < piece.Nodes
+		}) {
 			return false
 		}
 	}
@@ -93,11 +100,14 @@ func (t *trial) waitedForRoom(j *job, wait span) bool {
 	})
 }
 
-// idleNodes counts a cluster's nodes that no script had between two times, and that no silence kept out of use.
-func (t *trial) idleNodes(cluster string, from, to float64) (count int) {
+// idleNodes counts a cluster's nodes that no script had between two times, but for those to ignore, and that no silence kept out of use.
+func (t *trial) idleNodes(cluster string, from, to float64, ignore func(*job, *record.Note) bool) (count int) {
 	for _, node := range record.NodesOf(cluster) {
 		_, agent, _ := t.Locate(node)
-		_, script := t.lastScriptOn(node, to)
+		owner, script := t.lastScriptOn(node, to)
+		for script != nil && ignore(owner, script) && !t.during(out, t.agentOf(script)).touch(from, to) {
+			owner, script = t.lastScriptOn(node, script.Start-rounding)
+		}
 		if !t.during(out, agent).touch(from, to) && (script == nil || script.Last < from && !t.during(out, t.agentOf(script)).touch(from, to)) {
 			count++
 		}

@@ -50,6 +50,7 @@ func TestAPromiseLapsesIfTheAttemptBeforeTurnsOutToHaveEnded(t *testing.T) {
 		"another's silence":   anotherMachine,
 		"it was heard before": func(f *forge) { f.Faults[0].To = 220 },
 		"it is heard later":   func(f *forge) { f.Faults[0].To = 250 },
+		"it had not ended":    func(f *forge) { f.note(flow).Last = 250 },
 		"it waits on":         func(f *forge) { f.end(flow).State = record.Waiting },
 		"a later promise":     func(f *forge) { f.end(flow).History[4].T = 270 },
 	})
@@ -109,6 +110,7 @@ func TestAStepThatEndsWithoutTheControllerMayCostAStartForAMinute(t *testing.T) 
 		f.task(record.NodesOf(record.Bridged)[0], 72)
 	}, map[string]func(*forge){
 		"the controller was up": noFault,
+		"T is long after that":  func(f *forge) { f.end(flow).History[0].T = 400 },
 		"it ended before":       func(f *forge) { f.Notes[len(f.Notes)-1].Last = 65 },
 		"another cluster's":     func(f *forge) { f.Notes[len(f.Notes)-1].Nodes = []string{"a01"} },
 		"over a minute before":  func(f *forge) { f.Faults[0].From, f.Faults[0].To, f.Notes[len(f.Notes)-1].Last = 35, 40, 37 },
@@ -125,7 +127,10 @@ func TestAJobWhoseMachineIsDeclaredDeadWaitsOnlyForRoom(t *testing.T) {
 	}, map[string]func(*forge){
 		"a node is idle":      func(f *forge) { f.note(next).Nodes = record.NodesOf("a")[7:] },
 		"the nodes come free": func(f *forge) { f.note(next).Last = 135 },
-		"a late promise":      func(f *forge) { f.end(flow).History[3].At = 165 },
+		"a later job takes the room": func(f *forge) {
+			f.note(next).Start, f.end(next).Submitted = 135, 134
+		},
+		"a late promise": func(f *forge) { f.end(flow).History[3].At = 165 },
 		"it waits for the fence": func(f *forge) {
 			f.Notes = f.Notes[:len(f.Notes)-2]
 			f.run(flow, 2, 850, "a20", "b01")
