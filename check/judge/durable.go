@@ -15,6 +15,7 @@ var (
 	unchanged = newRule(durable, "a try that changed nothing made no job")
 	sticks    = newRule(durable, "an acknowledged cancel sticks")
 	oneBatch  = newRule(slurm, "a repeated sbatch makes one job")
+	getsOn    = newRule(slurm, "once its job exists, a plain sbatch fails only once more, but for faults")
 	scancel   = newRule(slurm, "scancel sticks")
 )
 
@@ -28,6 +29,12 @@ func (t *trial) judgeSubmission(o *order) {
 		once = oneBatch
 	}
 	t.check(once, len(o.jobs) <= max(1, o.Tasks), "%s made %d jobs", o.Name, len(o.jobs))
+	if o.Plain && len(o.jobs) > 0 {
+		vain := slices.DeleteFunc(slices.Clone(tries), func(try *record.Call) bool {
+			return try.Outcome == record.OK || try.Unread || try.Sent < o.jobs[0].end.Submitted || t.hindrances(try).touch(try.Sent, try.Back)
+		})
+		t.check(getsOn, len(vain) <= 1, "%s failed %d times", o.Name, len(vain))
+	}
 	for _, clash := range o.calls[record.Clash] {
 		t.check(noClash, clash.Outcome != record.OK, "%s was taken again at %.2f, with another limit", o.Name, clash.Sent)
 	}

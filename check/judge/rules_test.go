@@ -243,6 +243,7 @@ var forgeries = []struct {
 		c := f.call(record.Queue, 90, "")
 		c.Via, c.Outcome, c.Back = record.Slurm, record.Unknown, 101
 	}},
+	{getsOn, func(f *forge) { f.retryInVain(); f.retryInVain() }},
 	{oneBatch, func(f *forge) { f.try("plain").Via = record.Slurm; f.finish("plain", 9001, 130, "a01") }},
 	{scancel, func(f *forge) {
 		f.call(record.Cancel, 95, "plain").Via = record.Slurm

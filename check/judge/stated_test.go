@@ -205,3 +205,12 @@ func TestAnAgentThatHasJustReturnedCanFailAnew(t *testing.T) {
 		"it stays":            func(f *forge) { f.Faults = f.Faults[:1] },
 	})
 }
+
+func TestAPlainSbatchFailsOnlyOnceForItsOwnJob(t *testing.T) {
+	onlyIf(t, getsOn, (*forge).retryInVain, map[string]func(*forge){"twice": (*forge).retryInVain})
+}
+
+func (f *forge) retryInVain() {
+	try := f.call(record.Submit, 95, "plain")
+	try.Outcome, try.Ask, f.ask("plain").Plain = record.Unknown, f.ask("plain"), true
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -19,15 +20,19 @@ import (
 func (p *player) run(who *person, call *record.Call, input, program string, args ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(p.living, time.Minute)
 	defer cancel()
-	var complaint bytes.Buffer
+	var printed, complaint bytes.Buffer
 	command := exec.CommandContext(ctx, program, args...)
 	command.Env = []string{"TUTTI_CREDENTIAL=" + who.credential, "HOME=" + p.Out, "PATH=/usr/bin:/bin", "CUDA_VISIBLE_DEVICES=9"}
-	command.Dir, command.Stdin, command.Stderr = "/", strings.NewReader(input), &complaint
-	printed, err := command.Output()
-	if err != nil {
-		call.Outcome, call.Error, call.Printed = record.Unknown, fmt.Sprint(err, ": ", &complaint), len(printed) > 0
+	command.Dir, command.Stdin, command.Stdout, command.Stderr = "/", strings.NewReader(input), &printed, &complaint
+	if call.Unread {
+		full, _ := os.OpenFile("/dev/full", os.O_WRONLY, 0) // Without it the answer is not lost, and the judge sees a second job.
+		defer full.Close()
+		command.Stdout = full
 	}
-	return string(printed), command.ProcessState.ExitCode()
+	if err := command.Run(); err != nil {
+		call.Outcome, call.Error, call.Printed = record.Unknown, fmt.Sprint(err, ": ", &complaint), printed.Len() > 0
+	}
+	return printed.String(), command.ProcessState.ExitCode()
 }
 
 // viaCLI makes a call with the tutti command. It submits only plain jobs.
@@ -101,6 +106,9 @@ func (p *player) viaSlurm(who *person, call *record.Call) {
 		record.All:    {"sacct", "-a", "-n", "-P", "-X", "--array", "-S", "2000-01-01", "-o", "JobIDRaw,State,Reason,JobName"},
 		record.Nodes:  {"sinfo", "-h", "-N", "-o", "%N|%T"},
 	}[call.Op]
+	if call.Ask != nil && call.Ask.Plain {
+		command = []string{"sbatch", "--parsable"}
+	}
 	printed, code := p.run(who, call, script, filepath.Join(p.Out, "slurm", command[0]), command[1:]...)
 	if code != 0 {
 		return

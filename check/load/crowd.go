@@ -33,6 +33,11 @@ func (p *player) crowd(dice *rand.Rand) {
 		if p.Mixed {
 			mix(dice, ask, via)
 		}
+		if ask.Plain = via == record.Slurm && n%2 == 0; via == record.Slurm && n%3 == 0 {
+			unread := submission(via, ask)
+			unread.Unread = true
+			p.call(p.me, unread)
+		}
 		if via != record.Slurm && chance(dice, 30) {
 			hurried := submission(via, ask)
 			hurried.Patience = between(dice, 0.0003, 0.008)

@@ -11,11 +11,13 @@ type Call struct {
 	// Groups are the schedulers that must answer.
 	Groups   []string `json:"groups"`
 	Patience float64  `json:"patience"`
-	Sent     float64  `json:"sent"`
-	Back     float64  `json:"back"`
-	Outcome  string   `json:"outcome"`
-	Code     string   `json:"code,omitempty"`
-	Error    string   `json:"error,omitempty"`
+	// Unread gives a command an output that cannot be written, so its answer is lost.
+	Unread  bool    `json:"unread,omitempty"`
+	Sent    float64 `json:"sent"`
+	Back    float64 `json:"back"`
+	Outcome string  `json:"outcome"`
+	Code    string  `json:"code,omitempty"`
+	Error   string  `json:"error,omitempty"`
 
 	// Name is the submission that the call is about, and ID its job or array.
 	Name string `json:"name,omitempty"`
@@ -123,6 +125,8 @@ type Ask struct {
 	Hetjob    bool    `json:"hetjob,omitempty"`
 	// OwnOutput gives the script a file of its own, which is not empty beforehand and is not opened to append.
 	OwnOutput bool `json:"own_output,omitempty"`
+	// Plain has sbatch run again just as it was, with no --repeat, as an unchanged tool does.
+	Plain bool `json:"plain,omitempty"`
 	// NoFolder gives it a working folder that does not exist.
 	NoFolder bool `json:"no_folder,omitempty"`
 	// Tasks makes an array with indices from 0.
