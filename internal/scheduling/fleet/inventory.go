@@ -39,6 +39,9 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		f.pool.update(int32(n))
 	}
 	f.markDown(p, inventory.Down, true)
+	if len(f.nodesOf(p, IsUnfit)) > 0 { // The last session or leader may have taken a check with it.
+		f.sendCheck(p, nil)
+	}
 
 	// Strays come first, so that nothing below can pick their nodes.
 	states := make(map[uint64]*wire.ShareState, len(inventory.Shares))

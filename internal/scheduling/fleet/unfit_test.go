@@ -90,3 +90,17 @@ func TestAPieceMovesOffAnUnfitMachine(t *testing.T) {
 		t.Errorf("the run is %v", status)
 	}
 }
+
+func TestChangesOfLeaderKeepNoMendedMachineOutOfService(t *testing.T) {
+	w, machine := withUnfit(t)
+	w.launch(job1, tenSeconds, 3)
+	w.pass(time.Second)
+	w.wantDrained("it cannot launch jobs: its disk is full")
+	machine.mended = true
+	for range 4 {
+		w.pass(unfitCheck / 2)
+		w.failOver()
+		w.connectAll()
+	}
+	w.wantDrained("", "")
+}
