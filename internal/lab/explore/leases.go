@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
 
 // leaseGap is the most seconds by which a piece may outlive a partner's lease.
@@ -13,16 +14,21 @@ const leaseGap = 30
 
 // checkLeases checks that partners die together when a lease runs out. The audit
 // lets a cut excuse a partner that cannot be told, but a lease needs no telling.
+// An ordinary job with a choice has no partner, so its nodes are left to the audit, as any job's are.
 // Every run must have ended.
 func checkLeases(played *record.Record) error {
 	type attempt struct {
 		id     string
 		number uint32
 	}
+	ordinary := map[string]bool{}
+	for _, s := range played.Submits {
+		ordinary[s.ID] = len(s.Pieces) == 1 && !s.Book && trace.ForParent(s.Pieces)
+	}
 	firstBad := map[attempt]record.Run{}
 	for _, run := range played.Runs {
 		key := attempt{run.ID, run.Attempt}
-		if first, ok := firstBad[key]; run.Outcome != record.Completed && (!ok || *run.End < *first.End) {
+		if first, ok := firstBad[key]; !ordinary[run.ID] && run.Outcome != record.Completed && (!ok || *run.End < *first.End) {
 			firstBad[key] = run
 		}
 	}
