@@ -109,8 +109,12 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 	held := h.spans[0]
 	own := max(p.now, pt.spanFrom(held))
 	first, last := max(p.now, pt.NotBefore), min(own, p.lastStart(pt.family))
-	if pt.state != asked && !p.mayFitEarlier(&pt.Entry, first, last, own) {
-		return nil
+	if pt.state != asked {
+		// No later start would gain enough.
+		last = min(last, max(p.now, own-int64(core.MoveGain(time.Duration(held.From-p.now)))))
+		if !p.mayFitEarlier(&pt.Entry, first, last, own) {
+			return nil
+		}
 	}
 	p.besideUndecided(pt.family, func() { more = p.claimMove(pt, first, last, own) })
 	return more
@@ -204,12 +208,12 @@ func (pt *part) lacksFrom(now int64) int64 {
 }
 
 // mayFitEarlier rules out most moves without lifting the hold. An earlier span
-// either ends by the time that the hold begins, or runs through the instant before.
+// either ends by the time that the hold begins, or has all the time from last until then.
 func (p *pass) mayFitEarlier(r *Entry, first, last, held int64) bool {
 	if first > last {
 		return false
 	}
-	if last+r.Length > held && p.line.Fits(r.Needs, held-1, 1) {
+	if from := min(last, held-1); last+r.Length > held && p.line.Fits(r.Needs, from, held-from) {
 		return true
 	}
 	_, ok := p.line.Find(r.Needs, first, min(last, held-r.Length), r.Length)
