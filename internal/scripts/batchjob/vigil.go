@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -16,11 +15,15 @@ import (
 	"tutti/internal/scripts/watchdog"
 )
 
-// mourners is how many guards, after the first node's, cancel a job that has lost that node.
-const mourners = 3
-
-// freshPulse is less than the pulse of a live bridge ever has left, and more than that of one which died a first vigil ago.
-const freshPulse = 12 * time.Second
+const (
+	// mourners is how many guards, after the first node's, cancel a job that has lost that node.
+	mourners = 3
+	// lateBeat is the least silence for which Slurm is asked anything.
+	lateBeat = beatPeriod + beatPeriod/2
+	// A live bridge changes its pulse within stillTime, and a guard reads that each pulseGap.
+	stillTime = pilot.FirstVigil - lateBeat
+	pulseGap  = stillTime / 5
+)
 
 // namePrefix matches the beginning of the names of all that one bridge makes.
 var namePrefix = regexp.MustCompile(`^tutti-[0-9a-f]+-`)
@@ -29,12 +32,11 @@ var namePrefix = regexp.MustCompile(`^tutti-[0-9a-f]+-`)
 type vigil struct {
 	// orders is nil once srun has closed it. The first node was alive for that.
 	orders <-chan string
-	// After a silence of timeout the guard empties its node, and after one of patience it tries to cancel the job.
+	// After a silence of timeout the guard empties its node, and after one of patience it cancels the job, if the bridge is down.
+	// The first beat gives the timeout, and no silence counts before it.
 	timeout, patience time.Duration
-	// retry is how long the silence must be for another try. A guard that is itself cut off must not end the job as it returns.
-	retry time.Duration
-	// leftToBridge is set by a try that found the bridge up.
-	leftToBridge atomic.Bool
+	// relent, unless it is nil, ends the watch on the bridge that this silence has begun.
+	relent context.CancelFunc
 	// heard is when the silence began, and looked when it was last measured.
 	heard, looked core.Time
 }
@@ -47,14 +49,14 @@ func newVigil() *vigil {
 			orders <- lines.Text()
 		}
 	}()
-	return &vigil{orders: orders, timeout: math.MaxInt64, patience: pilot.FirstVigil, retry: math.MaxInt64}
+	return &vigil{orders: orders, timeout: math.MaxInt64, patience: pilot.FirstVigil}
 }
 
 // hear takes what came from orders.
 func (v *vigil) hear(line string, open bool) (word string, number int64) {
 	word, text, _ := strings.Cut(line, " ")
 	number, _ = strconv.ParseInt(text, 10, 64)
-	v.heard, v.retry = watchdog.Now(), 0
+	v.countFrom(watchdog.Now())
 	switch {
 	case !open:
 		v.orders = nil
@@ -66,11 +68,19 @@ func (v *vigil) hear(line string, open bool) (word string, number int64) {
 	return word, number
 }
 
+// countFrom ends a silence.
+func (v *vigil) countFrom(now core.Time) {
+	if v.relent != nil {
+		v.relent()
+	}
+	v.heard, v.relent = now, nil
+}
+
 // silence returns how long the pilot has said nothing. A guard that was suspended with it begins to count again.
 func (v *vigil) silence() time.Duration {
 	now := watchdog.Now()
 	if v.orders == nil || now > v.looked.Add(quietTime) {
-		v.heard = now
+		v.countFrom(now)
 	}
 	v.looked = now
 	return now.Sub(v.heard)
@@ -90,35 +100,49 @@ func (v *vigil) awaitEnd(ending <-chan os.Signal, daemon int) {
 	}
 }
 
-// mourn tries to cancel the job, if its pilot has been silent for long enough.
+// mourn begins to watch the bridge, in time to cancel the job as its patience with the pilot runs out.
 func (v *vigil) mourn() {
 	place, _ := strconv.Atoi(os.Getenv("SLURM_NODEID"))
-	if v.leftToBridge.Swap(false) {
-		v.retry = v.silence() + beatPeriod
-	}
-	if silence := v.silence(); silence >= max(min(v.patience, v.timeout), v.retry) && 0 < place && place <= mourners {
-		v.retry = silence + min(v.timeout, time.Hour)
-		go v.cancelLostJob()
+	left := min(v.patience, v.timeout) - v.silence()
+	if v.relent == nil && v.timeout != math.MaxInt64 && left <= stillTime && v.silence() >= lateBeat && 0 < place && place <= mourners {
+		silent, relent := context.WithCancel(context.Background())
+		v.relent = relent
+		go func() {
+			if commands := os.Getenv(commandsName); awaitStillPulse(silent, commands) {
+				cancelLostJob(commands)
+			}
+		}()
 	}
 }
 
-// bridgeIsUp reports whether the pulse of the job's bridge has been put off lately.
-func bridgeIsUp(ctx context.Context, commands string) bool {
-	prefix := namePrefix.FindString(os.Getenv("SLURM_JOB_RESERVATION"))
-	output, _ := command(ctx, commands, "squeue", "--noheader", "--all", "--user=root", "--name="+prefix+"pulse", "--format=%k").Output()
-	until, _ := strconv.ParseInt(strings.TrimSpace(string(output)), 10, 64) // With no pulse in sight, it is long past.
-	return time.Until(time.Unix(until, 0)) > freshPulse
+// awaitStillPulse reports whether the bridge's pulse stood still before the pilot was heard again. A bridge that is up
+// waits longer for a node that is only cut off. The pulse is compared only with itself, since the clocks may differ.
+func awaitStillPulse(silent context.Context, commands string) bool {
+	name := namePrefix.FindString(os.Getenv("SLURM_JOB_RESERVATION")) + "pulse"
+	for last, since := "", core.Never; silent.Err() == nil; time.Sleep(pulseGap) {
+		asked := watchdog.Now()
+		ctx, cancel := context.WithTimeout(silent, sweepTime)
+		pulse, err := command(ctx, commands, "squeue", "--noheader", "--all", "--user=root", "--name="+name, "--format=%k").Output()
+		cancel()
+		switch {
+		case err != nil:
+			since = core.Never // This node may be the one that is cut off, and no bridge can reach a controller that is away.
+		case since == core.Never || string(pulse) != last:
+			last, since = string(pulse), watchdog.Now()
+		case asked.Sub(since) >= stillTime:
+			return silent.Err() == nil
+		}
+	}
+	return false
 }
 
-// cancelLostJob leaves the job to a bridge that is up, which waits longer for a node that is only cut off.
-// Otherwise it first marks the job, or the bridge would take the cancel for its owner's.
-func (v *vigil) cancelLostJob() {
-	ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
-	defer cancel()
-	commands, id := os.Getenv(commandsName), os.Getenv("SLURM_JOB_ID")
-	if bridgeIsUp(ctx, commands) {
-		v.leftToBridge.Store(true)
-	} else if command(ctx, commands, "scontrol", "update", "JobId="+id, "Comment="+pilot.LostMark).Run() == nil {
-		_ = command(context.Background(), commands, "scancel", id).Run() // If the silence lasts, there is another try.
+// cancelLostJob first marks the job, or the bridge would take the cancel for its owner's. It never gives up,
+// since on a job that lived on, the mark would make its owner's cancel look like a lost node.
+func cancelLostJob(commands string) {
+	id := os.Getenv("SLURM_JOB_ID")
+	for _, words := range [][]string{{"scontrol", "update", "JobId=" + id, "Comment=" + pilot.LostMark}, {"scancel", id}} {
+		for pause := pulseGap; command(context.Background(), commands, words[0], words[1:]...).Run() != nil; pause = min(2*pause, time.Minute) {
+			time.Sleep(pause)
+		}
 	}
 }
