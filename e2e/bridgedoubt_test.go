@@ -47,6 +47,28 @@ func TestBridgeHoldsAWorkflowWhoseEndItsOwnerMayHaveMeant(t *testing.T) {
 	}
 }
 
+func TestBridgeRunsAgainUnaidedAPieceThatIsPreemptedAtOnce(t *testing.T) {
+	for mode, script := range map[string]string{"CANCEL": "srun sleep 600; true", "REQUEUE": "trap 'exit 0' TERM; srun sleep 600 & wait"} {
+		t.Run(mode, func(t *testing.T) {
+			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode="+mode)
+			const first = "[ $TUTTI_ATTEMPT = 1 ] || exit 0\n"
+			id := s.submit(s.workflow(first+"echo $SLURM_JOB_ID > job; "+script, first+"sleep 600")).Id
+			s.preempt()
+			if job, held := s.awaitFate(id); held || job.Ended != 0 {
+				t.Fatalf("it is %v", job)
+			}
+		})
+	}
+}
+
+// preempt has a job of a higher partition take the nodes of the one in the file "job".
+func (s *bridgedSite) preempt() {
+	s.slurm(ash, "scontrol", "create", "PartitionName=urgent", "Nodes=ALL", "PriorityTier=10")
+	nodes := s.slurm(ash, "squeue", "--noheader", "--jobs="+s.read("job"), "--format=%N")
+	s.slurm(ash, "scontrol", "create", "reservation", "ReservationName=urgent", "Users=root", "Nodes="+nodes, "StartTime=now", "Duration=5", "Flags=OVERLAP,IGNORE_JOBS")
+	s.slurm(ash, "sbatch", "--partition=urgent", "--reservation=urgent", "--nodes=2", "--time=1", "--output=/dev/null", "--wrap=true")
+}
+
 func TestBridgeGetsOverTheDeathOfAStepsDaemon(t *testing.T) {
 	for name, step := range map[string][2]string{"the script's": {"batch", "ash1"}, "the first guard's": {"0", "ash1"}, "the second guard's": {"0", "ash2"}} {
 		t.Run(name, func(t *testing.T) {

@@ -185,12 +185,9 @@ func TestBridgeRunsAPreemptedPieceAgainUnlessItExitsWithZero(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode=CANCEL")
-			s.slurm(ash, "scontrol", "create", "PartitionName=urgent", "Nodes=ALL", "PriorityTier=10")
 			s.slurm(ash, "scontrol", "update", "PartitionName=batch", "GraceTime=120")
 			id := s.submit(s.workflow(test.script, "until [ -e enough ]; do sleep 0.1; done; echo yes > whole")).Id
-			nodes := strings.TrimSpace(s.slurm(ash, "squeue", "--noheader", "--jobs="+s.read("job"), "--format=%N"))
-			s.slurm(ash, "scontrol", "create", "reservation", "ReservationName=urgent", "Users=root", "Nodes="+nodes, "StartTime=now", "Duration=5", "Flags=OVERLAP,IGNORE_JOBS")
-			s.slurm(ash, "sbatch", "--partition=urgent", "--reservation=urgent", "--nodes=2", "--time=1", "--output=/dev/null", "--wrap=true")
+			s.preempt()
 			s.eventually("the piece's end", func() bool {
 				return s.slurm(ash, "squeue", "--noheader", "--states=R,CG", "--jobs="+s.read("job")) == ""
 			})
