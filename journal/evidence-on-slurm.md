@@ -40,11 +40,19 @@ On real Slurm the bridge at first dismissed such a pilot at its first call, befo
 They first mark the job's comment, which needs no receipt. So the other nodes are free within 30 s at the gate and on the first lease, and within the node timeout later. Seeds 7002606 and 7005329 pass.
 
 At first they waited for their deadline at the gate too, which passed in the model. On real Slurm the nodes were free only after 40 s, since the controller takes 20 s to end a job that has a dead node.
-Then they also emptied their nodes after 7 s. One case of the fault matrix, with a second node cut off for 35 s, no longer completed. Now they only ask Slurm, and one that cannot reach it waits a node timeout to ask again.
-The model asks again at once, so after an outage of the controller it frees the nodes sooner than real guards do.
+Then they also emptied their nodes after 7 s. One case of the fault matrix, with a second node cut off for 35 s, no longer completed. Now they only ask Slurm.
 
 They also cancelled while the bridge was up. With the first node cut off for 35 s at T, the workflow completed, but Slurm listed the job on that node for 45 and 63 s more, where the matrix allows 30 s.
 So they now read the bridge's pulse first, and leave the job to a bridge that lives. The model's guards do not.
+
+At first they compared the pulse with the node's wall clock. A second reader ran a real guard against scripts in place of Slurm's commands, and it was wrong in five of seven stories. A live bridge looked dead
+to a clock that was ahead (2 s would do), or after a question that failed, and a dead one looked alive to a clock that was behind. A try went on after the pilot had been heard again. A failed `scancel` left the mark on a live job,
+whose owner's cancel would then have run it again. Now a guard compares the pulse only with itself: it must stand still for six answers in 5.5 s, which end as the 7 s do. A word of the pilot's, or a suspension, starts that afresh,
+and a marked job is always cancelled. The nodes are still free after 27 s. Measuring that time was wrong: under load, a guard that was resumed cancelled before it had noticed its suspension.
+
+A bridge whose pulse is hidden by `PrivateData=jobs`, or is over 1.5 s late, still looks dead. That costs an attempt only if the pilot is silent for 7 s before its lease has grown.
+
+Past the first lease no shorter wait is right. A guard cannot tell a dead first node from a cut, and a piece whose partners have all started must outlast a cut of under the node timeout.
 
 The model had let a cancelled job leave a dead node after `KillWait`. Slurm lists it there until it misses the node, so the model now does too, and the judge no longer counts that as a hold.
 

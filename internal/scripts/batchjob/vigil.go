@@ -21,8 +21,10 @@ const (
 	// lateBeat is the least silence for which Slurm is asked anything.
 	lateBeat = beatPeriod + beatPeriod/2
 	// A live bridge changes its pulse within stillTime, and a guard reads that each pulseGap.
+	// It counts the gaps and not the time, of which a suspension may have taken any amount.
 	stillTime = pilot.FirstVigil - lateBeat
-	pulseGap  = stillTime / 5
+	stillGaps = 5
+	pulseGap  = stillTime / stillGaps
 )
 
 // namePrefix matches the beginning of the names of all that one bridge makes.
@@ -119,17 +121,16 @@ func (v *vigil) mourn() {
 // waits longer for a node that is only cut off. The pulse is compared only with itself, since the clocks may differ.
 func awaitStillPulse(silent context.Context, commands string) bool {
 	name := namePrefix.FindString(os.Getenv("SLURM_JOB_RESERVATION")) + "pulse"
-	for last, since := "", core.Never; silent.Err() == nil; time.Sleep(pulseGap) {
-		asked := watchdog.Now()
+	for last, looks := "", 0; silent.Err() == nil; time.Sleep(pulseGap) {
 		ctx, cancel := context.WithTimeout(silent, sweepTime)
 		pulse, err := command(ctx, commands, "squeue", "--noheader", "--all", "--user=root", "--name="+name, "--format=%k").Output()
 		cancel()
-		switch {
+		switch looks++; {
 		case err != nil:
-			since = core.Never // This node may be the one that is cut off, and no bridge can reach a controller that is away.
-		case since == core.Never || string(pulse) != last:
-			last, since = string(pulse), watchdog.Now()
-		case asked.Sub(since) >= stillTime:
+			looks = 0 // This node may be the one that is cut off, and no bridge can reach a controller that is away.
+		case string(pulse) != last:
+			last, looks = string(pulse), 1
+		case looks > stillGaps:
 			return silent.Err() == nil
 		}
 	}

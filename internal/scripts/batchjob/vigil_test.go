@@ -72,6 +72,7 @@ func TestAGuardEndsAJobOnlyIfItsPilotAndItsBridgeStaySilent(t *testing.T) {
 		"a dead bridge": {commands: map[string]string{"squeue": "echo 1"}, ended: true},
 		"a dead bridge, and a clock that is behind":  {commands: map[string]string{"squeue": "echo 9999999999"}, ended: true},
 		"a job that is suspended":                    {suspended: true, returns: pilot.FirstVigil + 3*beatPeriod},
+		"a pilot that returns in time":               {returns: pilot.FirstVigil - 3*beatPeriod},
 		"a pulse that has been reaped":               {ended: true},
 		"a live bridge, and a clock that is ahead":   {commands: map[string]string{"squeue": "echo $(($(date +%s) / 4))"}},
 		"a controller that will not show the pulse":  {commands: map[string]string{"squeue": "exit 1"}},
