@@ -16,3 +16,4 @@ A folder of links to Slurm's commands alone would be, but the pilot's files are 
 **Tests.** `TestAPieceFindsSlurmsSrunAndItsUsersOwnPrograms`. `TestKnownAProgramBesideTuttisSrunLosesItsPlaceOnASlurmCluster` is expected to fail.
 
 **Settled.** `PATH` now keeps its order, since Tutti's `srun` passes on to Slurm's.
+A piece's `sbatch` may therefore be Tutti's, so it too passes on, if its dependency names the piece's Slurm job.

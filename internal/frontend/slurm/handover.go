@@ -16,12 +16,21 @@ import (
 // A profile can put Tutti's commands first on PATH there, but SLURM_JOB_ID is Slurm's number, and names another job of Tutti's.
 func (c *command) handOver() error {
 	commands := os.Getenv(jobenv.SlurmsCommands)
-	takesIDs := slices.Contains([]string{"scancel", "scontrol", "squeue", "sacct"}, c.name)
-	if commands == "" || c.name != "srun" && (!takesIDs || !namesJob(c.args, os.Getenv("SLURM_JOB_ID"))) {
+	if commands == "" || !c.isAbout(os.Getenv("SLURM_JOB_ID")) {
 		return nil
 	}
 	program := filepath.Join(commands, c.name)
 	return fmt.Errorf("this job is Slurm's, and %s cannot be run: %w", program, syscall.Exec(program, append([]string{program}, c.args...), os.Environ()))
+}
+
+func (c *command) isAbout(id string) bool {
+	switch c.name {
+	case "scancel", "scontrol", "squeue", "sacct":
+		return namesJob(c.args, id)
+	case "sbatch":
+		return slices.ContainsFunc(c.args, regexp.MustCompile(`after[a-z]*(:[\d_+]+)*:`+regexp.QuoteMeta(id)+`($|[:,?+])`).MatchString)
+	}
+	return c.name == "srun"
 }
 
 // jobList matches an argument that is a list of jobs or their steps, alone or joined to its option.
