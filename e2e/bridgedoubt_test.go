@@ -107,11 +107,10 @@ func TestBridgeWaitsForTheWordOfAFirstNodeThatReturnsAsItsScriptEnds(t *testing.
 	if n := newNetwork(t); n != nil {
 		s, id := n.completeUnheard(time.Second)
 		s.await(id, "a hold or its completion", func(job *tuttiv1.Job) bool {
-			return job.Summary.State == tuttiv1.State_STATE_COMPLETED || strings.Contains(job.Summary.Reason, "it exited with 0")
+			held := job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES && strings.Contains(job.Summary.Reason, "it exited with 0")
+			return held || job.Summary.State == tuttiv1.State_STATE_COMPLETED
 		})
-		if runs := s.read("runs-0"); runs != "ran" {
-			t.Errorf("the piece said %q", runs)
-		}
+		s.wantOneRun()
 	}
 }
 

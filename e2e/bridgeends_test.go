@@ -144,13 +144,14 @@ func (s *bridgedSite) shutDownSecondNode() {
 }
 
 func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
+	const unfinished = "[ $TUTTI_ATTEMPT != 1 ] || sleep 600"
 	for name, test := range map[string]struct {
-		then   string
-		strike func(*bridgedSite)
+		then, partner string
+		strike        func(*bridgedSite)
 	}{
-		"a shutdown":           {"", (*bridgedSite).shutDownSecondNode},
-		"a shutdown, and exit": {"; true", (*bridgedSite).shutDownSecondNode},
-		"down, while the first node's slurmd is away": {"; true", func(s *bridgedSite) {
+		"a shutdown":           {"", "true", (*bridgedSite).shutDownSecondNode},
+		"a shutdown, and exit": {"; true", unfinished, (*bridgedSite).shutDownSecondNode},
+		"down, while the first node's slurmd is away": {"; true", unfinished, func(s *bridgedSite) {
 			s.signal("ash1", syscall.SIGSTOP)
 			s.slurm(ash, "scontrol", "update", "NodeName=ash2", "State=DOWN", "Reason=test")
 			time.Sleep(5 * time.Second)
@@ -159,7 +160,7 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)
-			id := s.submit(s.workflow(onSecondNode+test.then, "[ $TUTTI_ATTEMPT != 1 ] || sleep 600")).Id
+			id := s.submit(s.workflow(onSecondNode+test.then, test.partner)).Id
 			s.read("job")
 			test.strike(s)
 			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt < 2 {
