@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/trace"
 )
 
 // queue gives ash a job that runs to its limit, and returns its id.
@@ -83,19 +85,43 @@ func TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob(t *testing.T) {
 
 func TestBridgeWaitsForThePlanOfAHigherJobThatCameFirst(t *testing.T) {
 	s := newBridgedSite(t, true)
+	check(t, s.wrongBesideAnUnplannedJob(func(spec *tuttiv1.JobSpec) func() uint64 {
+		return func() uint64 { return s.submit(spec).Id }
+	}))
+}
+
+func TestBridgeIsKnownToDelayAHigherJobThatCameWhileAWorkflowWaited(t *testing.T) {
+	s := newBridgedSite(t, true)
+	knownbug.Expect(t, "order on a Slurm cluster", s.wrongBesideAnUnplannedJob(func(spec *tuttiv1.JobSpec) func() uint64 {
+		revive, id := s.kill(birch, trace.AllReplicas), s.submit(spec).Id
+		return func() uint64 {
+			check(t, revive())
+			return id
+		}
+	}))
+}
+
+// wrongBesideAnUnplannedJob says if a workflow delays a higher job. What prepare returns lets it be held, just after that job has come.
+func (s *bridgedSite) wrongBesideAnUnplannedJob(prepare func(*tuttiv1.JobSpec) func() uint64) error {
 	s.queue("--nodes=2", "--nodelist=ash[1-2]", "--time=2")
-	// This comes just after a pass. It looks as if the two nodes that are soon free would do for it,
+	// It looks as if the two nodes that are soon free would do for this one,
 	// since the bridge reads no list that names only some of a job's nodes.
-	marker := s.queue("--nodes=3", "--time=1")
-	s.awaitPlan(marker)
-	due, higher := time.Now().Add(2*time.Minute), s.queue("--nodes=2", "--nodelist=ash3", "--time=30")
-	s.slurm(ash, "scancel", marker)
+	higher := s.queue("--nodes=2", "--nodelist=ash3", "--time=30", "--begin=now+1day")
 	spec := s.workflow("sleep 600", "sleep 600")
 	spec.Limit, spec.Pieces[0].Nodes = 3600, 1
-	s.await(s.submit(spec).Id, "a promise", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING })
+	proceed := prepare(spec)
+	time.Sleep(2 * time.Second) // Slurm's times are whole seconds.
+	// It comes just after a pass.
+	marker := s.queue("--nodes=3", "--time=1")
+	s.awaitPlan(marker)
+	due := time.Now().Add(2 * time.Minute)
+	s.slurm(ash, "scontrol", "update", "JobId="+higher, "StartTime=now")
+	s.slurm(ash, "scancel", marker)
+	s.await(proceed(), "a promise", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING })
 	if at := s.awaitPlan(higher); at.After(due.Add(time.Minute)) {
-		t.Errorf("the higher job is planned %v late", at.Sub(due))
+		return fmt.Errorf("the higher job is planned %v late", at.Sub(due))
 	}
+	return nil
 }
 
 // wrongBehind says if a workflow for ash's two idle nodes is not promised them, behind a job that waits for what one on ash1 has.

@@ -10,6 +10,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	sitefile "tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/slurmlocal"
@@ -68,8 +69,7 @@ func TestBridgeTellsSlurmAndTheScriptWhenAPieceEnds(t *testing.T) {
 		t.Errorf("it runs from %d, and is told of an end at %d", start, end)
 	}
 	s.eventually("Slurm's end to follow the piece's", func() bool {
-		said := s.slurm(ash, "squeue", "--noheader", fmt.Sprint("--jobs=", job), "--format=%e")
-		slurms = must(time.ParseInLocation("2006-01-02T15:04:05", said, time.Local))(s).Unix()
+		slurms = s.slurmsEnd(fmt.Sprint(job))
 		return slurms <= end+11
 	})
 	if slurms < end+10 {
@@ -126,6 +126,29 @@ func TestBridgeLeavesASuspendedPieceItsLimitThoughItIsDownAtTheResume(t *testing
 	check(t, undo())
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.wantOneRun()
+}
+
+func TestBridgeIsKnownToLoseSomeOfALimitToASuspensionThatItNeverSaw(t *testing.T) {
+	s := newBridgedSite(t, true)
+	spec := s.workflow("echo $SLURM_JOB_END_TIME > end; echo $SLURM_JOB_ID > job; sleep 600", "true")
+	spec.Limit = 95
+	s.submit(spec)
+	job := s.read("job")
+	s.kill(ash, trace.AllReplicas)
+	s.slurm(ash, "scontrol", "suspend", job)
+	s.slurm(ash, "scontrol", "resume", job)
+	var end int64
+	must(fmt.Sscan(s.read("end"), &end))(s)
+	var wrong error
+	if slurms := s.slurmsEnd(job); slurms < end {
+		wrong = fmt.Errorf("its job is to be killed %d s within its limit", end-slurms)
+	}
+	knownbug.Expect(t, "a piece that Slurm suspends", wrong)
+}
+
+func (s *bridgedSite) slurmsEnd(job string) int64 {
+	said := s.slurm(ash, "squeue", "--noheader", "--jobs="+job, "--format=%e")
+	return must(time.ParseInLocation("2006-01-02T15:04:05", said, time.Local))(s).Unix()
 }
 
 func TestBridgeChargesForNoNodeThatWasGivenBack(t *testing.T) {

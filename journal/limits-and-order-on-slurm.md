@@ -11,6 +11,7 @@ A resume reckons a job's end from its limit, which the bridge [rounds down](bugs
 | **Round up only while the job is suspended** | Chosen. That piece completes. |
 
 If the bridge is down for all of a suspension of under a minute and until the end, the job still ends early: only an operator may raise a limit, and the pilot is none. That end is now the site's doing, so the workflow runs again and is no `timeout`.
+`TestBridgeIsKnownToLoseSomeOfALimitToASuspensionThatItNeverSaw` is expected to fail.
 
 The end is also trimmed before the bridge says that it is ready, so a script's first question gets the right answer. A slow controller is waited for only until 0.5 s before T, since a lost start costs more.
 
@@ -18,6 +19,7 @@ The end is also trimmed before the bridge says that it is ready, so a script's f
 
 On real Slurm a hold on an idle node delayed such a job by 59 minutes. [Waiting for every arrival's plan](bugs/bug-035-order-on-slurm.md) would never end. A part now waits only for the higher jobs that were there before it, for at most one cycle and 10 s,
 and only if its hold would begin too soon to be taken back. The delay is gone. What is left is a higher job that arrives within a cycle of the start, or that backfill does not reach. Slurm has no reservation that yields to such a job.
+`TestBridgeIsKnownToDelayAHigherJobThatCameWhileAWorkflowWaited` is expected to fail.
 
 The test of a job that waits for a scarce resource had named one only in its comment. With a real generic resource the bug does not show, since such nodes are a kind of their own.
 With a real licence and `bf_licenses` a workflow waited 4 hours beside idle nodes. Such a job is no longer guessed sooner than its plan.
