@@ -27,10 +27,23 @@ type Weather struct {
 	Distance time.Duration
 	// Bandwidth, if it is set, is the bytes a second that a process can send to one of another group.
 	Bandwidth float64
+	// AgentBandwidth is the same, for what it sends to an agent.
+	AgentBandwidth float64
 	// Jitter is the most that any envelope is held up for.
 	Jitter time.Duration
 	// Only, if it is set, limits the loss to what carries that step.
 	Only Step
+}
+
+// bandwidth returns zero for a path that has no limit.
+func (w *Weather) bandwidth(from, to core.Addr) float64 {
+	switch {
+	case from.Group != to.Group:
+		return w.Bandwidth
+	case to.Replica == 0:
+		return w.AgentBandwidth
+	}
+	return 0
 }
 
 // A cut loses what crosses the edge of a set of processes.
@@ -106,8 +119,8 @@ func (f *full) send(from, to *process, envelope *wire.Envelope) {
 	path := [2]*process{from, to}
 	at := max(f.now.Add(f.draw(leastLatency, mostLatency)), f.arrivals[path])
 	for _, w := range f.weather {
-		if w.Bandwidth > 0 && from.addr.Group != to.addr.Group {
-			at = at.Add(core.DurationOf(float64(proto.Size(envelope)) / w.Bandwidth))
+		if rate := w.bandwidth(from.addr, to.addr); rate > 0 {
+			at = at.Add(core.DurationOf(float64(proto.Size(envelope)) / rate))
 		}
 	}
 	f.arrivals[path] = at

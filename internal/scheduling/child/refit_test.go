@@ -1,6 +1,7 @@
 package child
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -78,4 +80,23 @@ func TestANewLeaderDefersAJobWhoseNodesAreGone(t *testing.T) {
 			t.Errorf("after %g s it is deferred: %v", now, deferred)
 		}
 	}
+}
+
+// Each hold could move one node up. The last overlaps only the second.
+func TestKnownAWindowDropsAHoldThatAChainOfMovesWouldKeep(t *testing.T) {
+	r := rigOf(t, siteOf("x", "xy", "yz", "zw"))
+	for i, feature := range []string{"x", "y", "z"} {
+		p := r.partOf(uint64(1000*(i+1)), "w", 1, time.Hour)
+		p.Pieces[0].Features = []string{feature}
+		if !r.tryToBook(p, float64(100+2000*i)) {
+			t.Fatal("a hold was refused")
+		}
+	}
+	r.maintain("rack", "a01", 1000, 2000)
+	r.checkClaims()
+	var wrong error
+	if h := r.Child.book.find(1000, 1); h == nil || h.released() {
+		wrong = errors.New("the first has lost its start")
+	}
+	knownbug.Expect(t, "a promise that another layout would keep", wrong)
 }

@@ -89,3 +89,33 @@ func TestTheParentIsNudgedForAPartThatOnlyALongPassReaches(t *testing.T) {
 		t.Error("no nudge was sent, though the part has room")
 	}
 }
+
+// offeredAMove has a hold for ten hours from now, on nodes that come free in two minutes. So many jobs rank ahead of it, and leave it room.
+func offeredAMove(t *testing.T, ahead int) error {
+	r := newRig(t, twoKinds)
+	r.add("", "zed", &tuttiv1.Piece{Nodes: 4, Gpus: 1}, 0, 35_000, 5)
+	r.add("", "zed", &tuttiv1.Piece{Nodes: 4, Gpus: 1}, 0, 120, 120)
+	r.ParentConnected()
+	for i := range ahead {
+		r.add("", "zed", &tuttiv1.Piece{Nodes: 13}, 0, float64(1000+i%7), 1000)
+	}
+	r.until(1)
+	spec := r.partOf(1_000_000, "zed", 1, time.Hour)
+	spec.Pieces[0].Gpus = 1
+	r.hold(spec, 36_000)
+	for second := range 60 {
+		r.until(float64(second))
+		r.world.Settle(machine{rig: r})
+	}
+	if len(r.nudges) == 0 {
+		return errors.New("the parent was not nudged")
+	}
+	if q := r.quote(spec); !q.Turn || q.Estimate > at(200) {
+		return fmt.Errorf("it was quoted %v", q)
+	}
+	return nil
+}
+
+func TestKnownAHoldPastTheFrontIsOfferedNoMove(t *testing.T) {
+	knownbug.Expect(t, "a promised workflow that is deep in a queue", offeredAMove(t, 10))
+}

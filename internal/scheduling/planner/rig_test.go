@@ -154,3 +154,11 @@ func (r *rig) hold(spec *wire.Part, start float64) *Hold {
 	r.Advance()
 	return h
 }
+
+// A machine lets the rig's world finish background work. It has no peers.
+type machine struct {
+	core.StateMachine
+	rig *rig
+}
+
+func (m machine) Advance() core.Time { return m.rig.Advance() }
