@@ -16,9 +16,12 @@ func found(start, notAfter int64) (int64, bool) {
 	return start, true
 }
 
-// mostSplits is how many starts a search tries in vain to split before it begins to leap. Each further
-// try is then a quarter as far again from the first, so its work has a bound whatever the plan.
-const mostSplits = 128
+// A search begins to leap once it has tried in vain to split mostSplits starts, and has also spent mostLooks. Each
+// further try is then a quarter as far again from the first, so its work has a bound whatever the plan.
+const (
+	mostSplits = 128
+	mostLooks  = 16_384
+)
 
 // search returns a time such that no start from notBefore up to it fits, unless it had to leap. Unless it
 // is Never or after notAfter, it fits itself. looks counts the times that it looked at a class.
@@ -41,7 +44,7 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 		if d.split.place(free) {
 			break
 		}
-		if tries > mostSplits {
+		if tries > mostSplits && looks+d.looks() > mostLooks {
 			start = End(start, (start-first)/4)
 		}
 		var more int

@@ -27,12 +27,12 @@ func quotedBehindGaps(t *testing.T, gaps int) error {
 	return nil
 }
 
-func TestAStartBehindAHundredGapsOfTheWrongKindsIsTheEarliest(t *testing.T) {
-	if err := quotedBehindGaps(t, 100); err != nil {
+func TestAStartBehindHundredsOfGapsOfTheWrongKindsIsTheEarliest(t *testing.T) {
+	if err := quotedBehindGaps(t, 900); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestKnownAStartBehindManyGapsOfTheWrongKindsIsNotTheEarliest(t *testing.T) {
-	knownbug.Expect(t, "many gaps of the wrong kinds", quotedBehindGaps(t, 450))
+func TestKnownAStartBehindThousandsOfGapsOfTheWrongKindsIsNotTheEarliest(t *testing.T) {
+	knownbug.Expect(t, "many gaps of the wrong kinds", quotedBehindGaps(t, 5000))
 }
