@@ -90,17 +90,17 @@ func TestTheParentIsNudgedForAPartThatOnlyALongPassReaches(t *testing.T) {
 	}
 }
 
-// offeredAMove has a hold for ten hours from now, on nodes that come free in two minutes. So many jobs rank ahead of it, and leave it room.
-func offeredAMove(t *testing.T, ahead int) error {
+// offeredAMove has a hold for ten hours from now, on nodes that come free in two minutes. So many jobs of some seconds rank ahead of it, and leave it room.
+func offeredAMove(t *testing.T, ahead int, seconds float64) error {
 	r := newRig(t, twoKinds)
 	r.add("", "zed", &tuttiv1.Piece{Nodes: 4, Gpus: 1}, 0, 35_000, 5)
 	r.add("", "zed", &tuttiv1.Piece{Nodes: 4, Gpus: 1}, 0, 120, 120)
 	r.ParentConnected()
 	for i := range ahead {
-		r.add("", "zed", &tuttiv1.Piece{Nodes: 13}, 0, float64(1000+i%7), 1000)
+		r.add("", "zed", &tuttiv1.Piece{Nodes: 13}, 0, seconds+float64(i%7), seconds)
 	}
 	r.until(1)
-	spec := r.partOf(1_000_000, "zed", 1, time.Hour)
+	spec := r.partOf(1_000_000, "zed", 1, 5*time.Hour)
 	spec.Pieces[0].Gpus = 1
 	r.hold(spec, 36_000)
 	for second := range 60 {
@@ -116,6 +116,15 @@ func offeredAMove(t *testing.T, ahead int) error {
 	return nil
 }
 
-func TestKnownAHoldPastTheFrontIsOfferedNoMove(t *testing.T) {
-	knownbug.Expect(t, "a promised workflow that is deep in a queue", offeredAMove(t, 10))
+func TestAHoldPastTheFrontIsOfferedTheMoveThatItNudgedFor(t *testing.T) {
+	for _, ahead := range []int{10, 300, 20_000} {
+		if err := offeredAMove(t, ahead, 1000); err != nil {
+			t.Errorf("behind %d jobs, %v", ahead, err)
+		}
+	}
+}
+
+// The hold is longer than the first 256 jobs together.
+func TestKnownALongHoldThousandsDeepIsOfferedNoMove(t *testing.T) {
+	knownbug.Expect(t, "a promised workflow that is deep in a queue", offeredAMove(t, 2000, 10))
 }

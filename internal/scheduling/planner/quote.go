@@ -47,10 +47,10 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 	for _, pt := range p.planner.parts.asks[p.answered:] {
 		switch {
 		case pt.state != asked:
+		case pt.hold == nil && p.inFront(pt), p.needsWholePlan(pt):
+			return true, true
 		case pt.hold != nil:
 			asking = true
-		case p.inFront(pt), p.needsWholePlan(pt):
-			return true, true
 		case mayStart:
 			// One open ask keeps the pass going, so the others can wait.
 			if len(p.cutoffs) > 0 {
@@ -66,10 +66,10 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 }
 
 // needsWholePlan reports whether the pass should go on to a part that is past the front, and cut nothing on the way. A first joint start
-// is made from the quotes, so they should be exact. And a cutoff may rest on holds that would give way to the part.
+// is made from the quotes, so they should be exact. And a cutoff may rest on holds that would give way to the part, or hide the move that it nudged for.
 func (p *pass) needsWholePlan(pt *part) bool {
 	first := pt.From == 0 && pt.isCoupled() && p.planner.surveysSoon(pt)
-	return (first || p.outranks(pt.clout())) && len(p.trail) < frontDepth && len(p.cutoffs) == 0
+	return (first || pt.hold != nil || p.outranks(pt.clout())) && len(p.trail) < frontDepth && len(p.cutoffs) == 0
 }
 
 // askedUpTo returns the last start that the answer to an ask must cover.
