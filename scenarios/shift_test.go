@@ -3,7 +3,6 @@ package scenarios
 import (
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -11,7 +10,7 @@ import (
 
 // Both bookings hold nodes with GPUs, since the others are busy. A drain leaves one of those, and then a1 and a2 come free.
 // The booking that gives its GPU up could have either, and the job can use only one.
-func TestKnownAHoldThatMakesWayForABookingTakesAWaitingJobsNode(t *testing.T) {
+func TestAHoldThatMakesWayForABookingLeavesAWaitingJobItsNode(t *testing.T) {
 	t.Parallel()
 	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 40\n"
 	nodes := func(names, more string) string {
@@ -33,6 +32,5 @@ func TestKnownAHoldThatMakesWayForABookingTakesAWaitingJobsNode(t *testing.T) {
 	s.send(20, &trace.Line{Cancel: "busy"})
 	r := s.finish(11 * hour)
 	r.wantUndisturbed("any", "gpu")
-	start := r.runs("picky")[0].Start
-	knownbug.Expect(t, "a hold that changes its nodes", errorIf(start > 710, "the job started at %.0f, and could have at 700", start))
+	r.wantStart("picky", 700, 710)
 }

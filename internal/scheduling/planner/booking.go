@@ -124,34 +124,6 @@ func (p *Planner) quoteBookingLater(pt *part, ask *wire.Ask) {
 	})
 }
 
-// shiftForBookings moves holds to other kinds of node, where that gives an accepted booking its start back.
-func (p *Planner) shiftForBookings(now core.Time) {
-	var kept []Span
-	shifts := mostShifts
-	for _, pt := range p.parts.bookings {
-		from := max(int64(now), pt.NotBefore)
-		if pt.hold != nil || pt.Priority != core.KeptPriority || !p.running.Fits(pt.Needs, from, pt.Length) {
-			continue
-		}
-		own, down := Span{Job: pt.ID, From: from, Until: from + pt.Length}, make([]int32, len(p.capacity))
-		lay := func() bool {
-			own.Take = p.takeOn(p.base, own, down, p.lots.Needs(pt.Needs))
-			own.reserve(p.base)
-			return own.Take != nil
-		}
-		switch {
-		case lay():
-		case p.shiftAround(own, lay, p.holds.placed, down, p.host.SaveHold, &shifts):
-			p.refitFallbacks(down, p.host.SaveHold)
-		default:
-			own.release(p.base)
-			continue
-		}
-		kept = append(kept, own)
-	}
-	swap(p.base, kept, nil)
-}
-
 // dropSparesOnBookings gives up the spares that are all that keeps a booking from its start.
 func (p *Planner) dropSparesOnBookings(now core.Time) {
 	for _, pt := range p.parts.bookings {

@@ -100,7 +100,9 @@ func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []i
 	}
 	if lay() && p.refitAll(others, down) {
 		for _, one := range others {
-			changed(one)
+			if slices.ContainsFunc(one.Claims(), func(b *Claim) bool { return !slices.Equal(b.Take, takes[b]) }) {
+				changed(one)
+			}
 		}
 		return true
 	}
