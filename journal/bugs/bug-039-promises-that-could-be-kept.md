@@ -17,3 +17,7 @@ and higher priorities [go first](bug-121-drain-fails-a-booking.md).
 
 A booking also fails if a cluster's scheduler is away from just before its start until after it. Nodes are named and given go in those seconds, all clusters or none, and
 a booking may not start late. Giving go earlier would only move the moment. `TestKnownABookingIsLostToAnOutageAtItsStart` is expected to fail.
+
+**Since then.** `TestKnownAWindowDropsAHoldThatAChainOfMovesWouldKeep` shows a missed layout of three holds, and is expected to fail. We tried lifting all of a cluster's holds, and not only those that overlap. The test then passes,
+but we did not keep that. It is still greedy, and each try spends as much of the bound of 4,096 as there are holds, so a large cluster would lose promises that it now keeps. All holds may also change their kinds, at waiting jobs' cost.
+A search for one chain of moves would be the next thing to try.

@@ -19,3 +19,7 @@ property tests, against brute force, pass unchanged.
 
 **Cost.** Such a workflow's quote may cover fewer starts, so it may be promised later. After 128 gaps that have enough nodes of the wrong kinds, its reserved
 start may not be the earliest.
+
+**Since then.** A workflow of two pieces was quoted a start 81 minutes late, behind 450 holds that took two kinds by turns. Such a search is cheap, so leaps now also wait until it has spent 16,384 looks, or about a quarter of a slice.
+That part was then exact at each of nine sizes from 900 to 4,500 gaps. `TestKnownAStartBehindThousandsOfGapsOfTheWrongKindsIsNotTheEarliest` has 5,000, and is expected to fail. With no bound the stall would be back.
+Our first test, with 500 gaps, passed before the fix, probably because a leap landed in the last hold.

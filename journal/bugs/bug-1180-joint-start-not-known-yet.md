@@ -21,3 +21,6 @@ The first one must be short enough for the later one to have its turn, and they 
 A survey that takes over 0.5 s comes too late too. `TestKnownAWorkflowPassesOneThatWasSubmittedWithIt` is expected to fail.
 
 **Since then.** A first joint start now comes from the quotes, also while a submitter waits: see [undecided room](../undecided-room.md).
+
+**What stays.** Behind over 256 entries a first quote is rough, and does not count against a workflow that comes with it. `TestKnownAWorkflowPassesOneThatCameWithItBehindALongQueue` loses a day by that, and is expected to fail.
+It passes if rough quotes count as exact ones do. We did not keep that: it is right only where the guess is, and every round behind a long queue could wait or be repeated for a guess, at a cost that we did not measure.

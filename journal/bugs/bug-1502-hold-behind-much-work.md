@@ -15,3 +15,7 @@
 **What stays.** A hold that is deeper than both bounds moves only if it can start at once. Lifting them would plan all 40,000 entries after each end. `TestKnownAHoldDeepInTheQueueDoesNotMove` is expected to fail.
 
 **Since then.** Surveys now find the moves of deep holds, as `TestAHoldDeepInTheQueueMoves` shows. One that is beyond a whole slice of a pass still gets no quote.
+
+**A quote hid the move.** Behind 300 jobs that shared a kind of node with it, a hold nudged, but its quote ended at a cutoff and showed only the start that it had. The pass now plans the first 256 entries in full for a hold that asks,
+as it does for a first quote: see `TestAHoldPastTheFrontIsOfferedTheMoveThatItNudgedFor`. That quote's work rose from 8,000 units to 43,000. With no such bound, the slice ran out behind 4,000 jobs.
+A hold that is longer than those 256 together can still be missed. `TestKnownALongHoldThousandsDeepIsOfferedNoMove` is expected to fail.

@@ -15,3 +15,6 @@
 **Cost.** Such workflows are promised no faster than they start, and those behind them in line wait for that. All arrays share one line.
 
 **What stays,** by reading. Separate workflows with alternatives are not paced, and nor is the arming of many that were promised one later start.
+
+**Since then.** `TestKnownManyLargeScriptsMissOneStart` shows the last, and is expected to fail. If the scripts need 0.8 s to reach their agents, none of 20 workflows misses its start. If they need 10 s, all do.
+A script travels with the order to start, and so only after go. No fix was tried. Pacing cannot keep starts that are already promised: the scripts must reach the agents before T, and so the nodes must be named sooner.

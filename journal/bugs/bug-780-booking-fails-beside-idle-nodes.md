@@ -13,3 +13,7 @@
 **Cost.** A hold that is moved may take nodes that were reserved for a waiting job.
 
 **A wrong lead.** The window that dropped the holds seemed not to touch one of them. That one ended inside the 14 s that the manual asks for before a window.
+
+**Since then.** That cost a job ten hours, though another kind of node was free. A moved hold now takes the kinds that leave the longest head of the queue as it would be without that hold:
+see `TestAHoldThatMakesWayForABookingLeavesAWaitingJobItsNode`. That plans up to 512 entries for each hold, so it is done for 8 in a pass. Where every kind is reserved, some job must lose, since the booking outranks it.
+By reading, a hold that a drain or a window moves still chooses without regard to the queue.
