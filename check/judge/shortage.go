@@ -20,14 +20,15 @@ func (t *trial) shortOfGPUs(j *job, promise record.Event, lostAt float64) bool {
 	for cluster, need := range needs {
 		left, expected := 0, 0
 		for _, node := range record.NodesOf(cluster) {
-			if _, _, gpus := t.Locate(node); !gpus {
+			_, agent, gpus := t.Locate(node)
+			if !gpus {
 				continue
 			}
-			gone, foreseen := t.withheld(node, promise, lostAt)
-			if !gone {
+			since, silent := t.silentSince(agent, lostAt)
+			if !silent {
 				left++
 			}
-			if !foreseen {
+			if !silent || promise.At <= since+unnoticed {
 				expected++
 			}
 		}
@@ -36,22 +37,6 @@ func (t *trial) shortOfGPUs(j *job, promise record.Event, lostAt float64) bool {
 		}
 	}
 	return false
-}
-
-// withheld reports whether a node was on a silent agent, or was kept until T by the script of one.
-// That was foreseen if the silence could be known at the promise, or if the script's limit reached past T anyway.
-func (t *trial) withheld(node string, promise record.Event, at float64) (gone, foreseen bool) {
-	_, agent, _ := t.Locate(node)
-	if since, silent := t.silentSince(agent, at); silent {
-		gone, foreseen = true, since+unnoticed < promise.At
-	}
-	if owner, script := t.lastScriptOn(node, at); script != nil {
-		since, silent := t.silentSince(t.agentOf(script), at)
-		if silent && since <= script.Last+blur && promise.T <= since+unnoticed+cleanup {
-			gone, foreseen = true, foreseen || since+unnoticed < promise.At || promise.T < script.Launch+owner.Limit
-		}
-	}
-	return gone, foreseen
 }
 
 // silentSince gives the start of an agent's silence. One that is slow, or is only recovering, is not silent.
