@@ -123,12 +123,12 @@ func (t *trial) mayHaveUsed(j *job, a *attempt, piece, nodes int) (sum float64) 
 	i := slices.IndexFunc(a.scripts, func(script *record.Note) bool { return script.Piece == piece })
 	if i < 0 || j.Hetjob {
 		agents := t.agentsOf(j.Clusters())
-		return float64(nodes) * (union(j.late, t.waitedFor(j, agents...)).deadline(last, leeway) - a.launch + leeway)
+		return float64(nodes) * (union(j.late, t.awayForUpTo(nodeTimeout, agents...)).deadline(last, leeway) - a.launch + leeway)
 	}
 	lead := t.agentOf(a.scripts[i])
 	for _, node := range a.scripts[i].Nodes {
 		cluster, agent, _ := t.Locate(node)
-		until := union(t.during(out, cluster, agent), t.during(frayed, agent, lead), t.during(lost, lead), t.waitedFor(j, lead)).deadline(last, leeway)
+		until := union(t.during(out, cluster, agent), t.during(frayed, agent, lead), t.during(lost, lead), t.awayForUpTo(nodeTimeout, lead)).deadline(last, leeway)
 		for _, fault := range t.faults {
 			if fault.Kind == record.Die && fault.From > a.launch+doubt && strikes(fault, []string{agent}) {
 				until = min(until, fault.From+lag(fault))

@@ -77,3 +77,11 @@ func TestAVerdictNeedsWordOfTheMachine(t *testing.T) {
 		f.call(record.Declare, 224, "dead").Nodes = []string{"a01"}
 	}, map[string]func(*forge){"declared later": func(f *forge) { f.see(223, plain, record.Failed) }})
 }
+
+func TestAJobThatWaitsForItsFenceIsNotChargedForThat(t *testing.T) {
+	onlyIf(t, notOver, func(f *forge) {
+		f.spread()
+		f.fault(record.Pause, 101, 900, "a-agent-1")
+		f.ask("plain").NoRequeue, f.ask("plain").Limit = true, 3600
+	}, map[string]func(*forge){"its other node counts on": func(f *forge) { f.end(plain).NodeSeconds = 1400 }})
+}

@@ -29,14 +29,19 @@ const (
 )
 
 // waitedFor gives the times at which a scheduler may still be waiting for word from some agents.
-// After an outage, a silence may be counted afresh. A no_requeue job has until its limit or its fence.
-func (w *weather) waitedFor(j *job, agents ...string) (all spans) {
+// A no_requeue job has until its limit or its fence.
+func (w *weather) waitedFor(j *job, agents ...string) spans {
+	if j.NoRequeue {
+		return w.awayForUpTo(max(nodeTimeout, min(j.Limit+cleanup, surelyFenced)), agents...)
+	}
+	return w.awayForUpTo(nodeTimeout, agents...)
+}
+
+// awayForUpTo gives the first seconds of some agents' silences. After an outage, the node timeout may be counted afresh.
+func (w *weather) awayForUpTo(seconds float64, agents ...string) (all spans) {
 	for _, agent := range agents {
 		for _, s := range w.during(out, agent) {
-			due := s.from + nodeTimeout
-			if j.NoRequeue {
-				due = max(due, s.from+min(j.Limit+cleanup, surelyFenced))
-			}
+			due := s.from + seconds
 			for _, change := range w.during(out, groupOf(agent)) {
 				if change.from <= due && change.to >= s.from {
 					due = max(due, change.to+nodeTimeout)

@@ -293,11 +293,17 @@ func (h *history) outlives(j *job, run *record.Run, news float64, sources ...*re
 	}
 	own := h.faults.on(append(sources, run)...)
 	for i, o := range own {
-		if slices.ContainsFunc(sources, o.strikes) {
+		if slices.ContainsFunc(sources, func(source *record.Run) bool { return o.hides(source, news) }) {
 			own[i].until = h.waitedFor(j, o)
 		}
 	}
 	return end > own.keeping(run).deadline(news, cleanUp, down|cut|silent, j.groups())
+}
+
+// hides reports whether the outage strikes a run, unless that had ended by some time on a node that could say so.
+func (o *outage) hides(run *record.Run, by float64) bool {
+	spared := func(node string) bool { return o.nodes != nil && !slices.Contains(o.nodes, node) }
+	return o.strikes(run) && (endOf(run) > by || !slices.ContainsFunc(expand(run.Nodes), spared))
 }
 
 // waitedFor is an outage's until, for a job of which there is no other bad news. One that is not to be requeued has until its fence.

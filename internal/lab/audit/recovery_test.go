@@ -41,6 +41,11 @@ func TestWhatASilentMachineMayCost(t *testing.T) {
 		"a death":           {trace.Die, 9000, "", func(draft) {}},
 		"a partner runs on": {trace.Die, 9000, "a partner ran until", func(d draft) { d.end("w", "b", 451, record.KilledAlone) }},
 		"a late rerun":      {trace.Die, 9000, "had not run again", func(d draft) { d.rerunAt(1201) }},
+		"a partner runs on after a failure that another node tells of": {trace.Isolate, 9000, "a partner ran until", func(d draft) {
+			d.submit("w").NoRequeue, d.submit("w").Pieces[0].Nodes, d.Runs[0].Nodes, d.Runs[0].Count = true, 2, "a[1,3]", 2
+			d.end("w", "a", 310, record.Failed)
+			d.end("w", "b", 900, record.KilledAlone)
+		}},
 		"a late rerun with no room": {trace.Die, 9000, "", func(d draft) {
 			d.rerunAt(1201)
 			d.Faults = append(d.Faults, record.Fault{NodeDown: "b[1-8]", At: -9, For: 1210})
