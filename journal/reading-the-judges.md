@@ -1,0 +1,28 @@
+# Reading the judges again
+
+A change to a rule tends to excuse more than the case that prompted it. So a model that had written none of the latest changes tried to forge, for each, a broken promise that it lets through.
+Every forgery below passed before its rule was mended, and is now a test.
+
+| The change excused | It also passed | Now |
+| --- | --- | --- |
+| A run that a freeze cut short | Any run that was lost in its last 5 s | It must have been frozen |
+| A silent run's stand-in, which counts against nobody | Any job, after any fault anywhere | Its own cluster must have a fault then |
+| An uncoupled piece with no answer | The loss of the second piece, if the first had none | An acknowledged piece is always missed |
+| A start lost to Slurm's completing node | A start that was minutes off | T must fall in that minute |
+| A promise that lapses as the last attempt is heard | One whose last attempt still ran | Its scripts there must be over |
+| A wait for room after `tutti dead` | Later jobs that took the room | The nodes of its owner's later jobs count as idle. Other users' still count as busy |
+| A `no_requeue` job's wait for its fence | A charge for that wait, and partners that outlive a failure that was heard | Both have the node timeout again |
+| Nodes that a silent script keeps | A lost start, though the promise no longer has that exception | The excuse is gone |
+
+The check had also come to retry `sbatch` only with `--repeat`. Half of its users now give no option, and a third of first answers are lost on purpose.
+
+## Seeds
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 9851301, 537482694, 1061887 | A drain took a booking's hold before its owner was told. The refusal was right | The rule. The hold must go as the drain comes, and before the refusal |
+| 2851133 | A window's booking waited for an armed start. Its repeat was answered after the window's removal, and listed no job | The rule, for an empty answer after a removal |
+| 622724980 | An ordinary job with a choice gets its whole lease at once, and one of its agents missed that | The rule, since the job has no partner. The audit still has its other nodes stop once they can be told |
+| 118528124 | A new leader began the minute between a sick node's tests afresh. The mended node stayed drained for 86 s, and a booking failed | The scheduler tests it at each new session |
+
+For 622724980, we could have let the lease grow by steps, as a workflow's does. That would make an ordinary job depend on the parent for longer, so we did not try it.
