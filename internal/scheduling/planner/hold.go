@@ -30,6 +30,8 @@ type Hold struct {
 	doubtAt int64
 	// rousedAt is when the end of a run last had it claim room for its hope's sake.
 	rousedAt core.Time
+	// rest is how long it waited after its last failed move.
+	rest time.Duration
 	// reachedAt is when it was laid, or a pass last came to it.
 	reachedAt int64
 	// slot is its index in the list of placed holds, or of armed ones.

@@ -14,7 +14,8 @@ const (
 	// deeper only for one that could start now, or is urgent. Surveys find the rest.
 	moveDepth = 4
 	moveWork  = sliceWork / 16
-	// longestMoveRest bounds how long a hold waits to nudge again after a failed move.
+	// These bound how long a hold waits to nudge again after a failed move.
+	firstMoveRest   = keepFor / 4
 	longestMoveRest = time.Minute
 	// mostLifts bounds the spans of lower holds that one pass lifts, to see whether higher ones could move.
 	mostLifts = 8192
@@ -220,9 +221,11 @@ func (p *pass) mayFitEarlier(r *Entry, first, last, held int64) bool {
 	return ok
 }
 
-// MoveFailed has a hold wait a while before it nudges again.
+// MoveFailed has a hold wait a while before it nudges again. Most moves fail because another has just had the room, and nothing
+// lower may have the nodes that come free meanwhile. So the wait is short at first, and doubles.
 func (p *Planner) MoveFailed(h *Hold) {
 	pt := h.part
 	wait := time.Duration(pt.hold.Committed().From - int64(p.env.Now()))
-	p.rest(pt, min(core.MoveGain(wait/2), longestMoveRest))
+	h.rest = min(max(2*h.rest, firstMoveRest), core.MoveGain(wait/2), longestMoveRest)
+	p.rest(pt, h.rest)
 }
