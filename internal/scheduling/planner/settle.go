@@ -47,7 +47,7 @@ func (p *Planner) unsettle(pt *part) {
 // settledFrom returns from when a waiting part's room is decided, given the From of its item.
 func (pt *part) settledFrom(latest, now int64) int64 {
 	switch {
-	case latest == 0 && !pt.spec.AtOnce, pt.spec.Booked && pt.spec.Priority != core.KeptPriority:
+	case latest == 0 && !pt.spec.AtOnce, now < pt.appliesUntil():
 		return plan.Never // The parent has yet to compare its start with its partners'.
 	case pt.presumed && !pt.spec.Booked:
 		return plan.Never
@@ -55,6 +55,15 @@ func (pt *part) settledFrom(latest, now int64) int64 {
 		return pt.former.from
 	}
 	return latest
+}
+
+// appliesUntil returns until when a booking that may yet be refused is undecided. It outlasts an outage of the parent, and a veto
+// must not: the job that is held back keeps its nodes from shorter ones.
+func (pt *part) appliesUntil() int64 {
+	if !pt.spec.Booked || pt.spec.Priority == core.KeptPriority {
+		return 0
+	}
+	return pt.spec.Submitted + int64(core.LinkLease)
 }
 
 // settledBy returns the time as of which a pass takes joint starts to have settled. With no job to start it does nothing
@@ -85,6 +94,8 @@ func (p *pass) reserveSettled(pt *part, w waiter) visit {
 		}
 		if pt.former.stands(p.now) {
 			p.planner.replanIn(time.Duration(pt.former.until - p.now))
+		} else if left := pt.appliesUntil() - p.now; left > 0 {
+			p.planner.replanIn(time.Duration(left))
 		}
 	}
 	for _, s := range wanted {
