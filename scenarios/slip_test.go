@@ -32,18 +32,22 @@ func TestAStartThatSlipsByAMomentKeepsItsPlaceBeforeALaterWorkflow(t *testing.T)
 	}
 }
 
-func TestAHoldYieldsToAJobThatSlipsBehindASilentMachineOnlyIfItWasPromisedAroundIt(t *testing.T) {
-	for first, submitted := range map[string]float64{"next": 1, "w": 3} {
+// Either the order or the appointment must give. Only an admin can make that the appointment.
+func TestAPromiseStandsThoughAJobSlipsIntoItBehindASilentMachine(t *testing.T) {
+	for first, priority := range map[string]int32{"w": 0, "next": 1} {
 		t.Run(first, func(t *testing.T) {
 			s := machines(t)
 			s.send(0, job("first", "zed", 20, on("a", 4)))
-			s.send(submitted, job("next", "ann", 200, on("a", 4)))
-			s.send(2, from(236, job("w", "bob", 10*hour, on("a", 4), on("b", 4))))
-			s.wantAt(10, "w", tuttiv1.State_STATE_PROMISED)
+			s.send(1, ranked(priority, job("next", "ann", 200, on("a", 4))))
+			s.send(2, job("w", "bob", 10*hour, on("a", 4), on("b", 4)))
+			s.RunUntil(10)
+			promised := s.shownStart("w", tuttiv1.State_STATE_PROMISED)
 			s.At(19, func() { s.silence(trace.Isolate, "a1", 25) })
 			s.wantAt(240, first, running)
 			s.wantAt(300, "w", running)
-			s.finish(301)
+			if r := s.finish(301); priority == 0 {
+				r.wantStart("w", 0, promised+5)
+			}
 		})
 	}
 }

@@ -52,8 +52,6 @@ type occupant struct {
 	// planned is what until was before any overtime.
 	planned core.Time
 	overdue timers.Timer
-	// behind has the starts from before its span was first made longer, or is nil.
-	behind *planner.Reserved
 }
 
 type listener struct{ *Child }
@@ -103,9 +101,6 @@ func (y *occupancy) allowOvertime(run *fleet.Run, wanted time.Duration) time.Dur
 // reserve replaces the run's span in base with its present nodes.
 func (y *occupancy) reserve(o *occupant, until core.Time) {
 	if o.take != nil {
-		if o.behind == nil && until > o.until {
-			o.behind = y.planner.BeginOverstay()
-		}
 		y.unreserve(o)
 	}
 	o.take, o.until = append(o.take[:0], o.run.Take...), until
@@ -176,7 +171,6 @@ func (y *occupancy) followRemains(run *fleet.Run) {
 func (y *occupancy) remove(o *occupant) {
 	y.unreserve(o)
 	y.planner.RunEnded()
-	y.planner.EndOverstay(o.behind, o.planned)
 	y.timers.Stop(&o.overdue)
 	delete(y.runs, o.run.ID)
 }

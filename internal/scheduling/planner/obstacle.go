@@ -139,22 +139,7 @@ func putBack(lifted []*obstacle, fits func() bool, lines ...*plan.Timeline) (way
 // overLower returns the room that an entry would have at a time if the fewest lower obstacles gave
 // way, and those. The span has no take if that is not enough. It leaves the line as it was.
 func (s *sweep) overLower(w waiter, at int64) (span Span, way []*obstacle) {
-	return s.over(below(s.obstacles, w.clout, at, at+w.Length), w, at)
-}
-
-// remove takes obstacles off the line for good.
-func (s *sweep) remove(way []*obstacle) {
-	for _, o := range way {
-		for _, span := range o.spans {
-			s.line.Release(span.From, span.Until, span.Take)
-		}
-		o.spans = nil
-	}
-}
-
-// over is overLower for any obstacles that would give way.
-func (s *sweep) over(lower []*obstacle, w waiter, at int64) (span Span, way []*obstacle) {
-	line := &s.line.Timeline
+	line, lower := &s.line.Timeline, below(s.obstacles, w.clout, at, at+w.Length)
 	fits := func() bool {
 		s.line.Looks += len(w.family.classes)
 		return line.Fits(w.Needs, at, w.Length)
@@ -201,10 +186,8 @@ func (s *sweep) lowerThan(clout int64) []Span {
 	return spansOf(below(s.obstacles, clout, s.now, plan.Never))
 }
 
-const takenByPriority = "a job with a higher admin priority took its nodes"
-
 // clearAway gives up what an obstacle still keeps.
-func (p *Planner) clearAway(o *obstacle, reason string) {
+func (p *Planner) clearAway(o *obstacle) {
 	switch h := o.hold; {
 	case o.kind == keptAsFallback:
 		if i := slices.IndexFunc(p.holds.fallbacks, func(f fallback) bool { return f.hold == h }); i >= 0 {
@@ -214,6 +197,6 @@ func (p *Planner) clearAway(o *obstacle, reason string) {
 	case o.kind == keptAsSpare:
 		p.setSpare(h, nil)
 	default:
-		p.host.Displace(h, reason)
+		p.host.Displace(h)
 	}
 }

@@ -154,10 +154,6 @@ func (p *Planner) reviewHolds(now core.Time) {
 	p.shiftForBookings(now)
 	p.coverShortfalls(now)
 	p.dropSparesOnBookings(now)
-	for _, before := range p.overstays.ended {
-		p.yieldToSlipped(before, int64(now))
-	}
-	p.overstays.ended = nil
 	p.yieldToPriority(now)
 }
 

@@ -22,7 +22,7 @@ type Host interface {
 	// Launch starts jobs, and returns those that must wait for a later pass.
 	Launch(starts []Start) (left []Start)
 	// Displace gives up a hold that is in the way of a higher entry.
-	Displace(h *Hold, reason string)
+	Displace(h *Hold)
 	// SaveHold follows a change to the lots that a hold takes.
 	SaveHold(h *Hold)
 	// Nudge, Quote and Survey go to the parent.
@@ -68,10 +68,9 @@ type Planner struct {
 	// divisions counts the calls of Divide.
 	divisions int
 
-	parts     parts
-	holds     holds
-	absences  absences
-	overstays overstays
+	parts    parts
+	holds    holds
+	absences absences
 
 	pace     pace
 	trial    trial

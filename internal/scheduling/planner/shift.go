@@ -71,3 +71,15 @@ func (p *Planner) spareWaiters(h *Hold, booked []Span, now int64) {
 		p.laySpans(h)
 	}
 }
+
+// eachInFront goes through as many entries as may displace holds, and as a batch has time for.
+func (s *sweep) eachInFront(waiting func(waiter), held func(*Hold)) {
+	for count, breadth := 0, 0; count < mostDisplacers && breadth < quickTrial && s.next() != nil; count++ {
+		if w := s.waiter(); s.item.Held {
+			held(w.part.hold)
+		} else {
+			breadth += w.family.breadth()
+			waiting(w)
+		}
+	}
+}

@@ -162,8 +162,11 @@ func (t *trial) hear(pl plaintiff) {
 	}
 	for _, o := range way {
 		t.verdicts = append(t.verdicts, verdict{*o, pl.displacesAt})
+		for _, s := range o.spans {
+			t.line.Release(s.From, s.Until, s.Take)
+		}
+		o.spans = nil
 	}
-	t.remove(way)
 	reserved, more := t.reserveWaiter(pl.waiter)
 	swap(&t.bare.Timeline, nil, append(more, reserved))
 }
@@ -177,7 +180,7 @@ func (p *Planner) enforce(verdicts []verdict) {
 		case v.from > now && v.spans[0].From > v.from:
 			p.replanIn(time.Duration(v.from - now))
 		default:
-			p.clearAway(&v.obstacle, takenByPriority)
+			p.clearAway(&v.obstacle)
 		}
 	}
 }
