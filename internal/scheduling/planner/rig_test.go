@@ -81,7 +81,7 @@ func (r *rig) Launch(starts []Start) []Start {
 	return nil
 }
 
-func (r *rig) Displace(h *Hold, _ string)                 { r.Retire(h) }
+func (r *rig) Displace(h *Hold)                           { r.Retire(h) }
 func (r *rig) SaveHold(*Hold)                             {}
 func (r *rig) Nudge(n *wire.Nudge)                        { r.nudges = append(r.nudges, n.Job) }
 func (r *rig) Quote(q *wire.Quote)                        { r.quotes = append(r.quotes, q) }
@@ -101,10 +101,15 @@ func at(seconds float64) int64 { return int64(zero.Add(core.DurationOf(seconds))
 
 // Advance does what a child does with its planner after each batch.
 func (r *rig) Advance() core.Time {
-	now := r.world.Time
+	now, long := r.world.Time, r.pace.long
 	r.Age(now)
 	r.clock.Run(now)
 	r.PlanIfDue(now)
+	for _, pass := range []*pass{r.pace.quick, r.pace.long, long} {
+		if pass != nil && len(pass.nudges)+len(pass.answers) > 0 {
+			r.Fatal("a batch has ended with findings that the parent will never hear")
+		}
+	}
 	return min(r.NextPass(now), r.NextBegin(), r.clock.Next())
 }
 

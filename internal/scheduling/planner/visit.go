@@ -222,10 +222,7 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 	}
 	at = p.findOwn(pt)
 	switch {
-	case p.turnHasCome(pt, at) && !p.sure(p.spanAt(&pt.Entry, at)):
-		if pt.state == asked || pt.state == watching && at == p.now && pt.family.inFocus(p.focus) {
-			p.beCautious(p.spanAt(&pt.Entry, at))
-		}
+	case p.doubtsTurn(pt, at):
 	case pt.state == asked:
 		p.answerAsk(pt, at)
 	case p.worthANudge(pt, at) && !p.standsBack(pt, at):
@@ -236,6 +233,18 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 		p.ahead += float64(pt.fullCost() - pt.Cost) // of an alternative
 	}
 	return at
+}
+
+// doubtsTurn reports whether a part has its turn only if nothing that the pass left out is in its way. If it is asked
+// about, or could start now, the pass must be made again.
+func (p *pass) doubtsTurn(pt *part, at int64) bool {
+	if !p.turnHasCome(pt, at) || p.sure(p.spanAt(&pt.Entry, at)) {
+		return false
+	}
+	if pt.state == asked || pt.state == watching && at == p.now && pt.family.inFocus(p.focus) {
+		p.beCautious(p.spanAt(&pt.Entry, at))
+	}
+	return true
 }
 
 // nudge has a part keep its start for the parent, since its joint start may be out of date. But room that has just been
@@ -263,7 +272,7 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	}
 	if pt.filed && pt.hold == nil && pt.state == watching {
 		at := p.findOwn(pt)
-		if p.worthANudge(pt, at) && !p.standsBack(pt, at) && p.sure(p.spanAt(w.Entry, at)) && !p.mayPassArrival(p.walk.Mark()) {
+		if !p.doubtsTurn(pt, at) && p.worthANudge(pt, at) && !p.standsBack(pt, at) && !p.mayPassArrival(p.walk.Mark()) {
 			pt.found = &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
 			p.nudge(pt, at)
 			p.keepUndecided(p.ownStart(pt, at)...)
