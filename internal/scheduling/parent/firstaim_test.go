@@ -62,3 +62,22 @@ func TestAKeptStartWithRoomToSpareWaitsForNoEarlierQuote(t *testing.T) {
 	r.quoteKept(4*first, 30)
 	r.expect("a hold 1.1 at 0, c hold 1.1 at 0")
 }
+
+// Each of the stream has its turn on a, and b answers none.
+func TestAStreamOfRoundsThatLackAQuoteKeepsASubmitterWaitingOnlyOnce(t *testing.T) {
+	r := letInTwo(t)
+	r.submit(spec("a", "c"))
+	r.transcript()
+	r.quoteKept(4*first, 20)
+	for i := uint64(5); i < 9; i++ {
+		r.until(float64(i-4) / 10)
+		r.expect("")
+		r.submit(spec("a", "b"))
+		r.transcript()
+		later := room(0, 10)
+		later.Serial = i * first
+		r.quote(a, i*first, later)
+	}
+	r.until(0.5)
+	r.expect("a hold 1.1 at 0.5, c hold 1.1 at 0.5, a hold 1.1 at 0.5, c hold 1.1 at 0.5")
+}
