@@ -69,8 +69,6 @@ type pass struct {
 	// unsure is set once the cutoffs hide whether something is due now.
 	unsure bool
 	vetoes vetoes
-	// settledBy is the planner's, as the pass began.
-	settledBy int64
 
 	findings
 	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
@@ -118,7 +116,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.ahead, p.frontWork = 0, planner.horizonWork()
 	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
-	p.vetoes, p.settledBy = vetoes{margins: p.vetoes.margins[:0]}, planner.settledBy(p.now)
+	p.vetoes = vetoes{margins: p.vetoes.margins[:0]}
 	p.keepFromAll()
 	p.movable, p.lastKept, p.arrivals = 0, nil, nil
 	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0

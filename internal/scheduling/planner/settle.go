@@ -66,15 +66,6 @@ func (pt *part) appliesUntil() int64 {
 	return pt.spec.Submitted + int64(core.LinkLease)
 }
 
-// settledBy returns the time as of which a pass takes joint starts to have settled. With no job to start it does nothing
-// for good, so it takes the latest, as a quote will.
-func (p *Planner) settledBy(now int64) int64 {
-	if p.Tree.Len() == len(p.parts.byJob) {
-		return plan.Never
-	}
-	return now
-}
-
 // reserveSettled is for a pass that starts jobs. It reserves a part's decided room, and lets the rest that it wants veto.
 func (p *pass) reserveSettled(pt *part, w waiter) visit {
 	wanted := p.vetoes.withdraw(pt.ID)
@@ -82,7 +73,7 @@ func (p *pass) reserveSettled(pt *part, w waiter) visit {
 		wanted = append(wanted, p.vetoes.withdraw(other.ID)...)
 	}
 	v, reserved, kept := visit{w.Entry, 0, unplanned}, Span{}, len(p.extra)
-	if from := pt.settledFrom(w.from, p.settledBy); from == w.from {
+	if from := pt.settledFrom(w.from, p.now); from == w.from {
 		v, reserved = p.reserveJoint(w, nil)
 	} else {
 		own := wanted
