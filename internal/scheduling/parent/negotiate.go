@@ -161,12 +161,6 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 		p.restate(w, o.reason)
 	}
 	p.endRound(w, apart)
-	gains := func(b bid) bool { return b.quote.Turn && worthMoving(now, w.start(), core.Time(b.quote.Estimate)) }
-	if w.decided() && !w.swaps(r) && !every(r.bids, gains) {
-		for _, b := range r.bids {
-			b.part.nudged = b.part.nudged || gains(b)
-		}
-	}
 	w.rounds = 0
 }
 

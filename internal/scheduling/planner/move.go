@@ -142,7 +142,7 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 		p.beCautious(p.spanAt(&pt.Entry, p.now))
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
-		pt.pin, pt.stuck = more, !pt.gainsEnough(held, at, p.now)
+		pt.pin = more
 	case !pt.gainsEnough(held, at, p.now):
 		more = nil // No nudge follows, so nothing would end the claim.
 	case pt.state == watching:
@@ -226,8 +226,6 @@ func (p *pass) mayFitEarlier(r *Entry, first, last, held int64) bool {
 func (p *Planner) MoveFailed(h *Hold) {
 	pt := h.part
 	wait := time.Duration(pt.hold.Committed().From - int64(p.env.Now()))
-	if h.rest = min(core.MoveGain(wait/2), longestMoveRest); pt.state == pinned && pt.stuck {
-		h.rest = firstMoveRest
-	}
+	h.rest = min(max(2*h.rest, firstMoveRest), core.MoveGain(wait/2), longestMoveRest)
 	p.rest(pt, h.rest)
 }

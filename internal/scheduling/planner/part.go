@@ -93,8 +93,6 @@ type part struct {
 	// apart is set once quotes have had no start in common. A gap within the
 	// horizon has then proved too little, and is no longer worth a nudge.
 	apart bool
-	// stuck is set if its last quote had no room to move.
-	stuck bool
 	// presumed is set while the part is queued only in case its workflow is requeued.
 	presumed bool
 	// tier is from its aim.
