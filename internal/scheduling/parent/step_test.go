@@ -89,10 +89,10 @@ func BenchmarkNewLeader(bench *testing.B) {
 		r.report(a, report)
 		r.report(b, report)
 	}
-	for range 10 {
+	for n := range 10 {
 		s := spec("a", "b")
 		s.Array = &tuttiv1.Array{Indices: "1-20000"}
-		r.submit(s)
+		r.call([]string{"ann", "bea"}[n%2], &tuttiv1.SubmitRequest{Spec: s})
 	}
 	if got := r.status(); got.Held != promises || got.Queued != 200_000 {
 		bench.Fatal(got)
