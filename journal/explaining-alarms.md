@@ -81,4 +81,3 @@ Of 8,000 to 11,000 jobs in a run, two to five needed a person.
 | A sick node leaves service. Running out of memory kills only the job | none: no fault makes either |
 | A hold or release of many is seen whole. Only a doubt can be settled. `release --restored` | none |
 | Workflows keep the site's order | none: it cannot be seen from outside |
-| A hold may yield to a job that an overstay pushed into it | not excused, so it would raise an alarm |

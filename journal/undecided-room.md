@@ -37,13 +37,15 @@ so that third was not idle nodes: it was lower jobs taking the room of higher en
 The time to agree on T could not be told apart on a shared host, where the p99 of `sustained-far` was 86 to 309 ms for afbd277e alone. Passes cost about twice the CPU that they did, in one profile of a direct simulation.
 A fifth of that lays undecided room down for a look, and about half of their work was in passes that looked in vain for deep holds, which we then cut back.
 
-**A loss that is open.** With 20,000 workflows of 10 s waiting for three clusters of 1,000 nodes, on real processes, afbd277e used 86% of node time in two runs. We now use 74%.
+**A loss,** since [won back](rest-after-a-failed-move.md). With 20,000 workflows of 10 s waiting for three clusters of 1,000 nodes, on real processes, afbd277e used 86% of node time in two runs. We used 74%.
 Each figure that follows is one run on a shared host. It was 71% until a pass with no job to start took the latest joint starts as settled, and 81% if they always count at once, which lets lower jobs pass.
-So they are the main suspect. No site order gave 68%, the old ranks of holds 66%, and moves that ignore undecided room 64%. Not waiting in a survey for a part that has sunk since its aim gave 67%.
+So they were the main suspect. No site order gave 68%, the old ranks of holds 66%, and moves that ignore undecided room 64%. Not waiting in a survey for a part that has sunk since its aim gave 67%.
 
 ## What failed
 
 - **A long pass that sent its findings only with a start** (39b24d71). Its nudges were lost, and that load stalled. No scenario, explorer seed or simulation showed it.
+  A scenario for it failed even with the fix, for an older cause: a long pass that was not sure of a part's start passed it over, and was never made again with more caution.
+- **A veto with no end.** A booking that the parent has yet to accept outlasts an outage, and so did its veto. The job that it held back kept idle nodes from shorter jobs. Such a booking now counts as decided after 25 s.
 - **A veto that left no trace.** The vetoed job's own reserved start overbooked the room, and an equal job behind it then seemed not to be to blame. The audit found that in four runs of five.
 - **Asking again** when a first joint start was in the way. At 400 workflows a second on a slow host, agreement took 3.8 rounds.
 - **Nudging for every hold from surveys.** They have no undecided room, so a nudge could be in vain, and the hold then rested. They now nudge only for holds that passes do not reach.
@@ -51,8 +53,22 @@ So they are the main suspect. No site order gave 68%, the old ranks of holds 66%
 
 ## Slips
 
-A run that outstays its limit can push a job into a hold that was promised around it. The job then waited for the whole workflow. Now the cluster notes its first reserved starts as an overstay begins.
-When that ends, lower holds yield if a job would lose more than the overstay lasted. A hold that was placed before the job came never does, and nor does a booking. A waiting workflow that slips is not covered.
+A run that outstays its limit can push a job into a hold that was promised around it. The job then waits for the whole workflow. Either the order or the appointment must give.
+
+We built the other choice (c765f96c): the cluster noted its first reserved starts as an overstay began, and when that ended, lower holds yielded if a job would lose more than the overstay had lasted.
+In 4.5 simulated hours with 89 silent failures among 192 nodes, 25 faults of processes and jobs a tenth of the usual length, 7 overstays broke 1 promise of 746. In 400 explorer seeds it never came up.
+So it is rare, and so is the harm that it prevents. We took it out (8bd2f1f8):
+
+- Neither judge can tell this cause. The one loss was not reported as unexplained, so the audit put it down to something else. The outside check cannot see reserved starts, and would have to excuse any loss after any silence.
+- A silence of seconds could cost a promise that was hours away, on all of its clusters. Someone may have arranged their day by that, and nobody is promised a reserved start.
+- The notes were lost with a leader, and did not cover waiting workflows, so the order could not be promised either.
+
+An admin who wants the job first raises its priority.
+
+## A submitter's wait
+
+A round with no room to spare waits for the earlier ones on its clusters, even if a submitter is waiting for it. Otherwise it would take room from a higher workflow that came a moment before.
+That takes as long as the earlier one's slowest quote, and at most 0.5 s if a cluster has just gone silent. Later rounds do not add to it. The quoted start is kept for 1 s, so it is not lost.
 
 ## What stays
 

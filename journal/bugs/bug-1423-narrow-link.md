@@ -7,3 +7,6 @@
 **Cause.** Not proven. Asks are paced, but the messages that give the rest their places are not. They fill the link for seconds, which a session may take for silence, and a new session sends them all again.
 
 **Open.** `TestKnownThousandsOfWorkflowsChokeANarrowLink` is expected to fail. We would first see whether real processes do the same, and then bound a session's unacknowledged bytes.
+
+**The edge is lower than it seemed.** At 100 kB a second, 1,275, 1,350, 1,425 and 1,575 workflows all choke the link, and at 200 none does. So the test with 1,500 passes by chance, and unrelated changes turn it.
+15b9b3b2 blames a rule of the planner for one such failure, but shows only that the test passes without it.

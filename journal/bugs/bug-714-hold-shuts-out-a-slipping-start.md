@@ -23,4 +23,4 @@ A margin on every job's length would not help a start that slips at its begin ti
 and a promise yields only to a higher admin priority. The same holds for a job that comes later and fits before a hold with nothing to spare.
 `TestKnownAJobThatSlipsBehindASilentMachineWaitsForALaterWorkflow` is expected to fail.
 
-**Since then.** The hold now yields to such a job: see [undecided room](../undecided-room.md).
+**Since then.** This is policy, with an ordinary test. We tried having the hold yield: see [undecided room](../undecided-room.md).
