@@ -23,6 +23,8 @@ The check had also come to retry `sbatch` only with `--repeat`. Half of its user
 | 9851301, 537482694, 1061887 | A drain took a booking's hold before its owner was told. The refusal was right | The rule. The hold must go as the drain comes, and before the refusal |
 | 2851133 | A window's booking waited for an armed start. Its repeat was answered after the window's removal, and listed no job | The rule, for an empty answer after a removal |
 | 622724980 | An ordinary job with a choice gets its whole lease at once, and one of its agents missed that | The rule, since the job has no partner. The audit still has its other nodes stop once they can be told |
+| 664421327 | A job was cancelled on a silent machine. Past its limit it counted until its last word, and in full once the machine returned | The rule, for as long as that machine is silent |
+| 647196727, 570585430 and others | A cluster booted with no time server while the parent was away, and kept its holds until the parent returned | None. This is a known bug |
 | 118528124 | A new leader began the minute between a sick node's tests afresh. The mended node stayed drained for 86 s, and a booking failed | The scheduler tests it at each new session |
 
 For 622724980, we could have let the lease grow by steps, as a workflow's does. That would make an ordinary job depend on the parent for longer, so we did not try it.

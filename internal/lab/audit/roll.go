@@ -174,13 +174,25 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		case a.firstEnd > r.now+lag && !j.uncoupled:
 			u.least += ran * math.Ceil(shortest)
 		case a.completed() && !r.resultLost(j, a):
-			u.least += ran * max(0, min(a.firstEnd-a.lastStart, shortest)-lag) * r.decay(r.now-a.firstEnd+2*decayStep)
+			u.least += ran * max(0, min(r.chargedUntil(j, a)-a.lastStart, shortest)-lag) * r.decay(r.now-a.firstEnd+2*decayStep)
 		}
 	}
 	if (inFull || j.uncoupled) && j.over() >= r.now-cleanUp {
 		u.most += full
 	}
 	users[j.submit.User] = u
+}
+
+// chargedUntil is an attempt's end. For a cancelled job whose machine has been silent since before that, it is the last word.
+func (r *roll) chargedUntil(j *job, a *attempt) float64 {
+	if j.cancelSent() <= r.now {
+		for _, o := range r.faults {
+			if o.harm&silent != 0 && o.from < a.firstEnd && r.now <= o.back+lag && slices.ContainsFunc(a.runs, o.strikes) {
+				return o.from
+			}
+		}
+	}
+	return a.firstEnd
 }
 
 // decayStep is how often, in seconds, a scheduler may choose to apply decay.
