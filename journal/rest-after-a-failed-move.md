@@ -21,6 +21,7 @@ Percent of node time used, after the first 13 s. Each is one run, of c3b4075d wi
 | both of the last two | 92.2 | | |
 
 We kept the doubling. It is one line, it lets no lower entry pass, and a hold whose gaps never line up makes at most eight tries more.
+With the later work on the cost of margins, real processes used 93.3%, and afbd277e then used 80.5%.
 Over two simulated days of ordinary work on three clusters of 300 nodes, with six seeds, nodes were 97.13% busy before and 97.19% after. Workflows waited 2.36 and 2.39 h, and new jobs 8.41 and 8.54 h. Each wait rose on three seeds and fell on three.
 
 ## Wrong guesses, and what is not known
