@@ -139,15 +139,15 @@ func (p *pass) noteMargins(lot int32, s Span) {
 	if p.vetoes.left(lot, s.From+1) == 0 {
 		return
 	}
-	for from := s.From; from < s.Until && least > nodes; p.work += lookWork {
+	for from, step := s.From, 1; from < s.Until && least > nodes; step++ {
+		// Room is mostly scarcest at first, so the rest can soon be ruled out whole.
+		if p.work += lookWork; step > 1 && step&(step-1) == 0 && p.surelyLeft(lot, from, s.Until) >= least {
+			return
+		}
 		until := min(s.Until, p.line.StepEnd(lot, from))
-		room := p.line.Lowest(lot, from, until)
-		if p.vetoes.room != nil && room > nodes {
-			if left := room + p.vetoes.room.Lowest(lot, from, until); left >= nodes {
-				room = left
-			} else {
-				room = min(room, p.leftBeside(lot, from, until, nodes))
-			}
+		room := p.surelyLeft(lot, from, until)
+		if room < nodes {
+			room = min(p.line.Lowest(lot, from, until), p.leftBeside(lot, from, until, nodes))
 		}
 		if room < least {
 			least = room
@@ -155,6 +155,15 @@ func (p *pass) noteMargins(lot int32, s Span) {
 		}
 		from = until
 	}
+}
+
+// surelyLeft returns a number of a lot's nodes that are always free beside the undecided room.
+func (p *pass) surelyLeft(lot int32, from, until int64) int32 {
+	left := p.line.Lowest(lot, from, until)
+	if p.vetoes.room != nil {
+		left += p.vetoes.room.Lowest(lot, from, until)
+	}
+	return left
 }
 
 // leftBeside returns the fewest nodes of a lot that are free beside the undecided room, at the times when least are.
