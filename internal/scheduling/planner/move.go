@@ -117,7 +117,7 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 			return nil
 		}
 	}
-	p.besideUndecided(pt.family, func() { more = p.claimMove(pt, first, last, own) })
+	p.besideUndecided(pt.family, last+pt.Length, func() { more = p.claimMove(pt, first, last, own) })
 	return more
 }
 

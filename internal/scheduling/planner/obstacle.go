@@ -52,6 +52,7 @@ func (p *Planner) obstaclesFor(clout int64) (list []obstacle) {
 		return nil
 	}
 	p.holds.floor, p.holds.ceiling = neverYields, math.MinInt32
+	list = make([]obstacle, 0, len(p.holds.placed)*3/2)
 	add := func(h *Hold, kind obstacleKind, priority int64, spans []Span) {
 		o := obstacle{hold: h, kind: kind, priority: priority, spans: spans}
 		if h.Row.Tentative == nil {

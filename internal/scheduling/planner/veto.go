@@ -179,11 +179,11 @@ func (p *pass) leftBeside(lot int32, from, until int64, least int32) int32 {
 	return fewest
 }
 
-// besideUndecided runs look while the line has the undecided room on a family's lots.
-func (p *pass) besideUndecided(f *family, look func()) {
+// besideUndecided runs look while the line has the undecided room on a family's lots, up to a time.
+func (p *pass) besideUndecided(f *family, end int64, look func()) {
 	lay := func(sign int32) {
 		for _, lot := range f.lots {
-			p.vetoes.eachStep(lot, p.now, plan.Never, func(from, until int64, nodes int32) {
+			p.vetoes.eachStep(lot, p.now, end, func(from, until int64, nodes int32) {
 				p.line.Add(lot, from, until, sign*nodes)
 				p.work += lookWork
 			})

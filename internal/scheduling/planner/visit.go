@@ -160,7 +160,7 @@ func (p *pass) ownStart(pt *part, at int64) (own []Span) {
 	if pt.state != pinned && pt.state != offered || at < 0 {
 		return nil
 	}
-	p.besideUndecided(pt.family, func() {
+	p.besideUndecided(pt.family, plan.Never, func() {
 		first := p.spanAt(&pt.Entry, at)
 		first.Take = slices.Clone(first.Take)
 		if own = p.reserveIfSure(&pt.Entry, first); own != nil {
@@ -179,7 +179,7 @@ func (p *pass) ownStart(pt *part, at int64) (own []Span) {
 func (p *pass) findOwn(pt *part) int64 {
 	at := p.find(&pt.Entry, 0)
 	if p.vetoes.room != nil && at >= 0 && (pt.state == offered || p.worthANudge(pt, at)) {
-		p.besideUndecided(pt.family, func() {
+		p.besideUndecided(pt.family, plan.Never, func() {
 			var ok bool
 			if at, ok = p.line.Earliest(pt.Needs, at, p.lastStart(pt.family), pt.Length); !ok {
 				at = leftOut
