@@ -38,3 +38,28 @@ The fixes to order from 706 to 867 took the workflows' wait ratio from 0.90 to 0
 
 [Confirming starts](bugs/bug-1501-room-never-taken-lets-a-job-pass.md) holds backfill back under such a stream, which is 700 times the brief's rate. In 20 s of `agree-far`, 354, 355 and 328 queued jobs started at 8300999, and 197, 247 and 245 at 08073dc.
 Of the workflows, 238, 236 and 231 started, and then 236, 270 and 257. We did not look at how many nodes stood idle.
+
+## Undecided room
+
+33308bb1 took 90 to 109 ms at p99 in 25 s of `sustained-far`, where afbd277e took 52 to 86. With 6,000 zero-length workflows always unfinished on two clusters of 2,000 nodes,
+it finished 1,573 to 2,254 a second, and not 2,344 to 3,233. That host was noisy, and the commit also lost the nudges of long passes.
+
+We suspected the store's tally, saved parts, numbered aims and long ids. But the site wrote 50 to 53 kB for each workflow before and after, and the parent's CPU in `sustained-far` was within 2%.
+The profiles put the cost in [the vetoes](undecided-room.md). Each figure here is from one profile of a child's leader, on a crowded machine.
+
+| change | what it took before | and after |
+| --- | --- | --- |
+| Work out the margins of all the holds' undecided room together | 2.9 s of 8 in margins, under the zero-length load | 1.2 s, at 1.5 times the rate. That has the nudges too |
+| Look no further for a margin that cannot be stricter | 1.2 s | 0.9 s |
+| Stop once the rest of a span has room enough | 0.9 s | 0.41 s, and no gain in the rate |
+| Look for a move only among the starts that gain enough | 2.2 s of 10 in visiting Basalt's holds, in `sustained-far` | 1.1 s |
+| Lay only the undecided room that a move could meet, and size the list of obstacles | a p99 of 59 to 72 ms | 60 to 65 ms, which is within the noise |
+
+Old and new then ran in turn on 32 cores.
+
+| | `sustained-far`, p99 | longest | zero-length, a second | the site's CPU for each, in ms |
+| --- | --- | --- | --- | --- |
+| afbd277e | 60, 54, 55 | 95, 70, 80 | 3,195, 3,644, 3,194 | 2.5, 2.2, 2.4 |
+| with all five, and with c3b4075d, which was later reverted | 60, 65, 60 | 85, 91, 91 | 2,881, 2,742, 2,977 | 2.5, 2.6, 2.4 |
+
+So about a tenth is still lost in both. Of a child's passes, a fifth goes to laying the undecided room on the line and lifting it again for each part that may nudge. Over a quarter goes to listing a quote's room, as it did before.
