@@ -29,6 +29,8 @@ type block struct {
 	home int
 	// answered is the last relay that answered the latest beat, unless home did, or zero.
 	answered int
+	// heard is when anything last came from one of its relays, or else when the hub began.
+	heard core.Time
 	// beats holds the latest, at count modulo its length.
 	beats  [keptBeats]beat
 	count  int
@@ -46,6 +48,10 @@ type beat struct {
 }
 
 func (b *block) latest() *beat { return &b.beats[b.count%keptBeats] }
+
+// stranded reports whether all of a block's relays are silent, so that only the direct way is left.
+// Behind a link that is merely too slow they are still heard, however late.
+func (b *block) stranded(now core.Time) bool { return now.Sub(b.heard) >= Timeout }
 
 // wake gives a block beats from now on.
 func (h *Hub) wake(b *block) {
@@ -115,7 +121,7 @@ func (h *Hub) beat(b *block, now core.Time) {
 		via := int(h.agents[number].via)
 		if h.agents[number].standing != present {
 			via = seeker
-		} else if homing {
+		} else if homing && !b.stranded(now) {
 			via = b.home
 		}
 		if i := slices.Index(b.Relays, via); i >= 0 {
@@ -167,14 +173,15 @@ func (h *Hub) ask(b *block, relay int, agents []uint32) {
 	h.Network.Send(h.addr(relay), wrap(&wire.Relayed{Beat: &wire.Beat{Term: h.Term, Nonce: b.latest().nonce, Agents: agents}}))
 }
 
-// answerCalls lets agents that have just started, or lost their way, answer at once.
-func (h *Hub) answerCalls(b *block, relay int, callers []uint32) {
+// answerCalls lets agents that have just started, or lost their way, answer at once. Under load
+// they wait for their block's next beat, unless no relay would bring it.
+func (h *Hub) answerCalls(b *block, via int, callers []uint32) {
 	switch {
 	case len(callers) == 0:
 	case b.count == 0:
 		h.wake(b)
-	case h.Patience() < promptGreeting:
-		h.ask(b, relay, callers)
+	case h.Patience() < promptGreeting, b.stranded(h.Network.Mono()):
+		h.ask(b, via, callers)
 	}
 }
 

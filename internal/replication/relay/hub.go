@@ -79,7 +79,7 @@ func NewHub(config HubConfig) *Hub {
 	h.lanes[0] = lane{window: widest, most: widest}
 	h.lanes[1] = h.lanes[0]
 	for _, layout := range config.Cluster.Blocks() {
-		b := &block{Block: layout, home: layout.Relays[0]}
+		b := &block{Block: layout, home: layout.Relays[0], heard: h.begun}
 		b.onVisit = func() { h.visit(b) }
 		h.blocks = append(h.blocks, b)
 		if config.Cluster.Relayed() {
@@ -118,7 +118,7 @@ func (h *Hub) Deliver(from int, r *wire.Relayed) {
 	b := h.blockOf(from)
 	first, last := from, from
 	if b.IsRelay(from) {
-		first, last = b.First, b.Last
+		first, last, b.heard = b.First, b.Last, h.Network.Mono()
 	}
 	carries := func(agent uint32) bool { return first <= int(agent) && int(agent) <= last }
 	for _, answers := range r.Answers {
