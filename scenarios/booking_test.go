@@ -403,3 +403,26 @@ func TestABookingThatFailsAsItRunsTakesNoPromisedNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestAPromiseThatABookingTakesAfterADrainBlamesNoAdminPriority(t *testing.T) {
+	t.Parallel()
+	config, err := site.Parse("stage.toml", []byte(`name = 'stage'
+account = [{name = 'beam', users = ['bea'], booking_node_hours = 40}]
+cluster = [{name = 'a', nodes = [{names = 'a[1-2]', cpus = 1, memory = '1G'}]}, {name = 'b', nodes = [{names = 'b1', cpus = 1, memory = '1G'}]}]
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{})
+	s.send(2, job("busy", "zed", 630, on("a", 1)))
+	s.send(3, booking("booked", "bea", 600, hour, on("a", 1)))
+	s.send(6, from(660, job("low", "bob", hour, on("a", 1), on("b", 1))))
+	s.send(10, draining("a2"))
+	s.wantAt(19, "low", tuttiv1.State_STATE_PROMISED)
+	s.send(20, &trace.Line{Cancel: "busy"})
+	s.wantAt(30, "booked", tuttiv1.State_STATE_PROMISED)
+	history := s.get("low").History
+	if got := history[len(history)-1].Text; got != "gave up the start: a: a booking that had lost its own took its nodes" {
+		t.Errorf("the last event is %q", got)
+	}
+}

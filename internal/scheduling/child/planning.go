@@ -12,8 +12,8 @@ type plannerHost struct{ *Child }
 
 func (c plannerHost) Launch(starts []planner.Start) []planner.Start { return c.dispatch(starts) }
 
-func (c plannerHost) Displace(room *planner.Hold) {
-	c.book.giveUp(c.book.of(room), "a job with a higher admin priority took its nodes")
+func (c plannerHost) Displace(room *planner.Hold, reason string) {
+	c.book.giveUp(c.book.of(room), reason)
 }
 
 func (c plannerHost) SaveHold(room *planner.Hold) { c.book.save(c.book.of(room)) }

@@ -190,7 +190,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 	}
 	claim, way := p.chooseNodes(pt, view, start)
 	for _, o := range way {
-		p.clearAway(o)
+		p.clearAway(o, pt.Priority)
 	}
 	p.singleOut(pt)
 	p.become(pt, offered)

@@ -187,8 +187,8 @@ func (s *sweep) lowerThan(clout int64) []Span {
 	return spansOf(below(s.obstacles, clout, s.now, plan.Never))
 }
 
-// clearAway gives up what an obstacle still keeps.
-func (p *Planner) clearAway(o *obstacle) {
+// clearAway gives up what an obstacle still keeps, for an entry with some clout.
+func (p *Planner) clearAway(o *obstacle, clout int64) {
 	switch h := o.hold; {
 	case o.kind == keptAsFallback:
 		if i := slices.IndexFunc(p.holds.fallbacks, func(f fallback) bool { return f.hold == h }); i >= 0 {
@@ -197,7 +197,9 @@ func (p *Planner) clearAway(o *obstacle) {
 	case h.part == nil:
 	case o.kind == keptAsSpare:
 		p.setSpare(h, nil)
+	case clout == core.KeptPriority:
+		p.host.Displace(h, "a booking that had lost its own took its nodes")
 	default:
-		p.host.Displace(h)
+		p.host.Displace(h, "a job with a higher admin priority took its nodes")
 	}
 }

@@ -22,7 +22,7 @@ type Host interface {
 	// Launch starts jobs, and returns those that must wait for a later pass.
 	Launch(starts []Start) (left []Start)
 	// Displace gives up a hold that is in the way of a higher entry.
-	Displace(h *Hold)
+	Displace(h *Hold, reason string)
 	// SaveHold follows a change to the lots that a hold takes.
 	SaveHold(h *Hold)
 	// Nudge, Quote and Survey go to the parent.

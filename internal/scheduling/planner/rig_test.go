@@ -81,7 +81,7 @@ func (r *rig) Launch(starts []Start) []Start {
 	return nil
 }
 
-func (r *rig) Displace(h *Hold)                           { r.Retire(h) }
+func (r *rig) Displace(h *Hold, _ string)                 { r.Retire(h) }
 func (r *rig) SaveHold(*Hold)                             {}
 func (r *rig) Nudge(n *wire.Nudge)                        { r.nudges = append(r.nudges, n.Job) }
 func (r *rig) Quote(q *wire.Quote)                        { r.quotes = append(r.quotes, q) }

@@ -66,6 +66,8 @@ type plaintiff struct {
 type verdict struct {
 	obstacle
 	from int64
+	// clout is that of the entry which needs the nodes.
+	clout int64
 }
 
 func plaintiffOf(w waiter, now int64) plaintiff {
@@ -161,7 +163,7 @@ func (t *trial) hear(pl plaintiff) {
 		}
 	}
 	for _, o := range way {
-		t.verdicts = append(t.verdicts, verdict{*o, pl.displacesAt})
+		t.verdicts = append(t.verdicts, verdict{*o, pl.displacesAt, pl.clout})
 		for _, s := range o.spans {
 			t.line.Release(s.From, s.Until, s.Take)
 		}
@@ -180,7 +182,7 @@ func (p *Planner) enforce(verdicts []verdict) {
 		case v.from > now && v.spans[0].From > v.from:
 			p.replanIn(time.Duration(v.from - now))
 		default:
-			p.clearAway(&v.obstacle)
+			p.clearAway(&v.obstacle, v.clout)
 		}
 	}
 }
