@@ -38,7 +38,7 @@ func (t *trial) judgeAppointments(j *job) {
 			next = events[i+1]
 			until = min(until, next.At)
 		}
-		taken := t.nodesTaken(j, next)
+		taken := t.nodesTaken(j, next) || t.takenByBooking(j, next)
 		excused := taken || t.excused(j, promise, until) || t.endedBefore(j, promise, events[i+1:])
 		moved := next.T != 0 && next.T <= promise.T
 		if j.Fixed {
@@ -176,4 +176,13 @@ func (t *trial) betweenGroups(a, b string) spans {
 		return nil
 	}
 	return union(t.during(out, a, b, record.Parent), t.during(sluggish, a, b, record.Parent), t.during(apart, a, b), t.during(frayed, a, b))
+}
+
+// takenByBooking reports whether an event blames a booking, and one on the job's clusters had just lost its own nodes to a drain or a window.
+func (t *trial) takenByBooking(j *job, event record.Event) bool {
+	return !j.Book && strings.Contains(event.Text, "a booking") && slices.ContainsFunc(t.jobs, func(booking *job) bool {
+		return booking.Book && slices.ContainsFunc(booking.end.History, func(loss record.Event) bool {
+			return event.At-slack <= loss.At && loss.At <= event.At+slack && t.nodesTaken(j, loss)
+		})
+	})
 }

@@ -30,7 +30,11 @@ func (t *trial) judgeService(listing *record.Call) {
 				return resume.Name == drain.Name && resume.Outcome == record.OK && resume.Back < listing.Sent
 			})
 		}
-		t.check(inService, slices.ContainsFunc(t.calls[record.Drain], drained) || slices.ContainsFunc(t.calls[record.Declare], drained),
+		// A slurmctld that is killed can forget its last jobs. It then drains a node that is given one's id again.
+		bySlurm := slices.Contains(record.NodesOf(record.Bridged), node) && slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
+			return fault.Kind == record.Kill && slices.Contains(fault.Procs, record.Controller) && fault.From < listing.Back
+		})
+		t.check(inService, bySlurm || slices.ContainsFunc(t.calls[record.Drain], drained) || slices.ContainsFunc(t.calls[record.Declare], drained),
 			"the listing at %.2f has %s as drained", listing.Sent, node)
 	}
 }

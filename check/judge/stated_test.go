@@ -184,6 +184,33 @@ func TestAJobWithNoFolderIsTriedAgainOnlyNearAFault(t *testing.T) {
 	})
 }
 
+func TestSlurmMayDrainItsOwnNodeOnceItsControllerHasBeenKilled(t *testing.T) {
+	onlyIf(t, inService, func(f *forge) {
+		f.fault(record.Kill, 70, 75, record.Controller)
+		f.call(record.Nodes, 140, "").Drained = record.NodesOf(record.Bridged)[:1]
+	}, map[string]func(*forge){
+		"the controller was up": noFault,
+		"it was only paused":    func(f *forge) { f.Faults[0].Kind = record.Pause },
+		"it was killed later":   func(f *forge) { f.Faults[0].From, f.Faults[0].To = 150, 155 },
+		"one of Tutti's nodes":  func(f *forge) { f.call(record.Nodes, 140, "").Drained = []string{"a02"} },
+	})
+}
+
+func TestABookingThatADrainLeavesShortMayTakeAPromisesNodes(t *testing.T) {
+	onlyIf(t, kept, func(f *forge) {
+		f.upkeep(record.Drain, 98, 0)
+		f.ask("plain").Book = true
+		f.end(plain).History = []record.Event{{At: 98, Text: "the nodes that it needed were drained"}}
+		f.end(flow).History = []record.Event{{At: 91, T: 105}, {At: 98, Text: "a booking took its nodes"}, {At: 99, T: 110}, {At: 110}}
+	}, map[string]func(*forge){
+		"it is no booking":   func(f *forge) { f.ask("plain").Book = false },
+		"it lost nothing":    func(f *forge) { f.end(plain).History = nil },
+		"no drain was made":  func(f *forge) { f.end(plain).History[0].At, f.end(flow).History[1].At = 93, 93 },
+		"it was long before": func(f *forge) { f.end(flow).History[1].At = 93 },
+		"another cause":      func(f *forge) { f.end(flow).History[1].Text = "" },
+	})
+}
+
 func TestANodeIsDrainedOnlyUntilItIsResumed(t *testing.T) {
 	onlyIf(t, inService, func(f *forge) {
 		f.upkeep(record.Drain, 130, 0)
