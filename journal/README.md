@@ -5,7 +5,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 
 | topic | entries |
 | --- | --- |
-| Agreeing on a start | [agreeing without a chase](agreeing-without-a-chase.md), [agreeing in milliseconds](agreeing-in-milliseconds.md), [two round trips](two-round-trips.md), [gate on agents](gate-on-agents.md), [late appointments](late-appointments.md), [ending a workflow](ending-a-workflow.md), [partner sites](partner-sites.md) |
+| Agreeing on a start | [agreeing without a chase](agreeing-without-a-chase.md), [agreeing in milliseconds](agreeing-in-milliseconds.md), [two round trips](two-round-trips.md), [gate on agents](gate-on-agents.md), [late appointments](late-appointments.md), [ending a workflow](ending-a-workflow.md), [partner sites](partner-sites.md), [many starts at once](many-starts-at-once.md), [rest after a failed move](rest-after-a-failed-move.md) |
 | Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [reach](reach.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md), [specifying the plan](specifying-the-plan.md), [one order of workflows](one-order-of-workflows.md), [undecided room](undecided-room.md), [rank and usage to come](rank-and-usage-to-come.md), [whole changes](whole-changes.md) |
 | The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md) |
 | Replication, network and time | [replicating rows](replicating-rows.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md), [data that has gone back](data-that-has-gone-back.md), [vouching for clocks](vouching-for-clocks.md) |
@@ -15,7 +15,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Slurm | [Slurm scripts](slurm-scripts.md), [Slurm commands](slurm-commands.md), [a bridge to Slurm](a-bridge-to-slurm.md), [evidence on Slurm](evidence-on-slurm.md), [limits and order on Slurm](limits-and-order-on-slurm.md), [ids apart from Slurm](ids-apart-from-slurm.md) |
 | Accounts, keys and history | [who may use an account](who-may-use-an-account.md), [charging](charging.md), [keys](keys.md), [history](history.md), [the live page](the-live-page.md), [keys in doubt](keys-in-doubt.md) |
 | Running a site | [ports](ports.md), [finding processes](finding-processes.md), [growing a site](growing-a-site.md), [upgrading](upgrading.md), [restoring](restoring.md), [revoking](revoking.md), [the release build](the-release-build.md), [holding after a restore](holding-after-a-restore.md), [renaming and readdressing](renaming-and-readdressing.md) |
-| Simulation and the audit | [simulator](simulator.md), [workload model](workload-model.md), [audit from outside](audit-from-outside.md), [rare seeds](rare-seeds.md), [strict judges](strict-judges.md) |
+| Simulation and the audit | [simulator](simulator.md), [workload model](workload-model.md), [audit from outside](audit-from-outside.md), [rare seeds](rare-seeds.md), [strict judges](strict-judges.md), [reading the judges](reading-the-judges.md) |
 | Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [second reading](second-reading.md), [library assumptions](library-assumptions.md), [explaining alarms](explaining-alarms.md) |
 | Runs behind the figures | [figures at format 3](figures-at-format-3.md), [timing format 4](timing-format-4.md) |
 | What the corrections cost | [timing the corrections](timing-the-corrections.md) |
