@@ -28,3 +28,6 @@ The check had also come to retry `sbatch` only with `--repeat`. Half of its user
 | 118528124 | A new leader began the minute between a sick node's tests afresh. The mended node stayed drained for 86 s, and a booking failed | The scheduler tests it at each new session |
 
 For 622724980, we could have let the lease grow by steps, as a workflow's does. That would make an ordinary job depend on the parent for longer, so we did not try it.
+
+Forged records then passed four of the newest excuses, which are now narrower. A window excuses a booking's refusal only if it lies in the booking's time. A refused cancel shortens no charge.
+A booking that takes a promise's nodes must share a cluster with it, and have met a drain or window itself. A killed slurmctld excuses only the drains that its log blames on a duplicate id.

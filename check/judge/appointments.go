@@ -181,8 +181,9 @@ func (t *trial) betweenGroups(a, b string) spans {
 // takenByBooking reports whether an event blames a booking, and one on the job's clusters had just lost its own nodes to a drain or a window.
 func (t *trial) takenByBooking(j *job, event record.Event) bool {
 	return !j.Book && strings.Contains(event.Text, "a booking") && slices.ContainsFunc(t.jobs, func(booking *job) bool {
-		return booking.Book && slices.ContainsFunc(booking.end.History, func(loss record.Event) bool {
-			return event.At-slack <= loss.At && loss.At <= event.At+slack && t.nodesTaken(j, loss)
+		beside := slices.ContainsFunc(booking.Clusters(), func(cluster string) bool { return slices.Contains(j.Clusters(), cluster) })
+		return booking.Book && beside && slices.ContainsFunc(booking.end.History, func(loss record.Event) bool {
+			return event.At-slack <= loss.At && loss.At <= event.At+slack && t.nodesTaken(j, loss) && t.nodesTaken(booking, loss)
 		})
 	})
 }

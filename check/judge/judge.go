@@ -84,7 +84,8 @@ type trial struct {
 	byID   map[uint64]*job
 	jobs   []*job
 
-	excusedStarts int
+	drainedBySlurm []string
+	excusedStarts  int
 }
 
 func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
@@ -99,6 +100,7 @@ func Judge(r *record.Record) *Verdict {
 	if t.promises = promises; r.Mixed {
 		t.promises = append(slices.Clone(promises), bridged)
 	}
+	t.drainedBySlurm = r.DrainedBySlurm
 	t.arrange(r)
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){

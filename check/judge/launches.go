@@ -31,7 +31,7 @@ func (t *trial) judgeService(listing *record.Call) {
 			})
 		}
 		// A slurmctld that is killed can forget its last jobs. It then drains a node that is given one's id again.
-		bySlurm := slices.Contains(record.NodesOf(record.Bridged), node) && slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
+		bySlurm := slices.Contains(t.drainedBySlurm, node) && slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
 			return fault.Kind == record.Kill && slices.Contains(fault.Procs, record.Controller) && fault.From < listing.Back
 		})
 		t.check(inService, bySlurm || slices.ContainsFunc(t.calls[record.Drain], drained) || slices.ContainsFunc(t.calls[record.Declare], drained),

@@ -187,11 +187,13 @@ func TestAJobWithNoFolderIsTriedAgainOnlyNearAFault(t *testing.T) {
 func TestSlurmMayDrainItsOwnNodeOnceItsControllerHasBeenKilled(t *testing.T) {
 	onlyIf(t, inService, func(f *forge) {
 		f.fault(record.Kill, 70, 75, record.Controller)
-		f.call(record.Nodes, 140, "").Drained = record.NodesOf(record.Bridged)[:1]
+		f.DrainedBySlurm = record.NodesOf(record.Bridged)[:1]
+		f.call(record.Nodes, 140, "").Drained = f.DrainedBySlurm
 	}, map[string]func(*forge){
 		"the controller was up": noFault,
 		"it was only paused":    func(f *forge) { f.Faults[0].Kind = record.Pause },
 		"it was killed later":   func(f *forge) { f.Faults[0].From, f.Faults[0].To = 150, 155 },
+		"Slurm drained another": func(f *forge) { f.DrainedBySlurm = record.NodesOf(record.Bridged)[1:] },
 		"one of Tutti's nodes":  func(f *forge) { f.call(record.Nodes, 140, "").Drained = []string{"a02"} },
 	})
 }
@@ -204,6 +206,8 @@ func TestABookingThatADrainLeavesShortMayTakeAPromisesNodes(t *testing.T) {
 		f.end(flow).History = []record.Event{{At: 91, T: 105}, {At: 98, Text: "a booking took its nodes"}, {At: 99, T: 110}, {At: 110}}
 	}, map[string]func(*forge){
 		"it is no booking":   func(f *forge) { f.ask("plain").Book = false },
+		"it is elsewhere":    func(f *forge) { f.ask("plain").Pieces[0].Cluster = "c" },
+		"it met no drain":    func(f *forge) { f.ask("plain").Pieces[0].Cluster = "b" },
 		"it lost nothing":    func(f *forge) { f.end(plain).History = nil },
 		"no drain was made":  func(f *forge) { f.end(plain).History[0].At, f.end(flow).History[1].At = 93, 93 },
 		"it was long before": func(f *forge) { f.end(flow).History[1].At = 93 },

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 )
@@ -89,7 +90,21 @@ func Read(dir string) (*Record, error) {
 			r.Notes = append(r.Notes, note)
 		}
 	}
-	return r, errors.Join(callsErr, notesErr, faultsErr, r.readRestored(filepath.Join(dir, RestoredFile)))
+	return r, errors.Join(callsErr, notesErr, faultsErr, r.readRestored(filepath.Join(dir, RestoredFile)), r.readSlurmLog(dir))
+}
+
+var duplicateID = regexp.MustCompile(`Duplicate jobid on nodes (\S+), set to state DRAIN`)
+
+// readSlurmLog reads what only a mixed site has.
+func (r *Record) readSlurmLog(dir string) error {
+	log, err := os.ReadFile(filepath.Join(dir, "slurmd", "slurmctld.log"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, match := range duplicateID.FindAllSubmatch(log, -1) {
+		r.DrainedBySlurm = append(r.DrainedBySlurm, Expand(string(match[1]))...)
+	}
+	return err
 }
 
 // readRestored reads the calls that followed a restore, and moves the notes from then on to them.

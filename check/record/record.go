@@ -26,6 +26,8 @@ type Record struct {
 	Natives []Note
 	// Restored is what followed a restore, if there was one. That is its first call.
 	Restored *Record
+	// DrainedBySlurm has the nodes that slurmctld's log says it drained, for a job id that it gave out twice.
+	DrainedBySlurm []string
 }
 
 // A Head names the clients' clock.

@@ -22,11 +22,14 @@ func (h *history) granted(j *job) bool {
 			slices.ContainsFunc(j.promises, func(p *record.Promise) bool { return !h.faults.during(j.sent()-lag, p.At+lag, down|cut, j.groups()) })
 }
 
-// takenBeforeAnswer reports whether a booking lost a hold as a drain or window came to that cluster, and was then refused.
+// takenBeforeAnswer reports whether a booking lost a hold as a drain, or a window in its time, came to that cluster, and was then refused.
 func (h *history) takenBeforeAnswer(j *job) bool {
 	return j.submit.Answer == record.Refused && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool {
 		released := or(hold.Released, never)
-		return released <= j.submit.Replied+blur && h.tookNodes(released-blur, min(released+blur, j.submit.Replied), []string{hold.Cluster})
+		return released <= j.submit.Replied+blur && slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
+			return cameTo(u, released-blur, min(released+blur, j.submit.Replied), []string{hold.Cluster}) &&
+				!misses(u, *j.submit.Begin-armAhead-lag, *j.submit.Begin+window+j.submit.Limit+cleanUp)
+		})
 	})
 }
 
@@ -52,12 +55,14 @@ func (h *history) keptFromStart(j *job) bool {
 	})
 }
 
+// misses reports whether u is a window that lies outside [from, until].
+func misses(u record.Upkeep, from, until float64) bool {
+	return u.Begin != nil && (*u.Begin > until || *u.Begin+u.For < from)
+}
+
 // takesNodes reports whether a drain or window may have been in force at some time in [from, until].
 func (h *history) takesNodes(u record.Upkeep, from, until float64) bool {
-	if u.Resume != "" || u.Remove || u.Answer == record.Refused {
-		return false
-	}
-	if u.Begin != nil && (*u.Begin > until || *u.Begin+u.For < from) {
+	if u.Resume != "" || u.Remove || u.Answer == record.Refused || misses(u, from, until) {
 		return false
 	}
 	return u.Answer == record.Unknown || !slices.ContainsFunc(h.Upkeep, func(undo record.Upkeep) bool {

@@ -93,3 +93,16 @@ func TestADrainExcusesTheRefusalOfAnAgreedBookingOnlyIfItCameBetween(t *testing.
 		}
 	}
 }
+
+func TestOnlyAWindowInItsTimeExcusesTheRefusalOfAnAgreedBooking(t *testing.T) {
+	for begin, excused := range map[float64]bool{500: true, 310: false, 90000: false} {
+		d := missed()
+		s := d.submit("booked")
+		s.Answer, s.Start, s.Replied, d.Holds[len(d.Holds)-1].Released = record.Refused, nil, 300.3, new(300.1)
+		d.keepUp(300.1, trace.Upkeep{Maintenance: "b1"}, begin)
+		d.Upkeep[len(d.Upkeep)-1].Cluster = "b"
+		if report := Check(d.Record); strings.Contains(report.String(), "was refused, but exists") == excused {
+			t.Errorf("a window from %v:\n%v", begin, report)
+		}
+	}
+}

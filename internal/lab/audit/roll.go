@@ -185,7 +185,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 
 // chargedUntil is an attempt's end. For a cancelled job whose machine has been silent since before that, it is the last word.
 func (r *roll) chargedUntil(j *job, a *attempt) float64 {
-	if j.cancelSent() <= r.now {
+	if slices.ContainsFunc(j.cancels, func(c *record.Cancel) bool { return c.Answer != record.Refused && or(c.Sent, c.Due) <= r.now }) {
 		for _, o := range r.faults {
 			if o.harm&silent != 0 && o.from < a.firstEnd && r.now <= o.back+lag && slices.ContainsFunc(a.runs, o.strikes) {
 				return o.from

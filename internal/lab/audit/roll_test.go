@@ -46,9 +46,13 @@ func TestOnlyACancelledJobOnASilentMachineCountsUntilItsLastWord(t *testing.T) {
 		"heard again":     {"a1", 90, 20, 50},
 		"another machine": {"a2", 200, 20, 50},
 		"cancelled later": {"a1", 200, 150, 50},
+		"refused":         {"a1", 200, 20, 50},
 	} {
 		r := &roll{history: &history{faults: faults{{from: 10, back: c.back, group: "a", harm: silent, nodes: []string{c.node}}}}, now: 100}
 		j := &job{cancels: []*record.Cancel{{Due: c.cancelled, Replied: c.cancelled, Answer: record.OK}}}
+		if name == "refused" {
+			j.cancels[0].Answer = record.Refused
+		}
 		if got := r.chargedUntil(j, &attempt{firstEnd: 50, runs: []*record.Run{{Cluster: "a", Nodes: "a1"}}}); got != c.want {
 			t.Errorf("%s: it counts until %v", name, got)
 		}

@@ -93,10 +93,12 @@ const clockSlack = 0.5
 
 // tookNodes reports whether a drain or a booking may have come to any of the groups in [from, until].
 func (h *history) tookNodes(from, until float64, groups []string) bool {
-	return slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool {
-		return u.Resume == "" && !u.Remove && u.Answer != record.Refused && slices.Contains(groups, u.Cluster) &&
-			u.Sent <= until && (u.Replied >= from || u.Answer == record.Unknown)
-	})
+	return slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool { return cameTo(u, from, until, groups) })
+}
+
+func cameTo(u record.Upkeep, from, until float64, groups []string) bool {
+	return u.Resume == "" && !u.Remove && u.Answer != record.Refused && slices.Contains(groups, u.Cluster) &&
+		u.Sent <= until && (u.Replied >= from || u.Answer == record.Unknown)
 }
 
 func expand(list string) []string {
