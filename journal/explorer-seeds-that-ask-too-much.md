@@ -7,7 +7,7 @@ Sweeps of about 27,000 new seeds, all from 7000000, left eight failures. Five we
 | `--slurm` 7002408 and 7006593 | holds outlived the bridge by 30 s | [The pulse outlasted the holds' lease](bugs/bug-1120-pulse-outlasts-the-lease.md). | fixed |
 | `--slurm` 7007066 | a workflow was not brought forward | [Another's move was taken out of its own nodes](bugs/bug-1121-gates-at-the-same-moment.md). | fixed |
 | `--slurm` 7002606 and 7005329 | holds outlived the bridge by 30 s | [The reaper cannot tell that a pilot is dead](bugs/bug-1122-dead-pilot-keeps-its-nodes.md). | [mended later](evidence-on-slurm.md) |
-| `--slurm` 7006934 | a workflow completed twice | A node died 0.6 s after its script, with the bridge cut off and no receipt. Nothing had the end. That is [the first known issue](../README.md#known-issues), so the judge stays as it is. | [mended later](evidence-on-slurm.md) |
+| `--slurm` 7006934 | a workflow completed twice | A node died 0.6 s after its script, with the bridge cut off and no receipt. Nothing had the end. That is [a known limit](../docs/known-issues.md#limits), so the judge stays as it is. | [mended later](evidence-on-slurm.md) |
 | 7100325 | a workflow failed with all of its nodes, and ran again | One node's lease ran out 0.2 s before the others failed, so the second run was right. The record had merged them into one failed run. | it still fails, see below |
 | 7011787, at 91c99058 | a refused job exists | A drain took a booking's nodes in the 2 ms between its agreement and its answer, which was the manual's refusal. The audit took any agreed start for a grant. | it would still fail, see below |
 
