@@ -17,7 +17,21 @@ These are all that were made, on seven shared cores of a virtual machine. Each b
 | `any` 7 | bf44c832 | 21 | Failed, with 16 alarms. One was a race in the check's script, and the rest came while it was starved |
 | `single` 1 | c3b4075d | | Passed |
 
-`both` 3 was not run. `any`, `mixed` and `lone` have yet to pass, and need a machine that keeps its CPUs.
+Later runs had six to eight cores each, on a quieter machine. `both` 3 was not run.
+
+| plan and seed | commit | faults | result |
+| --- | --- | --- | --- |
+| `any` 7 | 6df3c620 | 218 | Passed |
+| `mixed` 4 | 6df3c620 | 75 | Failed, on a drained node and three promises |
+| `lone` 1 | fe6ba6d9 | 167 | Passed |
+| `machines` 7 | fe6ba6d9 | 41 | Passed |
+| `mixed` 4 | fe6ba6d9 | 76 | Failed, on a drained node and one window. By the rules of fb40b170, only the window is left |
+
+- **The drained node** was Slurm's doing. Its controller was killed, forgot its last job, and gave that id out again. The rule now asks Slurm's log.
+- **One promise** yielded to a job that had slipped, by a rule that [has been undone](rest-after-a-failed-move.md).
+- **Two** were taken by a booking that a drain had left short, as the manual says. Their history blamed an admin's priority, which was a bug.
+- **The window is open.** Its answer now waits until nothing is starting on its nodes. That took 7.5 s, with one of their agents cut off. The window lasted 6 s, so it was
+  over by then, and the answer named no job that had run through it. The list should be made from the request, and not from the windows that are left. No Go test shows this yet.
 
 ## What was slow
 

@@ -63,3 +63,16 @@ Old and new then ran in turn on 32 cores.
 | with all five, and with c3b4075d, which was later reverted | 60, 65, 60 | 85, 91, 91 | 2,881, 2,742, 2,977 | 2.5, 2.6, 2.4 |
 
 So about a tenth is still lost in both. Of a child's passes, a fifth goes to laying the undecided room on the line and lifting it again for each part that may nudge. Over a quarter goes to listing a quote's room, as it did before.
+
+## After all of them
+
+afbd277e and 66d812da ran in turn on 32 cores, three times each, on a noisy host. The first two loads lasted 25 s, with seed 72.
+
+| | afbd277e | 66d812da |
+| --- | --- | --- |
+| `agree-far`, p99 to a promise, in ms | 32, 36, 33 | 37, 35, 35 |
+| `sustained-far`, the same | 98, 58, 50 | 88, 70, 71 |
+| workflows of no length finished a second | 2,724, 2,987, 3,375 | 2,712, 2,667, 3,053 |
+| CPU seconds for all three | 509, 539, 516 | 610, 611, 613 |
+
+Only the CPU is clearly apart, by 18%.
