@@ -48,13 +48,29 @@ func TestBridgeHoldsAWorkflowWhoseEndItsOwnerMayHaveMeant(t *testing.T) {
 }
 
 func TestBridgeRunsAgainUnaidedAPieceThatIsPreemptedAtOnce(t *testing.T) {
-	for mode, script := range map[string]string{"CANCEL": "srun sleep 600; true", "REQUEUE": "trap 'exit 0' TERM; srun sleep 600 & wait"} {
+	for mode, script := range map[string]string{"CANCEL": "srun sleep 600", "REQUEUE": "trap 'exit 1' TERM; srun sleep 600 & wait $!"} {
 		t.Run(mode, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode="+mode)
 			const first = "[ $TUTTI_ATTEMPT = 1 ] || exit 0\n"
 			id := s.submit(s.workflow(first+"echo $SLURM_JOB_ID > job; "+script, first+"sleep 600")).Id
 			s.preempt()
 			if job, held := s.awaitFate(id); held || job.Ended != 0 {
+				t.Fatalf("it is %v", job)
+			}
+		})
+	}
+}
+
+// Such a script may be stopped before it can exit with 0, or just after.
+func TestBridgeCompletesNoPieceThatHidesAPreemptionWithNoGrace(t *testing.T) {
+	for mode, script := range map[string]string{"CANCEL": "srun sleep 600; true", "REQUEUE": "trap 'exit 0' TERM; srun sleep 600 & wait"} {
+		t.Run(mode, func(t *testing.T) {
+			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode="+mode)
+			const first = "[ $TUTTI_ATTEMPT = 1 ] || exit 0\n"
+			id := s.submit(s.workflow(first+"echo $SLURM_JOB_ID > job; "+script, first+"sleep 10")).Id
+			s.preempt()
+			job, held := s.awaitFate(id)
+			if job.Attempt == 1 || held && !strings.Contains(job.Summary.Reason, "exited with 0") {
 				t.Fatalf("it is %v", job)
 			}
 		})

@@ -61,3 +61,9 @@ The model had let a cancelled job leave a dead node after `KillWait`. Slurm list
 The same rule serves for what Slurm prints. A job in a state that is not known keeps its nodes or else waits for some, such a node gets no piece, and both bring a warning. Stopping all holds was the other option, but one stray job would then stop every workflow.
 The topology is always asked for, since the settings hide `topology.yaml`. A piece stays within one block, which meets all of Slurm's rules for blocks, and rings and tori are refused.
 The newer versions' words come from their sources and manuals, and were tried only by rewording 22.05's output. The check of an account by its ancestors was tried only on canned output.
+
+## A test that asked too much
+
+It wanted a second run, with no hold, of a script that hides a preemption by exiting with 0. It passed once on a crowded machine, and then failed in a full run.
+Slurm signals the script's tasks and its pilot together, so the script may be stopped first or exit first: one build did the former twice in eight tries. After that exit the contract demands a hold.
+The demand for a second run is now made of scripts that do not exit with 0. The old scripts have a test of their own, in which they must never complete.
