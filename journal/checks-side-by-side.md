@@ -21,7 +21,8 @@ The fence's tests wait 15 minutes, and began only after the other tests.
 | the outside check, and then the release | 8 | 425 s |
 | the linters, the browser, MPI, Python and the model | 6 | 372 s |
 
-So Slurm's lane then got two of the tests' cores, and nine tests at a time. The fence is the floor.
+So Slurm's lane then got two of the tests' cores, and nine tests at a time. With more tests, two of which waited three minutes to fail, it took 1,069 s.
+The fence is the floor. The quick tier takes 73 s on four cores, with no result cached.
 
 ## What failed
 
