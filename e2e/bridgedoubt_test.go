@@ -70,7 +70,7 @@ func TestBridgeCompletesNoPieceThatHidesAPreemptionWithNoGrace(t *testing.T) {
 			id := s.submit(s.workflow(first+"echo $SLURM_JOB_ID > job; "+script, first+"sleep 10")).Id
 			s.preempt()
 			job, held := s.awaitFate(id)
-			if job.Attempt == 1 || held && !strings.Contains(job.Summary.Reason, "exited with 0") {
+			if job.Ended != 0 || held && !strings.Contains(job.Summary.Reason, "exited with 0") {
 				t.Fatalf("it is %v", job)
 			}
 		})
