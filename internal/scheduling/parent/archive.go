@@ -20,17 +20,17 @@ var archive = history.Table{Name: finishedTable, Summarize: func(value []byte) (
 }}
 
 // stored returns a workflow's row in the archive, or nil.
-func (p *Parent) stored(id uint64) *tuttiv1.Job {
+func (g *registry) stored(id uint64) *tuttiv1.Job {
 	job := &tuttiv1.Job{}
-	if !p.env.Get(core.NumberKey(finishedTable, id), job) {
+	if !g.env.Get(core.NumberKey(finishedTable, id), job) {
 		return nil
 	}
 	return job
 }
 
 // finished returns a finished workflow as clients see it, or nil.
-func (p *Parent) finished(id uint64) *tuttiv1.Job {
-	job := p.stored(id)
+func (g *registry) finished(id uint64) *tuttiv1.Job {
+	job := g.stored(id)
 	if job != nil {
 		job.Summary = finalSummary(job)
 	}
@@ -38,13 +38,13 @@ func (p *Parent) finished(id uint64) *tuttiv1.Job {
 }
 
 // correct saves a stored workflow that has changed, and notes what that does to its charge.
-func (p *Parent) correct(job *tuttiv1.Job) {
+func (g *registry) correct(job *tuttiv1.Job) {
 	s := job.Summary
-	was, is := jobspec.UsesByCluster(p.finished(s.Id).Summary), jobspec.UsesByCluster(finalSummary(proto.CloneOf(job)))
-	for _, cluster := range p.site.Clusters {
-		s.Corrections = jobspec.Correct(s.Corrections, p.env.Now(), cluster.Name, usedOn(is, cluster.Name)-usedOn(was, cluster.Name))
+	was, is := jobspec.UsesByCluster(g.finished(s.Id).Summary), jobspec.UsesByCluster(finalSummary(proto.CloneOf(job)))
+	for _, cluster := range g.site.Clusters {
+		s.Corrections = jobspec.Correct(s.Corrections, g.env.Now(), cluster.Name, usedOn(is, cluster.Name)-usedOn(was, cluster.Name))
 	}
-	archive.Put(p.env, s.Id, job)
+	archive.Put(g.env, s.Id, job)
 }
 
 func usedOn(uses []*tuttiv1.ClusterUse, cluster string) (nodeSeconds float64) {

@@ -37,19 +37,19 @@ func (w *workflow) accepted() bool {
 func (w *workflow) applying() bool { return w.spec.Book && !w.accepted() }
 
 // mayBook returns what keeps a checked booking from being submitted, or nil.
-func (p *Parent) mayBook(spec *tuttiv1.JobSpec) error {
+func (n *negotiator) mayBook(spec *tuttiv1.JobSpec) error {
 	var booked float64
-	for _, w := range p.bookings[spec.Account] {
+	for _, w := range n.bookings[spec.Account] {
 		booked += jobspec.NodeSeconds(w.spec)
 	}
-	if err := jobspec.MayBook(p.site, spec, booked, p.env.Now()); err != nil {
+	if err := jobspec.MayBook(n.site, spec, booked, n.env.Now()); err != nil {
 		return err
 	}
-	l := closedLink(p.splitParts(0, spec, spec.Pieces, 0))
+	l := closedLink(n.splitParts(0, spec, spec.Pieces, 0))
 	switch {
 	case l == nil:
 		return nil
-	case p.env.Now() < l.expected:
+	case n.env.Now() < l.expected:
 		// It may only be electing a leader, so the client should try again.
 		return connect.NewError(connect.CodeUnavailable, notBooked+l.outOfReach())
 	}
@@ -57,11 +57,11 @@ func (p *Parent) mayBook(spec *tuttiv1.JobSpec) error {
 }
 
 // lapsed returns why a booking that has no promise must end. If it need not, it is woken when it must.
-func (p *Parent) lapsed(w *workflow) string {
+func (n *negotiator) lapsed(w *workflow) string {
 	switch {
-	case w.applying() && p.reached(w, w.submitted.Add(bookingPatience)):
+	case w.applying() && n.reached(w, w.submitted.Add(bookingPatience)):
 		return notBooked + "its clusters did not agree to it in time"
-	case !w.accepted() || w.bookedInDoubt() || !p.reached(w, w.bookedStart()):
+	case !w.accepted() || w.bookedInDoubt() || !n.reached(w, w.bookedStart()):
 		return ""
 	case jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 && w.row.NodeSeconds > 0:
 		return "its run was given up, and a booking cannot run again"
@@ -70,11 +70,11 @@ func (p *Parent) lapsed(w *workflow) string {
 }
 
 // failBooking ends one that has lapsed. If it was released from a doubt, it keeps the record of its run.
-func (p *Parent) failBooking(w *workflow, why string) {
-	if loss := p.lossOf(w.id, w.row.Ticket.GetDoubted()); loss != nil {
-		p.finishAs(w, loss, tuttiv1.State_STATE_FAILED, p.attemptOf(w, loss).Loss+jobspec.NotRequeued, 0)
+func (r *runner) failBooking(w *workflow, why string) {
+	if loss := r.lossOf(w.id, w.row.Ticket.GetDoubted()); loss != nil {
+		r.finishAs(w, loss, tuttiv1.State_STATE_FAILED, r.attemptOf(w, loss).Loss+jobspec.NotRequeued, 0)
 	} else {
-		p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+		r.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
 	}
 }
 
@@ -90,12 +90,12 @@ func (w *workflow) mayChangeBooking(request *tuttiv1.UpdateRequest) error {
 }
 
 // refuseIfLate ends a booking whose start was decided, if its clusters have not confirmed that in time.
-func (p *Parent) refuseIfLate(w *workflow) {
+func (n *negotiator) refuseIfLate(w *workflow) {
 	if !w.applying() {
 		return
 	}
-	if why := p.lapsed(w); why != "" {
-		p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+	if why := n.lapsed(w); why != "" {
+		n.attempts.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
 	}
 }
 
@@ -145,11 +145,11 @@ func (w *workflow) rankAsAccepted() {
 }
 
 // keepBooking tells the children in reach that an accepted booking still wants its start.
-func (p *Parent) keepBooking(w *workflow) {
+func (g *registry) keepBooking(w *workflow) {
 	if w.row.Accepted {
 		w.rankAsAccepted()
 		for _, pt := range w.parts {
-			p.sendWatch(pt)
+			g.sendWatch(pt)
 		}
 	}
 }

@@ -275,13 +275,13 @@ func TestACompletedWorkflowIsKeptForANodeThatMayStillHaveItsTasks(t *testing.T) 
 	r.until(230)
 	r.report(a, end)
 	r.report(b, stopped(b, completed, 102, 0))
-	if r.wantState(tuttiv1.State_STATE_COMPLETED, ""); len(r.dying) == 0 {
+	if r.wantState(tuttiv1.State_STATE_COMPLETED, ""); len(r.running.dying) == 0 {
 		t.Fatal("its dependents do not wait")
 	}
 	end = proto.CloneOf(end)
 	end.Pieces[0].Fence = 0
-	if r.report(a, end); len(r.dying) > 0 {
-		t.Errorf("after the fence, its dependents wait for %v", r.dying)
+	if r.report(a, end); len(r.running.dying) > 0 {
+		t.Errorf("after the fence, its dependents wait for %v", r.running.dying)
 	}
 }
 

@@ -24,8 +24,8 @@ func afterScript(gone, last core.Time) core.Time {
 }
 
 // endWithScript returns the end of a workflow's attempt, given that of its last piece.
-func (p *Parent) endWithScript(w *workflow, runs []*wire.RunStatus, last core.Time) core.Time {
-	if !p.task(w, 0).Script.GetHetjob() {
+func (r *runner) endWithScript(w *workflow, runs []*wire.RunStatus, last core.Time) core.Time {
+	if !r.task(w, 0).Script.GetHetjob() {
 		return last
 	}
 	return cmp.Or(afterScript(core.Time(runs[0].GetScriptEnded()), last), last)
@@ -67,10 +67,10 @@ func chargedRun(nodes int32, status *wire.RunStatus, until core.Time) *tuttiv1.P
 }
 
 // chargeLastAttempt sets the node-seconds of the runs with which a workflow is archived.
-func (p *Parent) chargeLastAttempt(w *workflow, job *tuttiv1.Job, until core.Time) {
+func (r *runner) chargeLastAttempt(w *workflow, job *tuttiv1.Job, until core.Time) {
 	runs := w.runs()
 	for _, pt := range w.parts {
-		heard := p.env.Now()
+		heard := r.env.Now()
 		if !pt.link.open {
 			heard = pt.link.closedAt
 		}

@@ -24,13 +24,13 @@ const (
 )
 
 // startOf returns when a combination would start, by its quotes and its parts' openings.
-func (p *Parent) startOf(c *combination) (start core.Time, known bool) {
+func (n *negotiator) startOf(c *combination) (start core.Time, known bool) {
 	if c.refusal != "" {
 		return core.Never, true
 	}
-	start, known = p.jointStart(c.parts)
+	start, known = n.jointStart(c.parts)
 	switch {
-	case p.env.Now() >= c.expires:
+	case n.env.Now() >= c.expires:
 	case !known:
 		return cmp.Or(c.quoted.start, core.Never), true
 	case c.quoted.firm:
@@ -41,10 +41,10 @@ func (p *Parent) startOf(c *combination) (start core.Time, known bool) {
 
 // earliest returns the one of some combinations that is known to start first, or nil. An earlier
 // one in the list is preferred unless the difference is too small to move a start for.
-func (p *Parent) earliest(combinations []*combination) (best *combination, start core.Time) {
+func (n *negotiator) earliest(combinations []*combination) (best *combination, start core.Time) {
 	start = core.Never
 	for _, c := range combinations {
-		if at, known := p.startOf(c); known && start.Sub(at) >= core.MoveGain(0) {
+		if at, known := n.startOf(c); known && start.Sub(at) >= core.MoveGain(0) {
 			best, start = c, at
 		}
 	}
@@ -52,25 +52,25 @@ func (p *Parent) earliest(combinations []*combination) (best *combination, start
 }
 
 // beaten reports whether another combination would start usefully sooner than c at start.
-func (p *Parent) beaten(w *workflow, c *combination, start core.Time) bool {
-	best, at := p.earliest(w.menu.combinations)
-	return best != nil && best != c && worthMoving(p.env.Now(), start, at)
+func (n *negotiator) beaten(w *workflow, c *combination, start core.Time) bool {
+	best, at := n.earliest(w.menu.combinations)
+	return best != nil && best != c && worthMoving(n.env.Now(), start, at)
 }
 
 // reconsider has a workflow that merely waits reserved as its best combination.
-func (p *Parent) reconsider(w *workflow) {
+func (n *negotiator) reconsider(w *workflow) {
 	m := w.menu
-	if m == nil || w.row.Chosen == nil || w.phase.inRound() || !w.eligible() || p.mayFallBack(w) {
+	if m == nil || w.row.Chosen == nil || w.phase.inRound() || !w.eligible() || n.mayFallBack(w) {
 		return
 	}
 	best := m.present
-	start, known := p.startOf(m.present)
-	if first, at := p.earliest(m.combinations); first != nil && first != best && known && worthMoving(p.env.Now(), start, at) {
+	start, known := n.startOf(m.present)
+	if first, at := n.earliest(m.combinations); first != nil && first != best && known && worthMoving(n.env.Now(), start, at) {
 		rest := settleFor
 		if start == core.Never || first.passedUnseen {
 			rest = retryPause
 		}
-		if p.reached(w, m.changed.Add(rest)) {
+		if n.reached(w, m.changed.Add(rest)) {
 			best = first
 		}
 	}
@@ -78,58 +78,58 @@ func (p *Parent) reconsider(w *workflow) {
 	if best == m.present && slices.EqualFunc(w.row.Chosen, best.pieces, sameRange) {
 		return
 	}
-	p.noteChoice(m)
+	n.noteChoice(m)
 	before := w.parts
-	p.take(w, best.pieces)
+	n.take(w, best.pieces)
 	for _, pt := range w.parts {
 		if !slices.Contains(before, pt) || jobspec.HasChoice(pt.ranged) {
-			p.dropCandidate(pt)
+			n.dropCandidate(pt)
 			pt.nudged = false
-			p.sendWatch(pt)
+			n.sendWatch(pt)
 		}
 	}
-	p.aim(w)
+	n.aim(w)
 }
 
 // noteChoice goes with taking a combination for the reserved start.
-func (p *Parent) noteChoice(m *menu) {
-	m.changed = p.env.Now()
+func (n *negotiator) noteChoice(m *menu) {
+	m.changed = n.env.Now()
 	for _, c := range m.combinations {
-		start, known := p.startOf(c)
+		start, known := n.startOf(c)
 		c.passedUnseen = !known || start == core.Never || closedLink(c.parts) != nil
 	}
 }
 
 // partsToAsk returns the parts for which a round is called for, or nil.
-func (p *Parent) partsToAsk(w *workflow) []*part {
+func (n *negotiator) partsToAsk(w *workflow) []*part {
 	m := w.menu
 	switch {
-	case w.phase != due && w.phase != fresh && w.phase != idle, !w.eligible(), p.live[w.id] != w, p.fencedLoss(w.id) != nil:
+	case w.phase != due && w.phase != fresh && w.phase != idle, !w.eligible(), n.live[w.id] != w, n.fencedLoss(w.id) != nil:
 		return nil
-	case m == nil || w.decided() || p.mayFallBack(w):
+	case m == nil || w.decided() || n.mayFallBack(w):
 		if w.phase != idle || w.every(nudged) {
 			return w.parts
 		}
-		return p.partsToSwapTo(w)
+		return n.partsToSwapTo(w)
 	case m.comparison != nil:
 		return nil
 	}
-	ready := p.readyCombination(w)
+	ready := n.readyCombination(w)
 	if w.phase == idle && ready == nil {
 		return nil
 	}
 	// An ordinary job that a cluster has room for has nothing to gain by asking around.
-	unsure := slices.ContainsFunc(m.combinations, func(c *combination) bool { _, known := p.startOf(c); return !known })
+	unsure := slices.ContainsFunc(m.combinations, func(c *combination) bool { _, known := n.startOf(c); return !known })
 	if unsure && len(m.combinations) > 1 && (ready == nil || !w.ordinary()) {
-		p.compare(w)
+		n.compare(w)
 		return nil
 	}
 	if w.row.Chosen == nil {
-		best, _ := p.earliest(m.combinations)
-		p.noteChoice(m)
-		p.take(w, cmp.Or(best, m.present).pieces)
+		best, _ := n.earliest(m.combinations)
+		n.noteChoice(m)
+		n.take(w, cmp.Or(best, m.present).pieces)
 	}
-	if ready == nil || w.phase == due && p.reachable(w, w.parts) {
+	if ready == nil || w.phase == due && n.reachable(w, w.parts) {
 		return w.parts
 	}
 	return ready.parts
@@ -138,21 +138,21 @@ func (p *Parent) partsToAsk(w *workflow) []*part {
 func nudged(pt *part) bool { return pt.nudged }
 
 // readyCombination returns the best of those whose parts have all nudged, or nil.
-func (p *Parent) readyCombination(w *workflow) *combination {
+func (n *negotiator) readyCombination(w *workflow) *combination {
 	var ready []*combination
 	for _, c := range w.menu.combinations {
-		if c.refusal != "" || !every(c.parts, nudged) || !p.reachable(w, c.parts) {
+		if c.refusal != "" || !every(c.parts, nudged) || !n.reachable(w, c.parts) {
 			continue
 		}
-		start, _ := p.startOf(c)
-		if w.ordinary() || !c.quoted.turn || !p.beaten(w, c, start) || p.reached(w, c.expires) {
+		start, _ := n.startOf(c)
+		if w.ordinary() || !c.quoted.turn || !n.beaten(w, c, start) || n.reached(w, c.expires) {
 			ready = append(ready, c)
 		}
 	}
 	if len(ready) == 0 {
 		return nil
 	}
-	best, _ := p.earliest(ready)
+	best, _ := n.earliest(ready)
 	if best == nil || w.ordinary() {
 		return ready[0]
 	}
@@ -181,7 +181,7 @@ func (m *menu) combinationAsked(r *round) *combination {
 }
 
 // hasOthers notes that a child has refused the round's combination, and reports whether any is left.
-func (p *Parent) hasOthers(w *workflow, r *round, refusal string) bool {
+func (n *negotiator) hasOthers(w *workflow, r *round, refusal string) bool {
 	if w.menu == nil {
 		return false
 	}
@@ -190,11 +190,11 @@ func (p *Parent) hasOthers(w *workflow, r *round, refusal string) bool {
 }
 
 // noteQuotes keeps what a round's quotes came to, and reports whether its start should be passed over.
-func (p *Parent) noteQuotes(w *workflow, r *round, o outlook) (passOver bool) {
+func (n *negotiator) noteQuotes(w *workflow, r *round, o outlook) (passOver bool) {
 	if w.menu == nil {
 		return false
 	}
-	c, now := w.menu.combinationAsked(r), p.env.Now()
+	c, now := w.menu.combinationAsked(r), n.env.Now()
 	c.quoted, c.expires = o, now.Add(quotedLife)
 	if w.decided() {
 		return false
@@ -207,12 +207,12 @@ func (p *Parent) noteQuotes(w *workflow, r *round, o outlook) (passOver bool) {
 		}
 		return passOver
 	}
-	return p.beaten(w, c, o.start)
+	return n.beaten(w, c, o.start)
 }
 
 // book makes the round's combination the present one, with its ranges' sizes for a start.
 // It reports whether that changes anything.
-func (p *Parent) book(w *workflow, r *round, start core.Time) (changed bool) {
+func (n *negotiator) book(w *workflow, r *round, start core.Time) (changed bool) {
 	if w.menu == nil || w.decided() || r.fallsBack {
 		return false
 	}
@@ -221,7 +221,7 @@ func (p *Parent) book(w *workflow, r *round, start core.Time) (changed bool) {
 		return false
 	}
 	// More nodes would make a distant start harder to move earlier.
-	grow := w.asked.FixedStart || start.Sub(p.env.Now()) <= p.site.Policy.Horizon
+	grow := w.asked.FixedStart || start.Sub(n.env.Now()) <= n.site.Policy.Horizon
 	chosen := slices.Clone(c.pieces)
 	for i := range r.bids {
 		b := &r.bids[i]
@@ -238,7 +238,7 @@ func (p *Parent) book(w *workflow, r *round, start core.Time) (changed bool) {
 			sized.MaxNodes, chosen[piece] = 0, sized
 		}
 	}
-	p.take(w, chosen)
+	n.take(w, chosen)
 	return true
 }
 

@@ -79,9 +79,9 @@ func TestTasksWithManyCombinationsAreAskedAboutAndRequeuedAFewAtATime(t *testing
 	if asks := len(r.drain()); asks == 0 || asks > maxAsking*waysInAStep+2*ways+2*tasks {
 		t.Errorf("%d questions are out at once", asks)
 	}
-	for now := 1.0; r.pacer.asking > 0; now++ {
+	for now := 1.0; r.agreeing.pacer.asking > 0; now++ {
 		r.until(now)
-		for id := range r.polls {
+		for id := range r.agreeing.polls {
 			for _, group := range []int{a, b} {
 				r.hear(group, &wire.ToParent{Body: &wire.ToParent_Quote{Quote: &wire.Quote{Id: id}}})
 			}

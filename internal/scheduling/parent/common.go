@@ -52,10 +52,10 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 }
 
 // recordAim adds a part's first joint start to its link's chain.
-func (p *Parent) recordAim(b bid) {
+func (n *negotiator) recordAim(b bid) {
 	aim := recordHold(&b, b.part.aim.start, true)
 	aim.aim = true
-	p.env.WhenSaved(func() {
+	n.env.WhenSaved(func() {
 		aim.withheld = false
 		b.part.link.passHolds()
 	})

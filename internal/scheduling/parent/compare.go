@@ -27,39 +27,39 @@ type comparison struct {
 
 // askAround gives each of a menu's combinations its outlook, and then calls done. One with
 // a cluster that is out of reach, or has not answered by the deadline, has no start.
-func (p *Parent) askAround(m *menu, precise bool, deadline core.Time, done func()) {
+func (n *negotiator) askAround(m *menu, precise bool, deadline core.Time, done func()) {
 	c := &comparison{}
 	m.comparison = c
 	finish := func() {
 		m.comparison = nil
-		p.noteComparison(m, c)
+		n.noteComparison(m, c)
 		done()
 	}
 	answered := func(pl *poll) bool { return pl.silent() == nil || !pl.bids[0].part.link.open }
 	heard := func(*bid) {
 		if every(c.polls, answered) {
-			p.timers.Set(&c.timer, p.env.Now(), finish)
+			n.timers.Set(&c.timer, n.env.Now(), finish)
 		}
 	}
 	for _, way := range m.ways {
 		// It must rank just ahead of the workflow's own part, which would otherwise be in its way.
 		stranger := &part{link: way.link, wire: proto.CloneOf(way.wire)}
 		stranger.wire.Job, stranger.wire.Submitted, stranger.wire.Pieces = 0, way.wire.Submitted-1, way.ranged
-		pl := p.newPoll([]*part{stranger}, &wire.Ask{Dry: true, Precise: precise})
+		pl := n.newPoll([]*part{stranger}, &wire.Ask{Dry: true, Precise: precise})
 		pl.heard, c.polls = heard, append(c.polls, pl)
-		p.ask(pl)
+		n.ask(pl)
 	}
-	p.timers.Set(&c.timer, deadline, finish)
+	n.timers.Set(&c.timer, deadline, finish)
 	heard(nil)
 }
 
-func (p *Parent) noteComparison(m *menu, done *comparison) {
-	now := p.env.Now()
+func (n *negotiator) noteComparison(m *menu, done *comparison) {
+	now := n.env.Now()
 	for _, pl := range done.polls {
-		p.closePoll(pl)
+		n.closePoll(pl)
 	}
 	for _, c := range m.combinations {
-		pl := &poll{stretch: p.bounds.Stretch}
+		pl := &poll{stretch: n.bounds.Stretch}
 		for _, pt := range c.parts {
 			pl.bids = append(pl.bids, done.polls[slices.Index(m.ways, pt)].bids[0])
 		}
@@ -73,11 +73,11 @@ func (p *Parent) noteComparison(m *menu, done *comparison) {
 }
 
 // compare has w ask around, if it could go on to a round.
-func (p *Parent) compare(w *workflow) {
-	if p.mayAsk(w) {
-		p.askAround(w.menu, false, p.env.Now().Add(comparePatience), func() {
-			if p.live[w.id] == w {
-				p.wake(w)
+func (n *negotiator) compare(w *workflow) {
+	if n.mayAsk(w) {
+		n.askAround(w.menu, false, n.env.Now().Add(comparePatience), func() {
+			if n.live[w.id] == w {
+				n.wake(w)
 			}
 		})
 	}
@@ -86,22 +86,22 @@ func (p *Parent) compare(w *workflow) {
 func (w *workflow) comparing() bool { return w.menu != nil && w.menu.comparison != nil }
 
 // planChoice answers a request for a plan with the combination that would start first.
-func (p *Parent) planChoice(call *core.Call, spec *tuttiv1.JobSpec, m *menu) {
-	p.askAround(m, true, p.env.Now().Add(planPatience), func() {
-		best, _ := p.earliest(m.combinations)
+func (n *negotiator) planChoice(call *core.Call, spec *tuttiv1.JobSpec, m *menu) {
+	n.askAround(m, true, n.env.Now().Add(planPatience), func() {
+		best, _ := n.earliest(m.combinations)
 		best = cmp.Or(best, m.present)
 		if l := closedLink(best.parts); l != nil {
-			if err := p.unreachable(call, l); err != nil {
-				p.env.Reply(call, nil, err)
+			if err := n.unreachable(call, l); err != nil {
+				n.env.Reply(call, nil, err)
 			}
 			return
 		}
 		if !slices.ContainsFunc(m.combinations, func(c *combination) bool { return c.refusal == "" }) {
-			p.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, best.refusal))
+			n.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, best.refusal))
 			return
 		}
 		o := best.quoted
-		p.env.Reply(call, &tuttiv1.PlanResponse{
+		n.env.Reply(call, &tuttiv1.PlanResponse{
 			Start: o.start.Seconds(), Forecast: o.forecast(), Promisable: o.firm, Reason: o.reason,
 			Where: jobspec.Where(jobspec.Chosen(spec, best.pieces)),
 		}, nil)

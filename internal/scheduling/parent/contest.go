@@ -35,15 +35,15 @@ func (w *workflow) mayBlock(other *workflow) bool {
 }
 
 // applicants lists the bookings that are yet to be accepted or refused, in order of id.
-func (p *Parent) applicants() []*workflow {
-	p.applied = slices.DeleteFunc(p.applied, (*workflow).accepted)
-	return p.applied
+func (n *negotiator) applicants() []*workflow {
+	n.applied = slices.DeleteFunc(n.applied, (*workflow).accepted)
+	return n.applied
 }
 
 // apply begins a round of an applying booking.
-func (p *Parent) apply(w *workflow) {
+func (n *negotiator) apply(w *workflow) {
 	w.contested, w.standsBack = false, false
-	for _, other := range p.applicants() {
+	for _, other := range n.applicants() {
 		if !other.standsBack {
 			w.contested = w.contested || other.mayBlock(w)
 			other.contested = other.contested || w.mayBlock(other)
@@ -52,25 +52,25 @@ func (p *Parent) apply(w *workflow) {
 }
 
 // turnDown ends a round that found no room for an applying booking.
-func (p *Parent) turnDown(w *workflow, why string) {
+func (n *negotiator) turnDown(w *workflow, why string) {
 	if !w.contested {
-		p.finish(w, tuttiv1.State_STATE_FAILED, notBooked+why, 0)
+		n.attempts.finish(w, tuttiv1.State_STATE_FAILED, notBooked+why, 0)
 		return
 	}
-	p.endRound(w, false)
+	n.endRound(w, false)
 	w.phase, w.rounds, w.standsBack = due, 0, true
 	for _, pt := range w.parts {
-		p.sendWithdraw(w, pt)
+		n.sendWithdraw(w, pt)
 	}
-	p.wakeWaiters(w)
+	n.wakeWaiters(w)
 }
 
 // awaitsApplicant reports whether w must go on standing back. If so, it is woken when that may have changed.
-func (p *Parent) awaitsApplicant(w *workflow) bool {
+func (n *negotiator) awaitsApplicant(w *workflow) bool {
 	if !w.standsBack {
 		return false
 	}
-	for _, other := range slices.Backward(p.applicants()) {
+	for _, other := range slices.Backward(n.applicants()) {
 		if (!other.standsBack || other.id < w.id) && other.mayBlock(w) {
 			other.waiters = append(other.waiters, w)
 			return true
@@ -79,7 +79,7 @@ func (p *Parent) awaitsApplicant(w *workflow) bool {
 	return false
 }
 
-func (p *Parent) wakeWaiters(w *workflow) {
-	p.wakeLive(w.waiters)
+func (n *negotiator) wakeWaiters(w *workflow) {
+	n.wakeLive(w.waiters)
 	w.waiters = nil
 }

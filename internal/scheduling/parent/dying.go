@@ -17,24 +17,24 @@ import (
 // leaveLobby follows finish. A workflow that was cancelled after go, or has a fence, is dying
 // until each child has said that nothing of it is left. Until then its dependents wait, and it
 // counts against its array's throttle.
-func (p *Parent) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
+func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	job := w.forLobby()
 	job.Ended, job.ExitCode = ended, exitCode
-	attempt, groups := p.remains(w)
+	attempt, groups := r.remains(w)
 	if groups == nil {
-		p.lobby.Ended(w.id, job)
+		r.lobby.Ended(w.id, job)
 		return
 	}
-	p.dying[w.id] = &rows.ParentDying{
+	r.dying[w.id] = &rows.ParentDying{
 		Job: w.id, Attempt: attempt, Groups: groups, State: job.State, ExitCode: exitCode,
 		User: job.User, Ticket: job.Ticket, Started: int64(job.Started), Ended: int64(job.Ended),
 	}
-	p.env.Put(core.NumberKey(dyingTable, w.id), p.dying[w.id])
+	r.env.Put(core.NumberKey(dyingTable, w.id), r.dying[w.id])
 }
 
 // remains returns the attempt of w that may be running, and the groups where it may.
-func (p *Parent) remains(w *workflow) (attempt uint32, groups []int32) {
-	if loss := p.fencedLoss(w.id); loss != nil {
+func (r *runner) remains(w *workflow) (attempt uint32, groups []int32) {
+	if loss := r.fencedLoss(w.id); loss != nil {
 		for piece, run := range loss.Runs {
 			if fenced(run) {
 				groups = append(groups, loss.Groups[piece])
@@ -50,13 +50,13 @@ func (p *Parent) remains(w *workflow) (attempt uint32, groups []int32) {
 	return w.row.Attempt, groups
 }
 
-func (p *Parent) loadDying(id uint64, value []byte) error {
+func (r *runner) loadDying(id uint64, value []byte) error {
 	d := &rows.ParentDying{}
 	if err := proto.Unmarshal(value, d); err != nil {
 		return err
 	}
-	p.dying[id] = d
-	p.lobby.Loaded(id, d.Ticket)
+	r.dying[id] = d
+	r.lobby.Loaded(id, d.Ticket)
 	return nil
 }
 
@@ -68,32 +68,32 @@ func dyingForLobby(d *rows.ParentDying) lobby.Job {
 }
 
 // gone notes that nothing of an attempt is left on a cluster.
-func (p *Parent) gone(l *link, job uint64, attempt uint32) {
-	d := p.dying[job]
+func (r *runner) gone(l *link, job uint64, attempt uint32) {
+	d := r.dying[job]
 	if d == nil || d.Attempt != attempt {
 		return
 	}
 	d.Groups = slices.DeleteFunc(d.Groups, func(group int32) bool { return int(group) == l.cluster.Group })
 	if len(d.Groups) > 0 {
-		p.env.Put(core.NumberKey(dyingTable, job), d)
+		r.env.Put(core.NumberKey(dyingTable, job), d)
 		return
 	}
-	delete(p.dying, job)
-	p.env.Delete(core.NumberKey(dyingTable, job))
-	p.lobby.Ended(job, dyingForLobby(d))
+	delete(r.dying, job)
+	r.env.Delete(core.NumberKey(dyingTable, job))
+	r.lobby.Ended(job, dyingForLobby(d))
 }
 
 // reconcileDying takes an attempt that a child no longer knows to be gone from it.
-func (p *Parent) reconcileDying(l *link, inventory *wire.Inventory) {
+func (r *runner) reconcileDying(l *link, inventory *wire.Inventory) {
 	known := map[uint64]bool{}
 	for _, report := range inventory.Reports {
-		if d := p.dying[report.Job]; d != nil && d.Attempt == report.Attempt {
+		if d := r.dying[report.Job]; d != nil && d.Attempt == report.Attempt {
 			known[d.Job] = true
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(p.dying)) {
+	for _, id := range slices.Sorted(maps.Keys(r.dying)) {
 		if !known[id] {
-			p.gone(l, id, p.dying[id].Attempt)
+			r.gone(l, id, r.dying[id].Attempt)
 		}
 	}
 }

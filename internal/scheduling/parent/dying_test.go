@@ -19,7 +19,7 @@ func TestACancelledTaskThatIsFencedOutsideTheThrottleIsNotLetIn(t *testing.T) {
 		response[*tuttiv1.CancelResponse](t, r.call("ann", &tuttiv1.CancelRequest{Id: id}))
 	}
 	r.until(1)
-	if r.dying[lost] == nil || !r.live[last].eligible() {
-		t.Errorf("the lost task is %v, and the last has the ticket %v", r.dying[lost], r.live[last].row.Ticket)
+	if r.running.dying[lost] == nil || !r.live[last].eligible() {
+		t.Errorf("the lost task is %v, and the last has the ticket %v", r.running.dying[lost], r.live[last].row.Ticket)
 	}
 }

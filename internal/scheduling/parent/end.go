@@ -15,48 +15,48 @@ import (
 
 // giveUp abandons an attempt that never had go. Nothing of it can start, so the
 // next attempt need not wait for its holds to be released.
-func (p *Parent) giveUp(w *workflow, why string) {
-	p.dropRound(w)
+func (r *runner) giveUp(w *workflow, why string) {
+	r.starts.dropRound(w)
 	if w.decided() && w.phase != saving && w.phase != confirming {
-		p.note(w, 0, "gave up the start: %s", why)
-		if p.observer != nil {
-			p.observer.GaveUp()
+		r.note(w, 0, "gave up the start: %s", why)
+		if r.observer != nil {
+			r.observer.GaveUp()
 		}
 	}
-	p.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, 0)
-	p.restart(w, why)
+	r.leaveAttempt(w, wire.Outcome_OUTCOME_KILLED_ALONE, 0)
+	r.restart(w, why)
 }
 
 // leaveAttempt is called as an attempt stops being current. Children that are
 // out of reach get the same from reconcile, whenever they return.
-func (p *Parent) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil core.Time) {
+func (r *runner) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil core.Time) {
 	var standby *rows.ParentStandby
-	if w.begun() && p.task(w, 0).Script.GetHetjob() {
-		standby = p.standbyOf(w.id, w.row.Attempt)
+	if w.begun() && r.task(w, 0).Script.GetHetjob() {
+		standby = r.standbyOf(w.id, w.row.Attempt)
 	}
 	for _, pt := range w.parts {
 		if pt.ended() {
-			p.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces, standby, chargedUntil)
+			r.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces, standby, chargedUntil)
 		} else {
-			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
+			r.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
 	}
 }
 
 // forgetIfHeard lets a child forget an attempt that has ended, unless word of it may yet come. standby may be nil.
-func (p *Parent) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus, standby *rows.ParentStandby, chargedUntil core.Time) {
+func (r *runner) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus, standby *rows.ParentStandby, chargedUntil core.Time) {
 	switch {
 	case !slices.ContainsFunc(pieces, unheard) && (standby == nil || standby.Heard):
-		p.sendForget(l, job, attempt, chargedUntil)
+		r.sendForget(l, job, attempt, chargedUntil)
 	case standby != nil:
-		p.sendStandby(l, &wire.Standby{Job: job, Attempt: attempt}, standby)
+		r.sendStandby(l, &wire.Standby{Job: job, Attempt: attempt}, standby)
 	}
 }
 
 // restart begins the next attempt. The workflow keeps its place in every queue.
-func (p *Parent) restart(w *workflow, why string) {
+func (r *runner) restart(w *workflow, why string) {
 	falseStarts := w.row.FalseStarts
-	if !p.mayHaveRun(w) {
+	if !r.mayHaveRun(w) {
 		falseStarts++
 	}
 	falseStarts, uncounted := jobspec.Recount(w.row.Attempt+1, falseStarts, w.row.Uncounted)
@@ -67,86 +67,86 @@ func (p *Parent) restart(w *workflow, why string) {
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
-	w.pausedUntil, w.lastRestart = w.lastRestart.Add(retryPause), p.env.Now()
+	w.pausedUntil, w.lastRestart = w.lastRestart.Add(retryPause), r.env.Now()
 	for _, pt := range w.parts {
 		pt.partState = partState{}
 	}
-	p.keepBooking(w)
-	p.announce(w, tuttiv1.State_STATE_WAITING, 0, why)
-	p.wake(w)
+	r.keepBooking(w)
+	r.announce(w, tuttiv1.State_STATE_WAITING, 0, why)
+	r.wake(w)
 }
 
 // stop begins to end the partners of a piece that ended badly.
-func (p *Parent) stop(w *workflow, v verdict) {
+func (r *runner) stop(w *workflow, v verdict) {
 	w.row.Stage = rows.ParentProgress_STAGE_STOPPING
 	w.row.Culprit = &rows.ParentProgress_Culprit{Piece: int32(v.piece), State: v.state()}
-	p.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping: "+w.describe(v))
-	p.stepStopping(w)
+	r.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping: "+w.describe(v))
+	r.stepStopping(w)
 }
 
 // stepStopping waits until the attempt has ended everywhere. Only then are all the facts in.
-func (p *Parent) stepStopping(w *workflow) {
+func (r *runner) stepStopping(w *workflow) {
 	if !w.every((*part).ended) {
-		p.tellOfPartners(w)
-		p.releaseParts(w, outcomeFor(w.row.Culprit.State))
-		p.abandonIfHopeless(w)
+		r.tellOfPartners(w)
+		r.releaseParts(w, outcomeFor(w.row.Culprit.State))
+		r.abandonIfHopeless(w)
 		return
 	}
 	if runs := w.runs(); w.row.State == tuttiv1.State_STATE_PROMISED && !slices.ContainsFunc(runs, notStarted) {
-		p.markStarted(w, runs)
+		r.markStarted(w, runs)
 	}
-	switch v, bad := p.judge(w); {
+	switch v, bad := r.judge(w); {
 	case !bad:
-		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+		r.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
 	case !v.lost():
 		if v.outcome == wire.Outcome_OUTCOME_FAILED && v.run.Detail == "" { // Its tasks or its partner may have died elsewhere.
 			v.run = proto.CloneOf(v.run)
 			v.run.Detail = jobspec.OutOfMemory(v.run.ExitCode, w.runs()...)
 		}
-		p.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
-	case jobspec.Decide(w.spec.NoRequeue, p.attemptOf(w, p.asLoss(w))).Fate == jobspec.Fails:
-		p.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
+		r.finish(w, v.state(), w.describe(v), v.run.GetExitCode())
+	case jobspec.Decide(w.spec.NoRequeue, r.attemptOf(w, r.asLoss(w))).Fate == jobspec.Fails:
+		r.finish(w, tuttiv1.State_STATE_FAILED, w.describe(v)+jobspec.NotRequeued, v.run.GetExitCode())
 	default:
-		p.requeue(w, v)
+		r.requeue(w, v)
 	}
 }
 
 // mayHaveRun reports whether any script may have run in an attempt that is over. If the
 // workflow has none, any piece counts.
-func (p *Parent) mayHaveRun(w *workflow) bool {
+func (r *runner) mayHaveRun(w *workflow) bool {
 	if !w.begun() {
 		return false
 	}
-	return p.anyMayHaveRun(w, w.runs())
+	return r.anyMayHaveRun(w, w.runs())
 }
 
-func (p *Parent) anyMayHaveRun(w *workflow, runs []*wire.RunStatus) bool {
-	return slices.ContainsFunc(p.workOf(w, runs), jobspec.MayHaveRun)
+func (r *runner) anyMayHaveRun(w *workflow, runs []*wire.RunStatus) bool {
+	return slices.ContainsFunc(r.workOf(w, runs), jobspec.MayHaveRun)
 }
 
 // releaseParts ends what is left of an attempt, once for each session, and again when a hetjob's script has gone.
-func (p *Parent) releaseParts(w *workflow, outcome wire.Outcome) {
-	gone := p.scriptEnded(w.id, w.row.Attempt) != 0
+func (r *runner) releaseParts(w *workflow, outcome wire.Outcome) {
+	gone := r.scriptEnded(w.id, w.row.Attempt) != 0
 	for _, pt := range w.parts {
 		if pt.link.open && !pt.ended() && (pt.sent < orderedRelease || gone && !pt.toldEnd) {
 			pt.sent, pt.toldEnd = max(pt.sent, orderedRelease), gone
-			p.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
+			r.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
 	}
 }
 
 // scriptEnded returns when the script of a hetjob's attempt was gone, or surely will be, as far as is known, or zero.
-func (p *Parent) scriptEnded(id uint64, attempt uint32) int64 {
-	if w := p.live[id]; w != nil && w.row.Attempt == attempt {
-		if !w.begun() || !p.task(w, 0).Script.GetHetjob() {
+func (g *registry) scriptEnded(id uint64, attempt uint32) int64 {
+	if w := g.live[id]; w != nil && w.row.Attempt == attempt {
+		if !w.begun() || !g.task(w, 0).Script.GetHetjob() {
 			return 0
 		}
 		return goneAt(w.runs()[0])
 	}
-	if standby := p.standbyOf(id, attempt); standby != nil {
+	if standby := g.standbyOf(id, attempt); standby != nil {
 		return standby.ScriptEnded
 	}
-	if job := p.finished(id); job.GetAttempt() == attempt && len(job.GetRuns()) > 0 && job.Spec.Pieces[0].Script.GetHetjob() {
+	if job := g.finished(id); job.GetAttempt() == attempt && len(job.GetRuns()) > 0 && job.Spec.Pieces[0].Script.GetHetjob() {
 		return int64(core.TimeOf(job.Runs[0].Ended))
 	}
 	return 0
@@ -154,22 +154,22 @@ func (p *Parent) scriptEnded(id uint64, attempt uint32) int64 {
 
 // abandonIfHopeless spares an attempt the wait for its silent nodes, once another piece
 // is lost for good. A hetjob is lost only with its script.
-func (p *Parent) abandonIfHopeless(w *workflow) {
+func (r *runner) abandonIfHopeless(w *workflow) {
 	runs := w.runs()
-	if p.task(w, 0).Script.GetHetjob() {
+	if r.task(w, 0).Script.GetHetjob() {
 		runs = runs[:1]
 	}
 	lostForGood := func(run *wire.RunStatus) bool {
 		return run.GetEnded() != 0 && !unheard(run) && jobspec.Lost(run.Outcome)
 	}
-	if v, bad := p.judge(w); !bad || !v.lost() || !slices.ContainsFunc(runs, lostForGood) {
+	if v, bad := r.judge(w); !bad || !v.lost() || !slices.ContainsFunc(runs, lostForGood) {
 		return
 	}
 	for _, pt := range w.parts {
 		if pt.silent() && pt.sent == orderedRelease {
 			pt.sent = orderedAbandon
 			release := &wire.Release{Job: w.id, Attempt: w.row.Attempt, Outcome: wire.Outcome_OUTCOME_KILLED_ALONE, Hopeless: true}
-			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
+			r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
 		}
 	}
 }
@@ -189,17 +189,17 @@ func outcomeFor(state tuttiv1.State) wire.Outcome {
 }
 
 // finish gives a workflow its final state, and moves it to the archive.
-func (p *Parent) finish(w *workflow, state tuttiv1.State, reason string, exitCode int32) {
-	ended := p.env.Now()
+func (r *runner) finish(w *workflow, state tuttiv1.State, reason string, exitCode int32) {
+	ended := r.env.Now()
 	if w.begun() && state != tuttiv1.State_STATE_CANCELLED {
-		ended = p.endWithScript(w, w.runs(), p.endOf(w.runs()))
+		ended = r.endWithScript(w, w.runs(), r.endOf(w.runs()))
 	}
-	p.finishAt(w, ended, state, reason, exitCode)
+	r.finishAt(w, ended, state, reason, exitCode)
 }
 
 // endOf returns when an attempt was over. That is now, unless the news was slower than two clocks can differ.
-func (p *Parent) endOf(runs []*wire.RunStatus) (ended core.Time) {
-	now := p.env.Now()
+func (r *runner) endOf(runs []*wire.RunStatus) (ended core.Time) {
+	now := r.env.Now()
 	for _, run := range runs {
 		ended = max(ended, cmp.Or(core.Time(run.GetEnded()), now))
 	}
@@ -209,26 +209,26 @@ func (p *Parent) endOf(runs []*wire.RunStatus) (ended core.Time) {
 	return ended
 }
 
-func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, reason string, exitCode int32) {
-	p.dropRound(w)
-	p.dropFallback(w)
+func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, reason string, exitCode int32) {
+	r.starts.dropRound(w)
+	r.starts.dropFallback(w)
 	var until core.Time
 	if w.begun() {
-		script, run := p.task(w, 0).Script, w.runs()[0]
+		script, run := r.task(w, 0).Script, w.runs()[0]
 		until = chargedUntil(script, state, ended, core.Time(run.GetEnded()))
 		if script.GetHetjob() && (run.GetEnded() == 0 || unheard(run)) {
-			until = p.beginStandby(w)
+			until = r.beginStandby(w)
 		}
 	}
 	if w.offered > 0 {
-		p.leaveAttempt(w, outcomeFor(state), until)
+		r.leaveAttempt(w, outcomeFor(state), until)
 	}
-	smooth := state == tuttiv1.State_STATE_COMPLETED && w.row.Stage != rows.ParentProgress_STAGE_STOPPING && !p.task(w, 0).Script.GetHetjob() &&
+	smooth := state == tuttiv1.State_STATE_COMPLETED && w.row.Stage != rows.ParentProgress_STAGE_STOPPING && !r.task(w, 0).Script.GetHetjob() &&
 		!w.anyRun(func(run *wire.RunStatus) bool { return run.Outcome != wire.Outcome_OUTCOME_COMPLETED })
 	for _, pt := range w.parts {
 		// A child that has lost an attempt, or ended a hetjob's, queues the part again. One that had a Release does not.
 		if !w.decided() || pt.ended() && !smooth {
-			p.sendWithdraw(w, pt)
+			r.sendWithdraw(w, pt)
 		}
 	}
 	var start core.Time
@@ -236,30 +236,30 @@ func (p *Parent) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 		start = core.Time(w.row.ShownStart)
 	}
 	if state == tuttiv1.State_STATE_CANCELLED && reason != "" {
-		p.note(w, 0, "%s", reason)
+		r.note(w, 0, "%s", reason)
 	} else {
-		p.note(w, 0, "%s", jobspec.Word(state))
+		r.note(w, 0, "%s", jobspec.Word(state))
 	}
-	p.announce(w, state, start, reason)
+	r.announce(w, state, start, reason)
 	job := w.job()
 	job.Ended, job.ExitCode = ended.Seconds(), exitCode
-	p.chargeLastAttempt(w, job, until)
+	r.chargeLastAttempt(w, job, until)
 	job.Summary = proto.CloneOf(job.Summary)
-	job.Summary.Recorded = p.env.Now().Seconds()
+	job.Summary.Recorded = r.env.Now().Seconds()
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
-	archive.Put(p.env, w.id, job)
-	p.env.Delete(core.NumberKey(submissionTable, w.id))
-	p.env.Delete(core.NumberKey(progressTable, w.id))
-	p.evict(w)
-	p.dropHeardLosses(w.id)
-	p.leaveLobby(w, ended, exitCode)
-	p.answerSubmitters(w)
+	archive.Put(r.env, w.id, job)
+	r.env.Delete(core.NumberKey(submissionTable, w.id))
+	r.env.Delete(core.NumberKey(progressTable, w.id))
+	r.driver.evict(w)
+	r.dropHeardLosses(w.id)
+	r.leaveLobby(w, ended, exitCode)
+	r.driver.answerSubmitters(w)
 }
 
 // pastOutcome returns the outcome with which to release an attempt that is not
 // current.
-func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
-	if job := p.finished(report.Job); job.GetAttempt() == report.Attempt {
+func (r *runner) pastOutcome(report *wire.Report) wire.Outcome {
+	if job := r.finished(report.Job); job.GetAttempt() == report.Attempt {
 		return outcomeFor(job.GetSummary().GetState())
 	}
 	return wire.Outcome_OUTCOME_KILLED_ALONE
@@ -267,12 +267,12 @@ func (p *Parent) pastOutcome(report *wire.Report) wire.Outcome {
 
 // closeAttempt takes a report of the end of an attempt that is not current. A finished
 // workflow's last attempt may end, or be corrected, after it is archived.
-func (p *Parent) closeAttempt(l *link, report *wire.Report) {
-	standby := p.followStandby(l, report)
+func (r *runner) closeAttempt(l *link, report *wire.Report) {
+	standby := r.followStandby(l, report)
 	until := core.Time(standby.GetChargedUntil())
 	if len(report.Pieces) > 0 {
-		p.correctLoss(l, report.Job, report.Attempt, report.Pieces)
-		if job := p.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
+		r.correctLoss(l, report.Job, report.Attempt, report.Pieces)
+		if job := r.stored(report.Job); job.GetAttempt() == report.Attempt && len(job.GetRuns()) > 0 {
 			if standby == nil {
 				until = chargedUntil(job.Spec.Pieces[0].Script, job.Summary.State, core.TimeOf(job.Ended), core.TimeOf(job.Runs[0].Ended))
 			}
@@ -282,11 +282,11 @@ func (p *Parent) closeAttempt(l *link, report *wire.Report) {
 					job.Runs[run.Piece] = chargedRun(piece.Nodes, run, until)
 				}
 			}
-			p.correct(job)
+			r.correct(job)
 		}
 	}
-	p.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces, standby, until)
+	r.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces, standby, until)
 	if !slices.ContainsFunc(report.Pieces, fenced) {
-		p.gone(l, report.Job, report.Attempt)
+		r.gone(l, report.Job, report.Attempt)
 	}
 }

@@ -67,7 +67,7 @@ func (p *Parent) getWithEstimate(call *core.Call, w *workflow) {
 	if len(w.askers) > 1 {
 		return
 	}
-	p.probe(w.parts, p.env.Now().Add(answerPatience), func(pl *poll) {
+	p.agreeing.probe(w.parts, p.env.Now().Add(answerPatience), func(pl *poll) {
 		var o outlook
 		if pl.silent() == nil {
 			o = pl.outlook(p.env.Now())
@@ -100,8 +100,8 @@ type inquiry struct {
 
 // inquire calls done with an outlook for each summary, appended to room. That is empty for a workflow that is
 // not waiting, or if one of its clusters does not say in time.
-func (p *Parent) inquire(summaries []*tuttiv1.Summary, room []outlook, done func([]outlook)) {
-	p.askSlice(&inquiry{summaries: summaries, outlooks: room, done: done})
+func (n *negotiator) inquire(summaries []*tuttiv1.Summary, room []outlook, done func([]outlook)) {
+	n.askSlice(&inquiry{summaries: summaries, outlooks: room, done: done})
 }
 
 func (s *inquiry) slice() []*tuttiv1.Summary {
@@ -109,13 +109,13 @@ func (s *inquiry) slice() []*tuttiv1.Summary {
 	return rest[:min(len(rest), inquirySlice)]
 }
 
-func (p *Parent) askSlice(s *inquiry) {
-	p.lastPoll++
-	s.id, s.polls, s.awaited = p.lastPoll, map[uint64]*poll{}, nil
-	jobs := make([][]uint64, len(p.links))
+func (n *negotiator) askSlice(s *inquiry) {
+	n.lastPoll++
+	s.id, s.polls, s.awaited = n.lastPoll, map[uint64]*poll{}, nil
+	jobs := make([][]uint64, len(n.links))
 	for _, summary := range s.slice() {
-		if w := p.live[summary.Id]; w != nil && w.queued() {
-			pl := &poll{bids: make([]bid, len(w.parts)), stretch: p.bounds.Stretch}
+		if w := n.live[summary.Id]; w != nil && w.queued() {
+			pl := &poll{bids: make([]bid, len(w.parts)), stretch: n.bounds.Stretch}
 			for i, pt := range w.parts {
 				at := pt.link.cluster.Group - 1
 				pl.bids[i].part, jobs[at] = pt, append(jobs[at], w.id)
@@ -123,35 +123,35 @@ func (p *Parent) askSlice(s *inquiry) {
 			s.polls[w.id] = pl
 		}
 	}
-	for i, l := range p.links {
+	for i, l := range n.links {
 		if len(jobs[i]) > 0 && l.open && !slices.Contains(s.silent, l) {
 			s.awaited = append(s.awaited, l)
-			p.send(l, &wire.ToChild{Body: &wire.ToChild_AskEstimates{AskEstimates: &wire.AskEstimates{Id: s.id, Jobs: jobs[i]}}})
+			n.send(l, &wire.ToChild{Body: &wire.ToChild_AskEstimates{AskEstimates: &wire.AskEstimates{Id: s.id, Jobs: jobs[i]}}})
 		}
 	}
 	if len(s.awaited) == 0 {
-		p.endSlice(s)
+		n.endSlice(s)
 		return
 	}
-	p.inquiries[s.id] = s
-	p.watchSlice(s, p.env.Now())
+	n.inquiries[s.id] = s
+	n.watchSlice(s, n.env.Now())
 }
 
 // watchSlice ends a slice once the links that it awaits have lost the session in which they were
 // asked, or have had their time.
-func (p *Parent) watchSlice(s *inquiry, asked core.Time) {
-	p.timers.Set(&s.timer, p.env.Now().Add(clockPeriod), func() {
+func (n *negotiator) watchSlice(s *inquiry, asked core.Time) {
+	n.timers.Set(&s.timer, n.env.Now().Add(clockPeriod), func() {
 		mayAnswer := func(l *link) bool { return l.closedAt <= asked && l.open }
-		if p.env.Now() < asked.Add(answerPatience) && slices.ContainsFunc(s.awaited, mayAnswer) {
-			p.watchSlice(s, asked)
+		if n.env.Now() < asked.Add(answerPatience) && slices.ContainsFunc(s.awaited, mayAnswer) {
+			n.watchSlice(s, asked)
 		} else {
-			p.endSlice(s)
+			n.endSlice(s)
 		}
 	})
 }
 
-func (p *Parent) estimated(l *link, m *wire.Estimates) {
-	s := p.inquiries[m.Id]
+func (n *negotiator) estimated(l *link, m *wire.Estimates) {
+	s := n.inquiries[m.Id]
 	if s == nil {
 		return
 	}
@@ -162,20 +162,20 @@ func (p *Parent) estimated(l *link, m *wire.Estimates) {
 	}
 	s.awaited = slices.DeleteFunc(s.awaited, func(other *link) bool { return other == l })
 	if len(s.awaited) == 0 {
-		p.endSlice(s)
+		n.endSlice(s)
 	}
 }
 
-func (p *Parent) endSlice(s *inquiry) {
-	p.timers.Stop(&s.timer)
-	delete(p.inquiries, s.id)
+func (n *negotiator) endSlice(s *inquiry) {
+	n.timers.Stop(&s.timer)
+	delete(n.inquiries, s.id)
 	s.silent = append(s.silent, s.awaited...)
 	for _, summary := range s.slice() {
 		var o outlook
 		if pl := s.polls[summary.Id]; pl != nil && pl.silent() == nil {
-			o = pl.outlook(p.env.Now())
+			o = pl.outlook(n.env.Now())
 		}
-		if w := p.live[summary.Id]; w != nil {
+		if w := n.live[summary.Id]; w != nil {
 			o = w.outlookOr(o)
 		}
 		s.outlooks = append(s.outlooks, o)
@@ -183,18 +183,18 @@ func (p *Parent) endSlice(s *inquiry) {
 	if len(s.outlooks) == len(s.summaries) {
 		s.done(s.outlooks)
 	} else {
-		p.env.Background(func() {}, func() { p.askSlice(s) })
+		n.env.Background(func() {}, func() { n.askSlice(s) })
 	}
 }
 
 // followBound has the bound that a submission was told count toward the next ones.
-func (p *Parent) followBound(w *workflow, told *tuttiv1.Forecast) {
-	p.bounds.Told(w.id, core.TimeOf(told.Likely), core.TimeOf(told.Latest), p.env.Now())
-	p.counter.Stretch = float64(p.bounds.Stretch)
+func (n *negotiator) followBound(w *workflow, told *tuttiv1.Forecast) {
+	n.bounds.Told(w.id, core.TimeOf(told.Likely), core.TimeOf(told.Latest), n.env.Now())
+	n.counter.Stretch = float64(n.bounds.Stretch)
 }
 
 // waits reports whether a workflow competes for nodes, or has a start that is yet to come.
-func (p *Parent) waits(id uint64) bool {
-	w := p.live[id]
+func (n *negotiator) waits(id uint64) bool {
+	w := n.live[id]
 	return w != nil && w.eligible()
 }

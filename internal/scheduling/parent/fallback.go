@@ -16,38 +16,38 @@ const (
 )
 
 // fallbackFor returns what a move leaves behind, or nil.
-func (p *Parent) fallbackFor(w *workflow, start core.Time) *wire.Fallback {
-	if !w.decided() || start.Sub(p.env.Now()) > fallbackWithin {
+func (n *negotiator) fallbackFor(w *workflow, start core.Time) *wire.Fallback {
+	if !w.decided() || start.Sub(n.env.Now()) > fallbackWithin {
 		return nil
 	}
 	return &wire.Fallback{Start: w.row.Start, Until: int64(start.Add(fallbackLife))}
 }
 
 // mayFallBack reports whether a new attempt can still have the start from before a move.
-func (p *Parent) mayFallBack(w *workflow) bool {
+func (n *negotiator) mayFallBack(w *workflow) bool {
 	f := w.row.Fallback
-	return !w.decided() && f != nil && p.env.Now() < min(core.Time(f.Until), core.Time(f.Start).Add(commitSlack))
+	return !w.decided() && f != nil && n.env.Now() < min(core.Time(f.Until), core.Time(f.Start).Add(commitSlack))
 }
 
 // fallBack begins a round that needs no quotes.
-func (p *Parent) fallBack(w *workflow) {
+func (n *negotiator) fallBack(w *workflow) {
 	w.round = &round{poll: &poll{}, fallsBack: true, why: "it keeps the T that it had before a move failed"}
 	for _, pt := range w.parts {
 		// Every quote has left the room out.
 		w.round.bids = append(w.round.bids, bid{part: pt, quote: &wire.Quote{KeptUntil: int64(core.Never)}})
 	}
 	w.rounds++
-	p.sendHolds(w, w.round, core.Time(w.row.Fallback.Start))
+	n.sendHolds(w, w.round, core.Time(w.row.Fallback.Start))
 }
 
 // dropFallback frees the room from before a move. A child that does not hear does so by itself, later.
-func (p *Parent) dropFallback(w *workflow) {
+func (n *negotiator) dropFallback(w *workflow) {
 	if w.row.Fallback == nil {
 		return
 	}
 	w.row.Fallback = nil
-	p.save(w)
+	n.save(w)
 	for _, pt := range w.parts {
-		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Settle{Settle: &wire.Settle{Job: w.id}}})
+		n.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Settle{Settle: &wire.Settle{Job: w.id}}})
 	}
 }

@@ -10,22 +10,22 @@ import (
 )
 
 // attemptOf describes a loss for jobspec.Decide.
-func (p *Parent) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
+func (r *runner) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
 	a := jobspec.Attempt{
-		Number: loss.Attempt, Outcome: wire.Outcome_OUTCOME_COMPLETED, Runs: loss.Runs, Work: p.workOf(w, loss.Runs),
-		Followed: loss.Superseded || len(loss.Followers) > 0 || p.fencedLoss(w.id).GetAttempt() > loss.Attempt,
+		Number: loss.Attempt, Outcome: wire.Outcome_OUTCOME_COMPLETED, Runs: loss.Runs, Work: r.workOf(w, loss.Runs),
+		Followed: loss.Superseded || len(loss.Followers) > 0 || r.fencedLoss(w.id).GetAttempt() > loss.Attempt,
 		Waived:   lobby.Waived(w.row.Ticket, loss.Attempt),
 	}
-	if v, bad := p.judgeLoss(w, loss); bad {
+	if v, bad := r.judgeLoss(w, loss); bad {
 		a.Outcome, a.Loss = v.outcome, w.describe(v)
 	}
 	return a
 }
 
 // scriptsOf returns those of an attempt's pieces that run a script.
-func (p *Parent) scriptsOf(w *workflow, runs []*wire.RunStatus) (scripts []*wire.RunStatus) {
+func (r *runner) scriptsOf(w *workflow, runs []*wire.RunStatus) (scripts []*wire.RunStatus) {
 	for piece, run := range runs {
-		if jobspec.RunsScript(p.task(w, piece)) {
+		if jobspec.RunsScript(r.task(w, piece)) {
 			scripts = append(scripts, run)
 		}
 	}
@@ -33,59 +33,59 @@ func (p *Parent) scriptsOf(w *workflow, runs []*wire.RunStatus) (scripts []*wire
 }
 
 // workOf is like scriptsOf, but every piece counts in a workflow that has no script.
-func (p *Parent) workOf(w *workflow, runs []*wire.RunStatus) []*wire.RunStatus {
-	if scripts := p.scriptsOf(w, runs); scripts != nil {
+func (r *runner) workOf(w *workflow, runs []*wire.RunStatus) []*wire.RunStatus {
+	if scripts := r.scriptsOf(w, runs); scripts != nil {
 		return scripts
 	}
 	return runs
 }
 
 // judgeLoss is judge for an attempt that was put down as lost.
-func (p *Parent) judgeLoss(w *workflow, loss *rows.ParentLoss) (v verdict, bad bool) {
+func (r *runner) judgeLoss(w *workflow, loss *rows.ParentLoss) (v verdict, bad bool) {
 	verdicts := make([]verdict, len(loss.Runs))
 	for piece, run := range loss.Runs {
 		verdicts[piece] = verdictOn(piece, run, true)
-		if toldAmiss(run, p.groupsOf(w, loss.Runs)) {
+		if toldAmiss(run, r.groupsOf(w, loss.Runs)) {
 			return misinformedAt(piece, run), true
 		}
 	}
-	return p.blame(w, loss.Runs, verdicts, nil)
+	return r.blame(w, loss.Runs, verdicts, nil)
 }
 
 // followVerdict carries out the verdict on the losses of a workflow whose current attempt has not begun.
-func (p *Parent) followVerdict(w *workflow) jobspec.Fate {
+func (r *runner) followVerdict(w *workflow) jobspec.Fate {
 	var attempts []jobspec.Attempt
-	for _, loss := range p.losses[w.id] {
-		attempts = append(attempts, p.attemptOf(w, loss))
+	for _, loss := range r.losses[w.id] {
+		attempts = append(attempts, r.attemptOf(w, loss))
 	}
 	v := jobspec.Decide(w.spec.NoRequeue, attempts...)
 	if v.Fate == jobspec.RunsAgain || v.Fate == jobspec.InDoubt {
-		p.lobby.Follow(w.id, v)
+		r.lobby.Follow(w.id, v)
 		return v.Fate
 	}
-	loss := p.lossOf(w.id, v.Attempt)
-	switch cause, bad := p.judgeLoss(w, loss); {
+	loss := r.lossOf(w.id, v.Attempt)
+	switch cause, bad := r.judgeLoss(w, loss); {
 	case !bad:
-		p.finishAs(w, loss, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
+		r.finishAs(w, loss, tuttiv1.State_STATE_COMPLETED, jobspec.HeardLate, 0)
 	case v.Fate == jobspec.Fails:
-		p.finishAs(w, loss, tuttiv1.State_STATE_FAILED, v.Why, cause.run.GetExitCode())
+		r.finishAs(w, loss, tuttiv1.State_STATE_FAILED, v.Why, cause.run.GetExitCode())
 	default:
-		p.finishAs(w, loss, cause.state(), w.describe(cause)+"; "+jobspec.HeardLate, cause.run.GetExitCode())
+		r.finishAs(w, loss, cause.state(), w.describe(cause)+"; "+jobspec.HeardLate, cause.run.GetExitCode())
 	}
 	return v.Fate
 }
 
 // finishAs finishes a workflow that has not started again, with the record of a loss as its last run.
-func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.State, reason string, exitCode int32) {
+func (r *runner) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.State, reason string, exitCode int32) {
 	if w.decided() {
-		p.giveUp(w, "an earlier attempt had come to its end")
+		r.giveUp(w, "an earlier attempt had come to its end")
 	}
 	if w.menu != nil {
-		p.dropRound(w)
-		p.take(w, loss.Chosen)
+		r.starts.dropRound(w)
+		r.starts.take(w, loss.Chosen)
 	}
-	p.finishAt(w, p.endWithScript(w, loss.Runs, p.endOf(loss.Runs)), state, reason, exitCode)
-	job := p.stored(w.id)
+	r.finishAt(w, r.endWithScript(w, loss.Runs, r.endOf(loss.Runs)), state, reason, exitCode)
+	job := r.stored(w.id)
 	restarts := jobspec.Restarts(job.Attempt, job.FalseStarts)
 	job.Attempt, job.FalseStarts, job.Runs = loss.Attempt, loss.Attempt-min(max(restarts, 1), loss.Attempt), nil
 	for piece, run := range loss.Runs {
@@ -96,15 +96,15 @@ func (p *Parent) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.Stat
 			job.Summary.Start = shown.Started
 		}
 	}
-	archive.Put(p.env, w.id, job)
+	archive.Put(r.env, w.id, job)
 }
 
 // Settle implements lobby.Host.
 func (p host) Settle(id uint64, state tuttiv1.State, reason string) {
 	w := p.live[id]
-	if loss := p.lossOf(id, w.row.Ticket.Doubted); loss != nil {
-		p.finishAs(w, loss, state, reason, 0)
+	if loss := p.running.lossOf(id, w.row.Ticket.Doubted); loss != nil {
+		p.running.finishAs(w, loss, state, reason, 0)
 	} else {
-		p.finish(w, state, reason, 0)
+		p.running.finish(w, state, reason, 0)
 	}
 }

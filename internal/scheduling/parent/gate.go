@@ -2,38 +2,37 @@ package parent
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
 // stepCommitted takes a workflow from its decided start to go. Until go is
 // saved nothing can start, so giving up is always safe.
-func (p *Parent) stepCommitted(w *workflow) {
-	if trouble := p.troubleBeforeGo(w); trouble != "" {
-		p.giveUp(w, trouble)
+func (n *negotiator) stepCommitted(w *workflow) {
+	if trouble := n.troubleBeforeGo(w); trouble != "" {
+		n.attempts.giveUp(w, trouble)
 		return
 	}
-	p.spreadDoubt(w)
+	n.spreadDoubt(w)
 	if w.row.Acknowledged != w.row.Revision {
 		if w.phase == saving || !w.every(w.confirmedBy) {
-			p.refuseIfLate(w)
+			n.refuseIfLate(w)
 			return
 		}
-		p.promise(w)
-		p.wakeWaiters(w)
+		n.promise(w)
+		n.wakeWaiters(w)
 	}
-	if !w.spec.FixedStart && !p.reached(w, lastMove(w.start())) {
-		p.negotiate(w)
+	if !w.spec.FixedStart && !n.reached(w, lastMove(w.start())) {
+		n.negotiate(w)
 		return
 	}
-	p.dropRound(w)
-	if w.every((*part).ready) && p.inStep(w) {
-		p.openGate(w)
+	n.dropRound(w)
+	if w.every((*part).ready) && n.inStep(w) {
+		n.bounds.Started(w.id, w.start())
+		n.attempts.openGate(w)
 	}
 }
 
@@ -50,11 +49,11 @@ func (pt *part) keeps(revision uint32) bool {
 
 // spreadDoubt passes on when the holds are due to be given up for a cluster that is
 // out of reach. Otherwise losing the parent as well would start their lease afresh.
-func (p *Parent) spreadDoubt(w *workflow) {
+func (n *negotiator) spreadDoubt(w *workflow) {
 	until := core.Never
 	for _, pt := range w.parts {
 		if l := pt.link; !l.open {
-			if !p.reached(w, l.expected) {
+			if !n.reached(w, l.expected) {
 				return
 			}
 			until = min(until, l.closedAt.Add(core.LinkLease))
@@ -67,7 +66,7 @@ func (p *Parent) spreadDoubt(w *workflow) {
 		if pt.link.open && (until < pt.doubt || pt.doubt == 0 && until != 0) {
 			pt.doubt = until
 			doubt := &wire.Doubt{Job: w.id, Attempt: w.row.Attempt, Until: int64(until)}
-			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: doubt}})
+			n.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Doubt{Doubt: doubt}})
 		}
 	}
 }
@@ -75,26 +74,26 @@ func (p *Parent) spreadDoubt(w *workflow) {
 func (pt *part) ready() bool { return pt.report.GetPhase() == wire.Phase_PHASE_READY }
 
 // troubleBeforeGo says why the decided start cannot be kept, or returns "".
-func (p *Parent) troubleBeforeGo(w *workflow) string {
+func (n *negotiator) troubleBeforeGo(w *workflow) string {
 	for _, pt := range w.parts {
 		switch {
 		case pt.ended(), pt.report.GetReason() != "":
 			return pt.lossOfHold()
 		case !pt.link.open:
-			if p.reached(w, pt.link.closedAt.Add(core.LinkLease)) {
+			if n.reached(w, pt.link.closedAt.Add(core.LinkLease)) {
 				return pt.link.outOfReach()
 			}
 		case pt.report.GetRevision() != w.row.Revision && pt.tentative != w.row.Revision:
 			return pt.lossOfHold()
 		}
 	}
-	if !p.reached(w, w.start().Add(core.StartDeadline)) {
+	if !n.reached(w, w.start().Add(core.StartDeadline)) {
 		return ""
 	}
 	if l := closedLink(w.parts); l != nil {
 		return l.outOfReach()
 	}
-	if l := p.strayClock(w); l != nil {
+	if l := n.strayClock(w); l != nil {
 		return l.outOfStep()
 	}
 	if i := slices.IndexFunc(w.parts, func(pt *part) bool { return !pt.ready() }); i >= 0 {
@@ -108,45 +107,15 @@ func (pt *part) lossOfHold() string {
 }
 
 // promise shows clients a start that every child is bound to.
-func (p *Parent) promise(w *workflow) {
+func (n *negotiator) promise(w *workflow) {
 	if w.row.Acknowledged == 0 {
-		p.note(w, w.start(), "promised")
+		n.note(w, w.start(), "promised")
 	} else {
-		p.note(w, w.start(), "moved earlier")
+		n.note(w, w.start(), "moved earlier")
 	}
 	w.row.Acknowledged = w.row.Revision
 	if w.phase == confirming {
 		w.phase = idle
 	}
-	p.announce(w, tuttiv1.State_STATE_PROMISED, w.start(), w.row.Why)
-}
-
-// openGate saves the attempt's one go. Later leaders repeat it word for word.
-func (p *Parent) openGate(w *workflow) {
-	w.row.Stage, w.row.Signals = rows.ParentProgress_STAGE_GO, &wire.Signals{}
-	w.row.Rendezvous = fmt.Sprintf("%016x%016x", p.env.Random(), p.env.Random())
-	for _, run := range w.runs() {
-		w.row.Leads, w.row.Ports = append(w.row.Leads, run.GetLead()), append(w.row.Ports, run.GetPort())
-	}
-	p.nameGroups(w)
-	p.bounds.Started(w.id, w.start())
-	p.save(w)
-	p.sendGo(w)
-}
-
-// sendGo gives go to each child that is waiting for it. One child being out of
-// reach holds back no other, because it may have had its go already.
-func (p *Parent) sendGo(w *workflow) {
-	for _, pt := range w.parts {
-		if !w.takesGo(pt) || pt.sent != noOrder || !p.linkInStep(w, pt.link) {
-			continue
-		}
-		pt.sent = orderedGo
-		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{
-			Job:      w.id,
-			Attempt:  w.row.Attempt,
-			Revision: w.row.Revision,
-			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports, Groups: w.row.Groups},
-		}}})
-	}
+	n.announce(w, tuttiv1.State_STATE_PROMISED, w.start(), w.row.Why)
 }

@@ -12,11 +12,11 @@ import (
 // script reports which lists it had, and an attempt in which any was wrong counts as lost.
 
 // nameGroups puts a hetjob's nodes into its go.
-func (p *Parent) nameGroups(w *workflow) { w.row.Groups = p.groupsOf(w, w.runs()) }
+func (r *runner) nameGroups(w *workflow) { w.row.Groups = r.groupsOf(w, w.runs()) }
 
 // groupsOf returns the nodes of each piece, if w is a hetjob.
-func (p *Parent) groupsOf(w *workflow, runs []*wire.RunStatus) (groups []*wire.NodeList) {
-	if p.task(w, 0).Script.GetHetjob() {
+func (r *runner) groupsOf(w *workflow, runs []*wire.RunStatus) (groups []*wire.NodeList) {
+	if r.task(w, 0).Script.GetHetjob() {
 		for _, run := range runs {
 			groups = append(groups, nodesOf(run))
 		}
@@ -29,13 +29,13 @@ func nodesOf(run *wire.RunStatus) *wire.NodeList {
 }
 
 // correctGroups takes in any swaps, and has go sent again if there were some.
-func (p *Parent) correctGroups(w *workflow, runs []*wire.RunStatus) {
+func (r *runner) correctGroups(w *workflow, runs []*wire.RunStatus) {
 	groups := w.groupsNow(runs)
 	if slices.Equal(groups, w.row.Groups) {
 		return
 	}
 	w.row.Groups = groups
-	p.save(w)
+	r.save(w)
 	for _, pt := range w.parts {
 		if pt.sent == orderedGo {
 			pt.sent = noOrder

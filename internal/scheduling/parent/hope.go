@@ -29,7 +29,7 @@ func (w *workflow) beginHope(pl *poll) {
 }
 
 // followHope moves that start by a held part's openings. w may be nil.
-func (p *Parent) followHope(w *workflow, pt *part, o *wire.Openings) {
+func (n *negotiator) followHope(w *workflow, pt *part, o *wire.Openings) {
 	if w == nil || !w.committed() || !slices.Contains(w.parts, pt) {
 		return
 	}
@@ -40,26 +40,26 @@ func (p *Parent) followHope(w *workflow, pt *part, o *wire.Openings) {
 			other.hoped = openings{edges: []int64{0}, expires: core.Never}
 		}
 	}
-	start, known := p.firstInAll(w.parts, func(pt *part) *openings { return &pt.hoped })
-	if !known || !(aim{start: start}).differs(aim{start: w.hopedFor}, p.env.Now()) {
+	start, known := n.firstInAll(w.parts, func(pt *part) *openings { return &pt.hoped })
+	if !known || !(aim{start: start}).differs(aim{start: w.hopedFor}, n.env.Now()) {
 		return
 	}
 	if w.hopedFor = start; start == core.Never {
-		p.endHope(w)
+		n.endHope(w)
 	} else {
-		p.sendHope(w, start)
+		n.sendHope(w, start)
 	}
 }
 
 // endHope has the clusters stop keeping room for that start.
-func (p *Parent) endHope(w *workflow) { p.sendHope(w, 0) }
+func (n *negotiator) endHope(w *workflow) { n.sendHope(w, 0) }
 
 // sendHope tells only Tutti's own clusters.
-func (p *Parent) sendHope(w *workflow, start core.Time) {
+func (n *negotiator) sendHope(w *workflow, start core.Time) {
 	w.hope = &wire.Hope{Start: int64(start), Until: w.hope.GetUntil()}
 	for _, pt := range w.parts {
 		if w.committed() && pt.link.traits == nil {
-			p.send(pt.link, p.commitMessage(w, pt))
+			n.send(pt.link, n.commitMessage(w, pt))
 		}
 	}
 }

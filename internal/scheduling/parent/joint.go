@@ -45,30 +45,30 @@ func (a aim) differs(told aim, now core.Time) bool {
 }
 
 // surveyed takes a child's openings.
-func (p *Parent) surveyed(l *link, parts []*wire.Openings) {
+func (n *negotiator) surveyed(l *link, parts []*wire.Openings) {
 	var told []*workflow
 	for _, o := range parts {
-		w, pt := p.findWay(l, o.Job)
+		w, pt := n.findWay(l, o.Job)
 		if o.Held {
-			p.followHope(w, pt, o)
+			n.followHope(w, pt, o)
 			continue
 		}
 		if w == nil || !w.eligible() || w.row.Stage == rows.ParentProgress_STAGE_STARTED && pt.runsOn() {
 			// A child queues a part again by itself when an attempt fails, which may cross its end.
-			p.withdraw(l, o.Job)
+			n.withdraw(l, o.Job)
 			continue
 		}
 		if !w.committed() || pt.candidate.GetJob() == o.Job {
-			p.order.stale = p.order.stale || !pt.ranked()
+			n.order.stale = n.order.stale || !pt.ranked()
 			if !o.Unreached {
 				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil}
 			}
 			pt.openings.tier, told = o.Tier, append(told, w)
 		}
 	}
-	p.reorder()
+	n.reorder()
 	for _, w := range told {
-		p.aim(w)
+		n.aim(w)
 	}
 }
 
@@ -78,10 +78,10 @@ func (pt *part) runsOn() bool {
 }
 
 // aimByQuotes has a round's quotes stand for the openings that no survey has given yet.
-func (p *Parent) aimByQuotes(w *workflow, bids []bid) {
+func (n *negotiator) aimByQuotes(w *workflow, bids []bid) {
 	for _, b := range bids {
 		if o := &b.part.openings; o.expires != core.Never && !b.quote.Surveyed {
-			o.edges, o.expires = nil, max(core.Time(b.quote.Estimate), p.env.Now()).Add(quoteLife)
+			o.edges, o.expires = nil, max(core.Time(b.quote.Estimate), n.env.Now()).Add(quoteLife)
 			if b.quote.Estimate != 0 {
 				o.edges, o.slipsUntil = []int64{soonest(b.quote)}, b.quote.Hope.GetUntil()
 			}
@@ -89,29 +89,29 @@ func (p *Parent) aimByQuotes(w *workflow, bids []bid) {
 	}
 	// A joint start that rests on a rough estimate is not worth another workflow's round.
 	first := every(bids, func(b bid) bool { return b.part.aim.start == 0 && (b.quote.Serial != 0 || b.part.link.traits != nil) })
-	p.aim(w)
+	n.aim(w)
 	for _, b := range bids {
 		if start := b.part.aim.start; first && start != 0 && start != core.Never && b.part.link.traits == nil {
-			p.recordAim(b)
+			n.recordAim(b)
 		}
 	}
 }
 
 // aim tells the children of a change to w's joint start.
-func (p *Parent) aim(w *workflow) {
+func (n *negotiator) aim(w *workflow) {
 	if w.menu != nil {
-		p.wake(w) // Another combination may now be the best.
+		n.wake(w) // Another combination may now be the best.
 	}
-	start, known := p.jointStart(w.parts)
-	if !known || w.ordinary() || w.committed() || !w.eligible() || p.live[w.id] != w {
+	start, known := n.jointStart(w.parts)
+	if !known || w.ordinary() || w.committed() || !w.eligible() || n.live[w.id] != w {
 		return
 	}
-	a := aim{start: start, tier: p.tierOf(w), reach: p.reachOf(w)}
+	a := aim{start: start, tier: n.tierOf(w), reach: n.reachOf(w)}
 	for _, pt := range w.parts {
 		a.slipsUntil = max(a.slipsUntil, pt.openings.slipsUntil)
 	}
 	for _, pt := range w.parts {
-		if pt.link.open && pt.reconciled() && a.differs(pt.aim, p.env.Now()) {
+		if pt.link.open && pt.reconciled() && a.differs(pt.aim, n.env.Now()) {
 			pt.aim = a
 			pt.link.aims.unsent = append(pt.link.aims.unsent, &wire.Aim{
 				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
@@ -121,13 +121,13 @@ func (p *Parent) aim(w *workflow) {
 }
 
 // jointStart returns core.Never for a workflow that cannot start as things are.
-func (p *Parent) jointStart(parts []*part) (start core.Time, known bool) {
-	return p.firstInAll(parts, func(pt *part) *openings { return &pt.openings })
+func (n *negotiator) jointStart(parts []*part) (start core.Time, known bool) {
+	return n.firstInAll(parts, func(pt *part) *openings { return &pt.openings })
 }
 
 // firstInAll is jointStart for any openings of the parts.
-func (p *Parent) firstInAll(parts []*part, of func(*part) *openings) (start core.Time, known bool) {
-	now := p.env.Now()
+func (n *negotiator) firstInAll(parts []*part, of func(*part) *openings) (start core.Time, known bool) {
+	now := n.env.Now()
 	known = true
 	for _, pt := range parts {
 		l := pt.link
@@ -136,7 +136,7 @@ func (p *Parent) firstInAll(parts []*part, of func(*part) *openings) (start core
 			return core.Never, true
 		case of(pt).expires == 0:
 			known = false
-		case now >= of(pt).expires, l.open && p.longOutOfStep(l):
+		case now >= of(pt).expires, l.open && n.longOutOfStep(l):
 			return core.Never, true
 		}
 	}
@@ -163,33 +163,33 @@ func (pt *part) givenUpAt() core.Time {
 }
 
 // aimIfGivenUp follows a step in which no round could begin.
-func (p *Parent) aimIfGivenUp(w *workflow) {
+func (n *negotiator) aimIfGivenUp(w *workflow) {
 	for _, pt := range w.parts {
-		if !pt.link.open && pt.openings.expires == 0 && w.menu == nil && !w.decided() && p.reached(w, pt.givenUpAt()) {
-			p.aim(w)
+		if !pt.link.open && pt.openings.expires == 0 && w.menu == nil && !w.decided() && n.reached(w, pt.givenUpAt()) {
+			n.aim(w)
 		}
 	}
 }
 
 // longOutOfStep reports whether an open link's clock has been out of step for as long as a closed link keeps
 // its partners' nodes. After a cut it is so for a moment, only because it has not been read yet.
-func (p *Parent) longOutOfStep(l *link) bool {
-	if p.env.InStep(l.cluster.Group) {
+func (n *negotiator) longOutOfStep(l *link) bool {
+	if n.env.InStep(l.cluster.Group) {
 		l.strayedAt = 0
 		return false
 	}
-	l.strayedAt = cmp.Or(l.strayedAt, p.env.Now())
-	return p.env.Now() >= l.strayedAt.Add(core.LinkLease)
+	l.strayedAt = cmp.Or(l.strayedAt, n.env.Now())
+	return n.env.Now() >= l.strayedAt.Add(core.LinkLease)
 }
 
 // queueAfresh follows any change by which the children drop or replace w's parts, and their joint start with them.
 // A round queues them again. If none can begin yet, they must not wait for that.
-func (p *Parent) queueAfresh(w *workflow) {
-	watch := w.eligible() && (p.fencedLoss(w.id) != nil || closedLink(w.parts) != nil)
+func (n *negotiator) queueAfresh(w *workflow) {
+	watch := w.eligible() && (n.fencedLoss(w.id) != nil || closedLink(w.parts) != nil)
 	for _, pt := range w.parts {
 		pt.openings, pt.aim = openings{}, aim{}
 		if watch {
-			p.sendWatch(pt)
+			n.sendWatch(pt)
 		}
 	}
 }
@@ -212,10 +212,10 @@ func (o openings) always(now core.Time) bool {
 }
 
 // aimWithout has the partners of a cluster that stays out of reach stop keeping nodes for its workflows.
-func (p *Parent) aimWithout(l *link) {
-	p.timers.Set(&l.unaiming, l.closedAt.Add(core.LinkLease), func() {
+func (n *negotiator) aimWithout(l *link) {
+	n.timers.Set(&l.unaiming, l.closedAt.Add(core.LinkLease), func() {
 		if !l.open {
-			p.walk(l, func(id uint64) { p.aim(p.live[id]) }, func() {})
+			n.walk(l, func(id uint64) { n.aim(n.live[id]) }, func() {})
 		}
 	})
 }

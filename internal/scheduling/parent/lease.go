@@ -14,32 +14,32 @@ import (
 // No piece is granted more than core.LeaseStep beyond the shortest lease that
 // any piece is known to hold. So wherever a cut falls, the pieces die within
 // that time of each other.
-func (p *Parent) extendLeases(w *workflow, runs []*wire.RunStatus) {
+func (r *runner) extendLeases(w *workflow, runs []*wire.RunStatus) {
 	whole := core.StartWindow + w.limit() + core.KillGrace
 	shortest := whole
 	for _, run := range runs {
 		shortest = min(shortest, leaseOf(run, whole))
 	}
 	grant := min(shortest+core.LeaseStep, whole)
-	if p.env.Faultless() || w.ordinary() {
+	if r.env.Faultless() || w.ordinary() {
 		grant = whole
 	}
-	next := beatAfter(p.env.Now())
+	next := beatAfter(r.env.Now())
 	sent := 0
 	for _, pt := range w.parts {
 		lacks := slices.ContainsFunc(pt.pieces, func(i int) bool { return leaseOf(runs[i], whole) < grant })
 		if !pt.link.open || !lacks || pt.sentLease >= grant {
 			continue
 		}
-		if !p.reached(w, w.nextExtend) {
+		if !r.reached(w, w.nextExtend) {
 			return
 		}
 		pt.sentLease, sent = grant, sent+len(pt.pieces)
 		extend := &wire.Extend{Job: w.id, Attempt: w.row.Attempt, Lease: int64(grant)}
-		p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Extend{Extend: extend}})
+		r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Extend{Extend: extend}})
 	}
 	if sent > 0 {
-		next = p.beats.book(next, sent)
+		next = r.beats.book(next, sent)
 	}
 	w.nextExtend = max(w.nextExtend, core.Time(next)*core.Time(leasePeriod))
 }
@@ -79,8 +79,8 @@ func (all *beats) book(first int64, pieces int) int64 {
 }
 
 // passOnStart has the pieces of a hetjob that started before its script count their limits from that.
-func (p *Parent) passOnStart(w *workflow, runs []*wire.RunStatus) {
-	if !p.task(w, 0).Script.GetHetjob() {
+func (r *runner) passOnStart(w *workflow, runs []*wire.RunStatus) {
+	if !r.task(w, 0).Script.GetHetjob() {
 		return
 	}
 	started := runs[0].GetStarted()
@@ -91,7 +91,7 @@ func (p *Parent) passOnStart(w *workflow, runs []*wire.RunStatus) {
 		if pt.link.open && !pt.toldStart && slices.ContainsFunc(pt.pieces, early) {
 			pt.toldStart = true
 			extend := &wire.Extend{Job: w.id, Attempt: w.row.Attempt, ScriptStarted: started}
-			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Extend{Extend: extend}})
+			r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Extend{Extend: extend}})
 		}
 	}
 }

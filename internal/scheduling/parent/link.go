@@ -52,9 +52,9 @@ type link struct {
 	strayedAt core.Time
 }
 
-func (p *Parent) link(group int) *link { return p.links[group-1] }
+func (g *registry) link(group int) *link { return g.links[group-1] }
 
-func (p *Parent) send(l *link, msg *wire.ToChild) { l.carry(p.env.Send, msg) }
+func (g *registry) send(l *link, msg *wire.ToChild) { l.carry(g.env.Send, msg) }
 
 // A sender is the environment's Send or Advise.
 type sender func(core.Peer, *wire.Message)
@@ -83,10 +83,10 @@ func (p *Parent) Disconnected(peer core.Peer) {
 func (p *Parent) markClosed(l *link) {
 	l.open, l.closedAt = false, core.LostSince(p.env, l.peer())
 	p.endWalk(l)
-	p.aimWithout(l)
+	p.agreeing.aimWithout(l)
 	for _, id := range p.activeOn(l) {
 		w := p.live[id]
-		p.dropRound(w)
+		p.agreeing.dropRound(w)
 		w.standsBack = false // Its withdrawal may be lost, and the next session queues it again.
 		p.wake(w)
 	}
@@ -101,24 +101,24 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 	case *wire.ToParent_Traits:
 		l.traits = body.Traits
 	case *wire.ToParent_Quote:
-		p.quoted(l, body.Quote)
+		p.agreeing.quoted(l, body.Quote)
 	case *wire.ToParent_Estimates:
-		p.estimated(l, body.Estimates)
+		p.agreeing.estimated(l, body.Estimates)
 	case *wire.ToParent_Nudge:
-		if w, pt := p.findWay(l, body.Nudge.Job); w != nil && body.Nudge.HopeLost {
-			p.endHope(w)
+		if w, pt := p.agreeing.findWay(l, body.Nudge.Job); w != nil && body.Nudge.HopeLost {
+			p.agreeing.endHope(w)
 		} else if w != nil && (body.Nudge.Revision == w.row.Revision || body.Nudge.Job != w.id) {
 			w.noteNudge(pt)
-			p.excuse(w, pt)
-			p.noteTurn(w, pt)
+			p.agreeing.excuse(w, pt)
+			p.agreeing.noteTurn(w, pt)
 			p.wake(w)
 		}
 	case *wire.ToParent_Survey:
 		l.aims.heard = max(l.aims.heard, body.Survey.Heard)
-		p.noteFront(l, body.Survey.Front)
-		p.inbound.add(l, body.Survey.Parts)
+		p.agreeing.noteFront(l, body.Survey.Front)
+		p.agreeing.inbound.add(l, body.Survey.Parts)
 	case *wire.ToParent_Held:
-		p.held(l, body.Held)
+		p.agreeing.held(l, body.Held)
 	case *wire.ToParent_Report:
 		p.reported(l, body.Report)
 	case *wire.ToParent_JobNews:
@@ -127,9 +127,9 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 }
 
 // find returns a live workflow and its part on l, or nils.
-func (p *Parent) find(l *link, job uint64) (*workflow, *part) {
+func (g *registry) find(l *link, job uint64) (*workflow, *part) {
 	if pt := l.parts[job]; pt != nil {
-		return p.live[job], pt
+		return g.live[job], pt
 	}
 	return nil, nil
 }
@@ -138,7 +138,7 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 	w, pt := p.find(l, report.Job)
 	if w == nil || w.row.Attempt != report.Attempt {
 		if report.Phase == wire.Phase_PHASE_ENDED {
-			p.closeAttempt(l, report)
+			p.running.closeAttempt(l, report)
 		}
 		return
 	}
@@ -174,9 +174,9 @@ func closedLink(parts []*part) *link {
 }
 
 // strayClock returns the first of w's links whose clock is not in step, or nil.
-func (p *Parent) strayClock(w *workflow) *link {
+func (g *registry) strayClock(w *workflow) *link {
 	for _, pt := range w.parts {
-		if !p.env.InStep(pt.link.cluster.Group) {
+		if !g.env.InStep(pt.link.cluster.Group) {
 			return pt.link
 		}
 	}
@@ -184,31 +184,31 @@ func (p *Parent) strayClock(w *workflow) *link {
 }
 
 // inStep reports whether all of w's links are in step.
-func (p *Parent) inStep(w *workflow) bool {
-	return w.every(func(pt *part) bool { return p.linkInStep(w, pt.link) })
+func (g *registry) inStep(w *workflow) bool {
+	return w.every(func(pt *part) bool { return g.linkInStep(w, pt.link) })
 }
 
 // reachable reports whether a round may begin with some parts of w.
-func (p *Parent) reachable(w *workflow, parts []*part) bool {
-	return every(parts, func(pt *part) bool { return p.linkInStep(w, pt.link) && pt.reconciled() })
+func (g *registry) reachable(w *workflow, parts []*part) bool {
+	return every(parts, func(pt *part) bool { return g.linkInStep(w, pt.link) && pt.reconciled() })
 }
 
 // linkInStep reports whether a child can be reached, and agrees with the parent
 // on the time. If not, w is woken when that may have changed.
-func (p *Parent) linkInStep(w *workflow, l *link) bool {
-	if !l.open || p.env.InStep(l.cluster.Group) {
+func (g *registry) linkInStep(w *workflow, l *link) bool {
+	if !l.open || g.env.InStep(l.cluster.Group) {
 		return l.open
 	}
 	if l.stalled == nil {
 		l.stalled = map[uint64]bool{}
-		p.recheckClockSoon(l)
+		g.recheckClockSoon(l)
 	}
 	l.stalled[w.id] = true
 	return false
 }
 
-func (p *Parent) recheckClockSoon(l *link) {
-	p.timers.Set(&l.clockCheck, p.env.Now().Add(clockPeriod), func() { p.recheckClock(l) })
+func (g *registry) recheckClockSoon(l *link) {
+	g.timers.Set(&l.clockCheck, g.env.Now().Add(clockPeriod), func() { g.driver.recheckClock(l) })
 }
 
 func (p *Parent) recheckClock(l *link) {
@@ -218,7 +218,7 @@ func (p *Parent) recheckClock(l *link) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(l.stalled)) {
 		if w := p.live[id]; w != nil {
-			p.aim(w)
+			p.agreeing.aim(w)
 			p.wake(w)
 		}
 	}

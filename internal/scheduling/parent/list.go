@@ -85,7 +85,7 @@ func (p *Parent) estimate(ls *listing) {
 		p.answer(ls)
 		return
 	}
-	p.inquire(ls.live, ls.outlooks, func(outlooks []outlook) {
+	p.agreeing.inquire(ls.live, ls.outlooks, func(outlooks []outlook) {
 		ls.outlooks = outlooks
 		p.answer(ls)
 	})

@@ -20,7 +20,7 @@ func (p host) NewID() uint64 {
 	return p.LastID()
 }
 
-func (p host) LastID() uint64 { return core.JobID(core.ParentGroup, p.counter.Last) }
+func (p host) LastID() uint64 { return p.lastID() }
 
 func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time) {
 	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(submitted), HasSlack: true}
@@ -51,14 +51,14 @@ func (p *Parent) seek(w *workflow) {
 func (w *workflow) eligible() bool { return lobby.Open(w.row.Ticket) }
 
 // task returns what a piece does. The spec of an array's task has no scripts of its own.
-func (p *Parent) task(w *workflow, piece int) *wire.Task {
-	return p.lobby.Task(w.spec, w.row.Ticket, piece)
+func (g *registry) task(w *workflow, piece int) *wire.Task {
+	return g.lobby.Task(w.spec, w.row.Ticket, piece)
 }
 
 // tasks returns what a part's pieces do if w runs as spec.
-func (p *Parent) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []*wire.Task) {
+func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []*wire.Task) {
 	for _, piece := range pt.pieces {
-		task := p.lobby.Task(spec, w.row.Ticket, piece)
+		task := g.lobby.Task(spec, w.row.Ticket, piece)
 		task.FalseStarts = w.row.FalseStarts
 		if w.menu != nil {
 			task.Alternative, task.Where = spec.Pieces[piece].Alternative, jobspec.Where(spec)
@@ -74,7 +74,7 @@ func (p host) Live(id uint64) (lobby.Job, bool) {
 		job.Fenced = p.fencedLoss(id) != nil
 		return job, true
 	}
-	if d := p.dying[id]; d != nil {
+	if d := p.running.dying[id]; d != nil {
 		return dyingForLobby(d), true
 	}
 	return lobby.Job{}, false
@@ -116,24 +116,24 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 		return
 	}
 	if leaves {
-		p.dropRound(w)
-		p.dropFallback(w)
+		p.agreeing.dropRound(w)
+		p.agreeing.dropFallback(w)
 		if w.decided() {
-			p.giveUp(w, "it was held")
+			p.running.giveUp(w, "it was held")
 		}
 		for _, pt := range w.parts {
 			p.sendWithdraw(w, pt)
 		}
-		p.syncCandidates(w)
+		p.agreeing.syncCandidates(w)
 	}
 	if leaves || joins {
-		p.queueAfresh(w)
+		p.agreeing.queueAfresh(w)
 	}
 	p.seek(w)
 	if leaves {
-		p.freeSlot(w)
+		p.agreeing.freeSlot(w)
 	} else if joins {
-		p.queueMeanwhile(w) // It may still be in line from before it was held.
+		p.agreeing.queueMeanwhile(w) // It may still be in line from before it was held.
 		p.sweeping.joined = append(p.sweeping.joined, w)
 	}
 }
@@ -145,7 +145,7 @@ func (p host) Summary(id uint64) (*tuttiv1.Summary, error) { return p.summaryOf(
 // Cancel is final at once. An attempt that has not had go never will, and one
 // that has gets no more lease, even where its release cannot be delivered.
 func (p host) Cancel(id uint64, reason string) {
-	p.finish(p.changing(id), tuttiv1.State_STATE_CANCELLED, reason, 0)
+	p.running.finish(p.changing(id), tuttiv1.State_STATE_CANCELLED, reason, 0)
 }
 
 func (p host) Tell(group int, news *wire.JobNews) {

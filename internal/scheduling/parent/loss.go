@@ -24,10 +24,10 @@ func lossKey(loss *rows.ParentLoss) core.Key {
 	return core.NumberKey(lossTable, loss.Job, uint64(loss.Attempt))
 }
 
-func (p *Parent) loadLoss(value []byte) error {
+func (r *runner) loadLoss(value []byte) error {
 	loss := &rows.ParentLoss{}
 	err := proto.Unmarshal(value, loss)
-	p.losses[loss.Job] = append(p.losses[loss.Job], loss)
+	r.losses[loss.Job] = append(r.losses[loss.Job], loss)
 	return err
 }
 
@@ -35,46 +35,46 @@ func unheard(run *wire.RunStatus) bool { return run.GetUnheard() != "" }
 func fenced(run *wire.RunStatus) bool  { return run.GetFence() != 0 }
 
 // asLoss returns the current attempt, which has ended.
-func (p *Parent) asLoss(w *workflow) *rows.ParentLoss {
+func (r *runner) asLoss(w *workflow) *rows.ParentLoss {
 	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt, Chosen: w.row.Chosen, FalseStarts: new(w.row.FalseStarts)}
 	for piece, run := range w.runs() {
 		loss.Runs = append(loss.Runs, cmp.Or(run, &wire.RunStatus{}))
-		loss.Groups = append(loss.Groups, int32(p.site.Cluster(w.spec.Pieces[piece].Cluster).Group))
+		loss.Groups = append(loss.Groups, int32(r.site.Cluster(w.spec.Pieces[piece].Cluster).Group))
 	}
 	return loss
 }
 
 // noteLoss keeps the current attempt, which has ended, if it is still needed.
-func (p *Parent) noteLoss(w *workflow, chargedUntil core.Time) {
-	p.noteFollower(w, w.row.Attempt, w.runs())
-	if loss := p.asLoss(w); p.needs(loss) {
+func (r *runner) noteLoss(w *workflow, chargedUntil core.Time) {
+	r.noteFollower(w, w.row.Attempt, w.runs())
+	if loss := r.asLoss(w); r.needs(loss) {
 		loss.ChargedUntil = int64(chargedUntil)
-		p.losses[w.id] = append(p.losses[w.id], loss)
-		p.env.Put(lossKey(loss), loss)
+		r.losses[w.id] = append(r.losses[w.id], loss)
+		r.env.Put(lossKey(loss), loss)
 	}
 }
 
 // needs reports whether word of a loss may yet come, or it may decide its workflow's fate.
-func (p *Parent) needs(loss *rows.ParentLoss) bool {
-	w := p.live[loss.Job]
-	return slices.ContainsFunc(loss.Runs, unheard) || w != nil && jobspec.Matters(w.spec.NoRequeue, p.attemptOf(w, loss))
+func (r *runner) needs(loss *rows.ParentLoss) bool {
+	w := r.live[loss.Job]
+	return slices.ContainsFunc(loss.Runs, unheard) || w != nil && jobspec.Matters(w.spec.NoRequeue, r.attemptOf(w, loss))
 }
 
 // lossOf returns one of a workflow's attempts, or nil if it is not kept.
-func (p *Parent) lossOf(job uint64, attempt uint32) *rows.ParentLoss {
-	if i := slices.IndexFunc(p.losses[job], func(loss *rows.ParentLoss) bool { return loss.Attempt == attempt }); i >= 0 {
-		return p.losses[job][i]
+func (r *runner) lossOf(job uint64, attempt uint32) *rows.ParentLoss {
+	if i := slices.IndexFunc(r.losses[job], func(loss *rows.ParentLoss) bool { return loss.Attempt == attempt }); i >= 0 {
+		return r.losses[job][i]
 	}
 	return nil
 }
 
 // noteFollower tells the losses before an attempt whether that may have undone their work: it had its
 // joint start, or a script of it may have begun and did not complete.
-func (p *Parent) noteFollower(w *workflow, attempt uint32, runs []*wire.RunStatus) {
-	follows := !slices.ContainsFunc(runs, notStarted) || slices.ContainsFunc(p.scriptsOf(w, runs), func(run *wire.RunStatus) bool {
+func (r *runner) noteFollower(w *workflow, attempt uint32, runs []*wire.RunStatus) {
+	follows := !slices.ContainsFunc(runs, notStarted) || slices.ContainsFunc(r.scriptsOf(w, runs), func(run *wire.RunStatus) bool {
 		return jobspec.MayHaveRun(run) && run.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED
 	})
-	for _, loss := range p.losses[w.id] {
+	for _, loss := range r.losses[w.id] {
 		if loss.Attempt >= attempt || follows == slices.Contains(loss.Followers, attempt) {
 			continue
 		}
@@ -82,21 +82,21 @@ func (p *Parent) noteFollower(w *workflow, attempt uint32, runs []*wire.RunStatu
 		if follows {
 			loss.Followers = append(loss.Followers, attempt)
 		}
-		p.env.Put(lossKey(loss), loss)
+		r.env.Put(lossKey(loss), loss)
 	}
 }
 
 // fencedLoss returns the loss that may still be running, or nil.
-func (p *Parent) fencedLoss(job uint64) *rows.ParentLoss {
-	if losses := p.losses[job]; len(losses) > 0 && slices.ContainsFunc(losses[len(losses)-1].Runs, fenced) {
+func (g *registry) fencedLoss(job uint64) *rows.ParentLoss {
+	if losses := g.losses[job]; len(losses) > 0 && slices.ContainsFunc(losses[len(losses)-1].Runs, fenced) {
 		return losses[len(losses)-1]
 	}
 	return nil
 }
 
 // fenceOf returns where a workflow's last attempt may be running, and until when. That is zero if it is not.
-func (p *Parent) fenceOf(job uint64) (nodes string, until core.Time) {
-	for _, run := range p.fencedLoss(job).GetRuns() {
+func (g *registry) fenceOf(job uint64) (nodes string, until core.Time) {
+	for _, run := range g.fencedLoss(job).GetRuns() {
 		if core.Time(run.Fence) > until {
 			until, nodes = core.Time(run.Fence), run.Unheard
 		}
@@ -105,9 +105,9 @@ func (p *Parent) fenceOf(job uint64) (nodes string, until core.Time) {
 }
 
 // applyFence has w's parts begin no sooner than its fence, and reports whether that changes them.
-func (p *Parent) applyFence(w *workflow) (changed bool) {
+func (r *runner) applyFence(w *workflow) (changed bool) {
 	begin := core.TimeOf(w.spec.Begin)
-	if _, fence := p.fenceOf(w.id); fence != 0 {
+	if _, fence := r.fenceOf(w.id); fence != 0 {
 		begin = max(begin, fence.Add(core.ArmAhead))
 	}
 	for _, pt := range w.ways() {
@@ -121,100 +121,100 @@ func (p *Parent) applyFence(w *workflow) (changed bool) {
 
 // followFence tells the children and the clients of a waiting workflow that its fence has moved.
 // The parts keep their places, and a reserved start from the fence on.
-func (p *Parent) followFence(w *workflow) {
-	p.show(w, 0, w.row.Reason)
-	if p.applyFence(w) && w.eligible() {
+func (r *runner) followFence(w *workflow) {
+	r.show(w, 0, w.row.Reason)
+	if r.applyFence(w) && w.eligible() {
 		for _, pt := range w.parts {
 			pt.openings, pt.aim = openings{}, aim{}
-			p.sendWatch(pt)
+			r.sendWatch(pt)
 		}
 	}
 	w.hasten()
-	p.wake(w)
+	r.wake(w)
 }
 
 // correctLoss takes a cluster's latest word of some pieces of an attempt, if that is a loss.
-func (p *Parent) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) {
-	loss, w := p.lossOf(job, attempt), p.live[job]
+func (r *runner) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus) {
+	loss, w := r.lossOf(job, attempt), r.live[job]
 	if loss == nil || int(loss.Groups[pieces[0].Piece]) != l.cluster.Group {
 		return
 	}
-	wasFenced := loss == p.fencedLoss(job)
-	counted := w != nil && loss.FalseStarts != nil && p.anyMayHaveRun(w, loss.Runs)
+	wasFenced := loss == r.fencedLoss(job)
+	counted := w != nil && loss.FalseStarts != nil && r.anyMayHaveRun(w, loss.Runs)
 	was := proto.CloneOf(loss)
 	for _, run := range pieces {
 		loss.Runs[run.Piece] = run
 	}
-	loss.ChargedUntil = p.standbyOf(job, attempt).GetChargedUntil()
+	loss.ChargedUntil = r.standbyOf(job, attempt).GetChargedUntil()
 	for piece := range loss.Runs {
-		p.chargeMore(was, loss, piece)
+		r.chargeMore(was, loss, piece)
 	}
-	p.env.Put(lossKey(loss), loss)
-	if counted && !p.anyMayHaveRun(w, loss.Runs) {
-		p.noteFalseStart(w, loss)
+	r.env.Put(lossKey(loss), loss)
+	if counted && !r.anyMayHaveRun(w, loss.Runs) {
+		r.noteFalseStart(w, loss)
 	}
 	if w != nil {
-		p.noteFollower(w, attempt, loss.Runs)
+		r.noteFollower(w, attempt, loss.Runs)
 		if !w.begun() {
-			p.followVerdict(w)
+			r.followVerdict(w)
 		}
 	}
-	p.dropHeardLosses(job)
-	if wasFenced && p.live[job] != nil {
-		p.followFence(w)
-		p.lobby.Unfenced(job)
+	r.dropHeardLosses(job)
+	if wasFenced && r.live[job] != nil {
+		r.followFence(w)
+		r.lobby.Unfenced(job)
 	}
 }
 
-func (p *Parent) dropLoss(loss *rows.ParentLoss) {
-	p.env.Delete(lossKey(loss))
-	rest := slices.DeleteFunc(p.losses[loss.Job], func(other *rows.ParentLoss) bool { return other == loss })
-	p.losses[loss.Job] = rest
+func (r *runner) dropLoss(loss *rows.ParentLoss) {
+	r.env.Delete(lossKey(loss))
+	rest := slices.DeleteFunc(r.losses[loss.Job], func(other *rows.ParentLoss) bool { return other == loss })
+	r.losses[loss.Job] = rest
 	if len(rest) == 0 {
-		delete(p.losses, loss.Job)
+		delete(r.losses, loss.Job)
 	}
 }
 
 // noteFalseStart takes a loss that has turned out never to have run. Once the next attempt's
 // tasks have been given the count of restarts, it is put right only for the one after.
-func (p *Parent) noteFalseStart(w *workflow, loss *rows.ParentLoss) {
+func (r *runner) noteFalseStart(w *workflow, loss *rows.ParentLoss) {
 	row := w.row
 	row.Uncounted = append(row.Uncounted, jobspec.Restarts(loss.Attempt, *loss.FalseStarts))
 	if !w.decided() && !w.phase.inRound() {
 		row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
 	}
-	p.save(w)
+	r.save(w)
 }
 
 // dropHeardLosses drops those of which no more word can come, unless one may yet end its workflow.
-func (p *Parent) dropHeardLosses(job uint64) {
-	for _, loss := range slices.Clone(p.losses[job]) {
-		if !p.needs(loss) {
-			p.dropLoss(loss)
+func (r *runner) dropHeardLosses(job uint64) {
+	for _, loss := range slices.Clone(r.losses[job]) {
+		if !r.needs(loss) {
+			r.dropLoss(loss)
 		}
 	}
 }
 
 // chargeMore adds to a workflow's earlier attempts what a correction adds to one of their pieces.
 // The attempt as which it has finished is not among them.
-func (p *Parent) chargeMore(was, loss *rows.ParentLoss, piece int) {
+func (r *runner) chargeMore(was, loss *rows.ParentLoss, piece int) {
 	id := loss.Job
-	cluster := p.site.GroupName(int(loss.Groups[piece]))
+	cluster := r.site.GroupName(int(loss.Groups[piece]))
 	more := func(spec *tuttiv1.JobSpec) float64 {
 		nodes := nodesIn(loss, spec, piece)
 		return usedUntil(nodes, loss.Runs[piece], core.Time(loss.ChargedUntil)) - usedUntil(nodes, was.Runs[piece], core.Time(was.ChargedUntil))
 	}
-	if w := p.live[id]; w != nil {
+	if w := r.live[id]; w != nil {
 		w.row.PieceSeconds = append(w.row.PieceSeconds, make([]float64, len(w.spec.Pieces)-len(w.row.PieceSeconds))...)
 		w.row.PieceSeconds[piece] += more(w.spec)
 		w.row.NodeSeconds += more(w.spec)
 		if w.menu != nil {
 			w.row.Earlier = noteEarlier(w.row.Earlier, piece, cluster, more(w.spec))
 		}
-		p.save(w)
-	} else if job := p.stored(id); job != nil && job.Attempt != loss.Attempt && more(job.Spec) != 0 {
+		r.save(w)
+	} else if job := r.stored(id); job != nil && job.Attempt != loss.Attempt && more(job.Spec) != 0 {
 		addUse(job, piece, cluster, more(job.Spec))
-		p.correct(job)
+		r.correct(job)
 	}
 }
 
@@ -237,15 +237,15 @@ func addUse(job *tuttiv1.Job, piece int, cluster string, nodeSeconds float64) {
 }
 
 // reconcileLosses stops waiting for word of the pieces that a child no longer knows.
-func (p *Parent) reconcileLosses(l *link, inventory *wire.Inventory) {
+func (r *runner) reconcileLosses(l *link, inventory *wire.Inventory) {
 	known := map[core.Key]bool{}
 	for _, report := range inventory.Reports {
-		if p.losses[report.Job] != nil {
+		if r.losses[report.Job] != nil {
 			known[lossKey(&rows.ParentLoss{Job: report.Job, Attempt: report.Attempt})] = true
 		}
 	}
-	for _, job := range slices.Sorted(maps.Keys(p.losses)) {
-		for _, loss := range slices.Clone(p.losses[job]) {
+	for _, job := range slices.Sorted(maps.Keys(r.losses)) {
+		for _, loss := range slices.Clone(r.losses[job]) {
 			var closed []*wire.RunStatus
 			for piece, run := range loss.Runs {
 				if int(loss.Groups[piece]) == l.cluster.Group && unheard(run) && !known[lossKey(loss)] {
@@ -255,7 +255,7 @@ func (p *Parent) reconcileLosses(l *link, inventory *wire.Inventory) {
 				}
 			}
 			if closed != nil {
-				p.correctLoss(l, job, loss.Attempt, closed)
+				r.correctLoss(l, job, loss.Attempt, closed)
 			}
 		}
 	}

@@ -50,14 +50,14 @@ type candidacy struct {
 }
 
 // newMenu returns nil if the spec leaves no choice.
-func (p *Parent) newMenu(id uint64, spec *tuttiv1.JobSpec, submitted core.Time) *menu {
+func (n *negotiator) newMenu(id uint64, spec *tuttiv1.JobSpec, submitted core.Time) *menu {
 	if !jobspec.HasChoice(spec.Pieces) {
 		return nil
 	}
 	m := &menu{}
 	for _, pieces := range jobspec.Combinations(spec.Pieces) {
 		c := &combination{pieces: pieces}
-		for _, pt := range p.splitParts(id, spec, pieces, submitted) {
+		for _, pt := range n.splitParts(id, spec, pieces, submitted) {
 			c.parts = append(c.parts, m.wayLike(pt))
 		}
 		m.combinations = append(m.combinations, c)
@@ -150,14 +150,14 @@ func (pt *part) resize(pieces []*tuttiv1.Piece) {
 func candidateID(job uint64, way uint32) uint64 { return job - jobspec.MaxCombinations + uint64(way) }
 
 // findWay is find for an id that may be a candidate's.
-func (p *Parent) findWay(l *link, id uint64) (*workflow, *part) {
+func (n *negotiator) findWay(l *link, id uint64) (*workflow, *part) {
 	if core.GroupOf(id) == core.ParentGroup {
-		return p.find(l, id)
+		return n.find(l, id)
 	}
 	job := id - id%core.MaxGroups + core.MaxGroups
 	for _, pt := range l.ways[job] {
 		if pt.candidate.GetJob() == id {
-			return p.live[job], pt
+			return n.live[job], pt
 		}
 	}
 	return nil, nil
@@ -172,30 +172,30 @@ func (pt *part) known() *wire.Part {
 }
 
 // syncCandidates has the children queue the parts that w could yet take, and no others.
-func (p *Parent) syncCandidates(w *workflow) {
+func (n *negotiator) syncCandidates(w *workflow) {
 	if w.menu == nil {
 		return
 	}
-	open := p.live[w.id] == w && w.eligible() && w.row.Chosen != nil
-	swapping := p.maySwap(w) || w.phase.inRound()
+	open := n.live[w.id] == w && w.eligible() && w.row.Chosen != nil
+	swapping := n.maySwap(w) || w.phase.inRound()
 	for _, pt := range w.menu.ways {
 		wanted := open && pt.link.open && pt.reconciled() && !slices.Contains(w.parts, pt) &&
 			(!w.decided() || swapping && w.mayJoin(pt))
 		if pt.candidate != nil && (!wanted || pt.basis != pt.wire) {
-			p.dropCandidate(pt)
+			n.dropCandidate(pt)
 			pt.openings, pt.nudged = openings{}, false
 		}
 		if wanted && pt.candidate == nil {
 			pt.basis, pt.candidate = pt.wire, proto.CloneOf(pt.wire)
 			pt.candidate.Job, pt.candidate.CandidateOf, pt.candidate.Pieces = candidateID(w.id, pt.wire.Way), w.id, pt.wire.Pieces
-			p.sendWatch(pt)
+			n.sendWatch(pt)
 		}
 	}
 }
 
-func (p *Parent) dropCandidate(pt *part) {
+func (n *negotiator) dropCandidate(pt *part) {
 	if pt.candidate != nil {
-		p.withdraw(pt.link, pt.candidate.Job)
+		n.withdraw(pt.link, pt.candidate.Job)
 		pt.candidate, pt.basis = nil, nil
 	}
 }
@@ -214,7 +214,7 @@ func (l *link) reconcileWays(job uint64) (stale bool) {
 
 // take makes a combination the present one, with the pieces' sizes in chosen. The caller goes on
 // to tell the children of the new parts, and then calls syncCandidates.
-func (p *Parent) take(w *workflow, chosen []*tuttiv1.Piece) {
+func (n *negotiator) take(w *workflow, chosen []*tuttiv1.Piece) {
 	before := w.parts
 	w.row.Chosen = chosen
 	w.applyChoice()
@@ -223,13 +223,13 @@ func (p *Parent) take(w *workflow, chosen []*tuttiv1.Piece) {
 			continue
 		}
 		if pt.link.parts[w.id] == nil {
-			p.sendWithdraw(w, pt)
+			n.sendWithdraw(w, pt)
 		}
 		pt.partState = partState{}
 	}
 	for _, pt := range w.parts {
 		pt.aim = aim{}
 	}
-	p.save(w)
-	p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
+	n.save(w)
+	n.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 }

@@ -28,98 +28,98 @@ type round struct {
 	deadline core.Time
 }
 
-func (p *Parent) stepOpen(w *workflow) {
+func (n *negotiator) stepOpen(w *workflow) {
 	// A child takes no more holds for an attempt that it has ended.
 	if i := slices.IndexFunc(w.parts, (*part).ended); i >= 0 {
-		p.giveUp(w, w.parts[i].lossOfHold())
+		n.attempts.giveUp(w, w.parts[i].lossOfHold())
 		return
 	}
 	if !w.every(func(pt *part) bool { return pt.report.GetRevision() == 0 }) {
-		p.giveUp(w, "the parent scheduler changed leader while it was agreeing a start")
+		n.attempts.giveUp(w, "the parent scheduler changed leader while it was agreeing a start")
 		return
 	}
-	p.reconsider(w)
-	p.negotiate(w)
+	n.reconsider(w)
+	n.negotiate(w)
 }
 
 // negotiate begins or carries on a round, if one is called for.
-func (p *Parent) negotiate(w *workflow) {
-	if p.stays(w) {
-		p.stay(w)
+func (n *negotiator) negotiate(w *workflow) {
+	if n.stays(w) {
+		n.stay(w)
 		return
 	}
 	switch {
 	case w.phase == holding:
-		p.weighHolds(w, w.round)
+		n.weighHolds(w, w.round)
 	case w.phase == quoting && w.round.silent() == nil:
-		p.weighQuotes(w, w.round)
+		n.weighQuotes(w, w.round)
 	}
-	if parts := p.partsToAsk(w); parts != nil && p.reached(w, w.pausedUntil) && p.reachable(w, parts) && !p.awaitsApplicant(w) && p.mayAsk(w) {
-		p.beginRound(w, parts)
+	if parts := n.partsToAsk(w); parts != nil && n.reached(w, w.pausedUntil) && n.reachable(w, parts) && !n.awaitsApplicant(w) && n.mayAsk(w) {
+		n.beginRound(w, parts)
 		return
 	}
 	if w.phase == fresh {
 		w.phase = due
 	}
-	p.aimIfGivenUp(w)
+	n.aimIfGivenUp(w)
 }
 
-func (p *Parent) beginRound(w *workflow, parts []*part) {
+func (n *negotiator) beginRound(w *workflow, parts []*part) {
 	early := w.phase == fresh
 	w.phase = quoting
 	for _, pt := range parts {
 		pt.nudged = false
-		p.sendAims(pt.link) // The quotes must have them.
+		n.sendAims(pt.link) // The quotes must have them.
 	}
 	if w.applying() {
-		p.apply(w)
+		n.apply(w)
 	}
-	if p.mayFallBack(w) {
-		p.fallBack(w)
+	if n.mayFallBack(w) {
+		n.fallBack(w)
 		return
 	}
 	if !w.decided() {
-		p.dropFallback(w)
+		n.dropFallback(w)
 	}
-	r := &round{poll: p.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
+	r := &round{poll: n.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
 		b.part.hadTurn = b.part.hadTurn || b.quote.Turn
-		p.noteOffer(w, b)
-		p.weighSoon(w, r)
+		n.noteOffer(w, b)
+		n.weighSoon(w, r)
 	}
 	w.round = r
 	w.forced, w.needed = min(w.forced, w.rounds), min(w.needed, w.rounds)
 	w.rounds++
 	if !early {
-		p.ask(r.poll)
+		n.ask(r.poll)
 		return
 	}
 	w.phase = filing
-	p.askEarly(r.poll)
-	p.env.WhenSaved(func() {
+	n.askEarly(r.poll)
+	n.env.WhenSaved(func() {
 		if w.round == r {
 			w.phase = quoting
-			p.weighSoon(w, r)
+			n.weighSoon(w, r)
 		}
 	})
 }
 
 // weighSoon wakes w if its round has all that it waited for.
-func (p *Parent) weighSoon(w *workflow, r *round) {
+func (n *negotiator) weighSoon(w *workflow, r *round) {
 	if w.phase == quoting && r.silent() == nil {
-		p.wake(w)
+		n.wake(w)
 	}
 }
 
-func (p *Parent) weighQuotes(w *workflow, r *round) {
-	now := p.env.Now()
+func (n *negotiator) weighQuotes(w *workflow, r *round) {
+	now := n.env.Now()
 	if why := r.refusal(); why != "" && !w.decided() {
-		p.endRound(w, false)
-		if p.hasOthers(w, r, why) {
-			p.wake(w)
+		n.endRound(w, false)
+		if n.hasOthers(w, r, why) {
+			n.wake(w)
 		} else {
-			p.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+			n.attempts.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
 		}
 		return
 	}
@@ -129,78 +129,78 @@ func (p *Parent) weighQuotes(w *workflow, r *round) {
 	}
 	o := r.outlook(first)
 	if why := r.missesBooking(o); why != "" && w.applying() {
-		p.turnDown(w, why)
+		n.turnDown(w, why)
 		return
 	} else if why != "" {
 		o.firm, o.reason = false, why
 	}
-	if o.firm && p.awaitsEarlier(w, r, o.start) {
+	if o.firm && n.awaitsEarlier(w, r, o.start) {
 		return
 	}
 	if (o.firm || o.turn && r.again) && w.repeats(r, now, o.start) {
-		p.endRound(w, false)
+		n.endRound(w, false)
 		w.phase = due
 		return
 	}
-	o = p.crowd.avoid(w, r, o)
+	o = n.crowd.avoid(w, r, o)
 	apart := o.turn && !o.firm && !w.ordinary()
-	if passOver := p.noteQuotes(w, r, o); passOver {
+	if passOver := n.noteQuotes(w, r, o); passOver {
 		o.firm = false
 	}
 	if !w.decided() && !o.firm {
-		p.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
+		n.announce(w, tuttiv1.State_STATE_WAITING, o.start, o.reason)
 		w.submitters.estimated(o)
-		p.aimByQuotes(w, r.bids)
+		n.aimByQuotes(w, r.bids)
 	}
 	if o.firm && (!w.decided() || worthMoving(now, w.start(), o.start)) {
 		r.why = w.asPromised(o.reason)
-		p.sendHolds(w, r, o.start)
+		n.sendHolds(w, r, o.start)
 		return
 	}
 	if o.firm && !w.swaps(r) {
-		p.restate(w, o.reason)
+		n.restate(w, o.reason)
 	}
-	p.endRound(w, apart)
+	n.endRound(w, apart)
 	w.rounds = 0
 }
 
-func (p *Parent) sendHolds(w *workflow, r *round, start core.Time) {
-	p.closeQuotes(w, r)
+func (n *negotiator) sendHolds(w *workflow, r *round, start core.Time) {
+	n.closeQuotes(w, r)
 	// By now all that was saved or sent about w before the asks has been
 	// saved and heard, and any later change that bears on a hold drops the round. So a
 	// hold need wait for the disk only to reserve its revision. Nobody waits for a move.
 	w.offered++
-	send, slack := p.env.Advise, commitSlack
-	chosen := p.book(w, r, start)
+	send, slack := n.env.Advise, commitSlack
+	chosen := n.book(w, r, start)
 	withheld := w.decided() || r.fallsBack || chosen || w.offered > w.row.Reserved
 	if withheld {
-		send = p.env.Send
+		send = n.env.Send
 	}
 	if w.decided() {
 		slack = moveSlack
 	}
 	if w.offered > w.row.Reserved {
 		w.row.Reserved = w.offered
-		p.save(w)
+		n.save(w)
 	}
 	w.phase, r.revision, r.start = holding, w.offered, start
-	r.deadline = min(p.env.Now().Add(w.holdPatience()), start.Add(slack))
-	p.wakeAt(w, r.deadline)
+	r.deadline = min(n.env.Now().Add(w.holdPatience()), start.Add(slack))
+	n.wakeAt(w, r.deadline)
 	for i, b := range r.bids {
 		pt := b.part
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start), FallsBack: r.fallsBack}
 		if !w.decided() {
-			hold.Tasks = p.tasks(w, w.spec, pt)
+			hold.Tasks = n.tasks(w, w.spec, pt)
 		} else if !slices.Contains(w.parts, pt) {
-			p.join(w, r, pt, hold)
+			n.join(w, r, pt, hold)
 		}
 		r.holds = append(r.holds, recordHold(&r.bids[i], start, withheld))
 		pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
 	}
 }
 
-func (p *Parent) held(l *link, held *wire.Held) {
-	w, pt := p.find(l, held.Job)
+func (n *negotiator) held(l *link, held *wire.Held) {
+	w, pt := n.find(l, held.Job)
 	if w == nil || w.phase != holding || held.Attempt != w.row.Attempt || held.Revision != w.round.revision {
 		return
 	}
@@ -213,86 +213,86 @@ func (p *Parent) held(l *link, held *wire.Held) {
 	} else {
 		w.round.refused = true
 	}
-	p.wake(w)
+	n.wake(w)
 }
 
-func (p *Parent) weighHolds(w *workflow, r *round) {
-	late := p.reached(w, r.deadline)
+func (n *negotiator) weighHolds(w *workflow, r *round) {
+	late := n.reached(w, r.deadline)
 	// A crash may undo a first hold. But the partners of a lost move would have let go of a promised start.
 	placed := func(b bid) bool { return b.part.tentative == r.revision && (!w.decided() || b.part.keeps(r.revision)) }
 	switch {
 	case !late && every(r.bids, placed):
-		p.commit(w, r)
+		n.commit(w, r)
 	case late || r.refused || r.answers == len(w.parts) && !w.decided():
-		p.endRound(w, false)
+		n.endRound(w, false)
 		w.phase = due
 		if r.fallsBack {
-			p.dropFallback(w)
+			n.dropFallback(w)
 		}
 		if w.rounds%maxRounds == 0 {
-			p.pause(w, r.start)
+			n.pause(w, r.start)
 		}
 	}
 }
 
 // pause follows too many failed rounds. A move is left until the next nudges.
-func (p *Parent) pause(w *workflow, estimate core.Time) {
+func (n *negotiator) pause(w *workflow, estimate core.Time) {
 	if w.decided() {
 		w.phase, w.rounds = idle, 0
 		return
 	}
-	w.pausedUntil = p.env.Now().Add(retryPause)
-	p.show(w, estimate, "other jobs took the nodes that it was offered; it will ask again shortly")
+	w.pausedUntil = n.env.Now().Add(retryPause)
+	n.show(w, estimate, "other jobs took the nodes that it was offered; it will ask again shortly")
 }
 
 // commit decides the round. The children hear of a first decision while it is being saved:
 // it is shown to nobody until then, so a leader that lacks it can release their holds.
 // They hear of a move only afterwards, because committing it lets go of a promised start.
-func (p *Parent) commit(w *workflow, r *round) {
-	send := p.env.Send
+func (n *negotiator) commit(w *workflow, r *round) {
+	send := n.env.Send
 	w.phase = idle
 	if !w.decided() {
 		w.beginHope(r.poll)
-		send, w.phase = p.env.Advise, saving
+		send, w.phase = n.env.Advise, saving
 		if l := w.slowToCommit(); l != nil {
-			p.show(w, r.start, l.cluster.Name+" is making sure of its hold")
+			n.show(w, r.start, l.cluster.Name+" is making sure of its hold")
 		}
 		row := w.row
-		p.env.WhenSaved(func() { p.decisionSaved(w, row) })
+		n.env.WhenSaved(func() { n.decisionSaved(w, row) })
 	}
-	w.row.Fallback = p.fallbackFor(w, r.start)
+	w.row.Fallback = n.fallbackFor(w, r.start)
 	if w.swaps(r) {
-		p.swap(w, r)
+		n.swap(w, r)
 	}
 	w.row.Stage = rows.ParentProgress_STAGE_COMMITTED
 	w.row.Revision, w.row.Start, w.row.Rounds = r.revision, int64(r.start), w.rounds
 	w.row.Reserved, w.row.Why = r.revision+1, r.why
-	p.save(w)
-	p.witnessPromise(w)
-	if p.observer != nil {
-		p.observer.Agreed(int(w.rounds))
+	n.save(w)
+	n.witnessPromise(w)
+	if n.observer != nil {
+		n.observer.Agreed(int(w.rounds))
 	}
 	w.round, w.rounds = nil, 0
 	for _, pt := range w.parts {
 		pt.nudged, pt.openings, pt.aim = false, openings{}, aim{}
-		pt.link.carry(send, p.commitMessage(w, pt))
+		pt.link.carry(send, n.commitMessage(w, pt))
 	}
-	p.wake(w)
+	n.wake(w)
 }
 
 // decisionSaved follows the first decision of the attempt that row is about.
-func (p *Parent) decisionSaved(w *workflow, row *rows.ParentProgress) {
-	if p.live[w.id] != w {
+func (n *negotiator) decisionSaved(w *workflow, row *rows.ParentProgress) {
+	if n.live[w.id] != w {
 		return
 	}
 	if w.row == row {
 		w.phase = confirming
 	}
-	p.wake(w)
+	n.wake(w)
 }
 
-func (p *Parent) witnessPromise(w *workflow) {
-	if !p.env.Witnessing() {
+func (n *negotiator) witnessPromise(w *workflow) {
+	if !n.env.Witnessing() {
 		return
 	}
 	seen := &wire.Witness{
@@ -301,33 +301,33 @@ func (p *Parent) witnessPromise(w *workflow) {
 	if w.menu != nil {
 		seen.Where = w.summary.Where
 	}
-	p.env.Witness(seen)
+	n.env.Witness(seen)
 }
 
 // endRound gives back whatever the children keep for an undecided round.
-func (p *Parent) endRound(w *workflow, apart bool) {
+func (n *negotiator) endRound(w *workflow, apart bool) {
 	r := w.round
 	w.phase, w.round = idle, nil
-	p.closeQuotes(w, r)
+	n.closeQuotes(w, r)
 	for i, b := range r.bids {
 		switch {
 		case r.holds != nil:
 			r.holds[i].nodes, r.holds[i].withheld = 0, false
-			p.sendAbort(w, b.part, r.revision)
+			n.sendAbort(w, b.part, r.revision)
 			if !slices.Contains(w.parts, b.part) {
-				p.turnAway(w, b.part)
+				n.turnAway(w, b.part)
 			}
 		case b.quote == nil || b.quote.Turn:
 			b.part.nudged = b.part.nudged && !apart
-			p.sendDecline(b.part, apart)
+			n.sendDecline(b.part, apart)
 		}
 	}
 }
 
 // dropRound interrupts the round in progress, if any. It will be run again.
-func (p *Parent) dropRound(w *workflow) {
+func (n *negotiator) dropRound(w *workflow) {
 	if w.phase.inRound() {
-		p.endRound(w, false)
+		n.endRound(w, false)
 		w.phase, w.rounds = due, 0
 	} else if w.phase == fresh {
 		w.phase = due

@@ -18,7 +18,7 @@ type siteOrder struct {
 }
 
 // noteFront takes a cluster's first waiting workflows. A shallow survey has fewer than a deep one, and the rest stay behind those.
-func (p *Parent) noteFront(l *link, front []uint64) {
+func (n *negotiator) noteFront(l *link, front []uint64) {
 	if len(front) == 0 {
 		return
 	}
@@ -28,7 +28,7 @@ func (p *Parent) noteFront(l *link, front []uint64) {
 	}
 	rest := slices.DeleteFunc(l.front, func(job uint64) bool { return listed[job] || l.parts[job] == nil })
 	l.front = slices.Concat(front, rest)
-	l.front, p.order.stale = l.front[:min(len(l.front), core.FrontWorkflows)], true
+	l.front, n.order.stale = l.front[:min(len(l.front), core.FrontWorkflows)], true
 }
 
 // ranked reports whether the part's cluster has told of its rank, or keeps no order for it.
@@ -40,8 +40,8 @@ func (w *workflow) inOrder() bool {
 }
 
 // tierOf returns what w's aims say of its place.
-func (p *Parent) tierOf(w *workflow) (tier int64) {
-	if !w.inOrder() || p.order.agreed[w.id] {
+func (n *negotiator) tierOf(w *workflow) (tier int64) {
+	if !w.inOrder() || n.order.agreed[w.id] {
 		return 0
 	}
 	for _, pt := range w.parts {
@@ -51,34 +51,34 @@ func (p *Parent) tierOf(w *workflow) (tier int64) {
 }
 
 // reorder finds the agreed workflows again, and aims those for which that is news.
-func (p *Parent) reorder() {
-	if !p.order.stale {
+func (n *negotiator) reorder() {
+	if !n.order.stale {
 		return
 	}
-	changed := p.order.agreed
-	p.order = siteOrder{agreed: p.findAgreed()}
-	for job := range p.order.agreed { //nolint:gocritic // it fills a map
+	changed := n.order.agreed
+	n.order = siteOrder{agreed: n.findAgreed()}
+	for job := range n.order.agreed { //nolint:gocritic // it fills a map
 		include(changed, job, !changed[job])
 	}
 	for _, job := range slices.Sorted(maps.Keys(changed)) {
-		if w := p.live[job]; w != nil {
-			p.aim(w)
+		if w := n.live[job]; w != nil {
+			n.aim(w)
 		}
 	}
 }
 
 // findAgreed costs nothing for those that are behind a circle.
-func (p *Parent) findAgreed() map[uint64]bool {
+func (n *negotiator) findAgreed() map[uint64]bool {
 	agreed, struck := map[uint64]bool{}, map[*link]int{}
 	firstOn := func(l *link) *workflow {
 		for ; struck[l] < len(l.front); struck[l]++ {
-			if w, _ := p.find(l, l.front[struck[l]]); w.inOrder() && !agreed[w.id] {
+			if w, _ := n.find(l, l.front[struck[l]]); w.inOrder() && !agreed[w.id] {
 				return w
 			}
 		}
 		return nil
 	}
-	for open := slices.Clone(p.links); len(open) > 0; open = open[1:] {
+	for open := slices.Clone(n.links); len(open) > 0; open = open[1:] {
 		w := firstOn(open[0])
 		if w == nil || !w.every(func(pt *part) bool { return pt.link.traits != nil || firstOn(pt.link) == w }) {
 			continue

@@ -52,15 +52,15 @@ const (
 )
 
 // mayAsk reports whether w may begin a round. If not, it is woken when it may.
-func (p *Parent) mayAsk(w *workflow) bool {
+func (n *negotiator) mayAsk(w *workflow) bool {
 	if !w.paced() {
 		return true
 	}
 	if w.slot == noSlot {
-		w.slot, w.lane = inLine, p.pacer.laneOf(w)
+		w.slot, w.lane = inLine, n.pacer.laneOf(w)
 		w.lane.line = append(w.lane.line, w)
-		p.giveSlots(w.lane)
-		p.queueMeanwhile(w)
+		n.giveSlots(w.lane)
+		n.queueMeanwhile(w)
 	}
 	return w.slot == hasSlot
 }
@@ -103,31 +103,31 @@ func (pc *pacer) count(w *workflow, sign int) {
 
 // queueMeanwhile gives a workflow that must wait for a slot its place in its clusters' queues, as its ask would have.
 // One that has yet to compare its alternatives stands in line as its first combination.
-func (p *Parent) queueMeanwhile(w *workflow) {
+func (n *negotiator) queueMeanwhile(w *workflow) {
 	if w.slot == inLine && w.phase != idle && !w.decided() {
 		for _, pt := range w.parts {
-			p.sendWatch(pt)
+			n.sendWatch(pt)
 		}
 	}
 }
 
-func (p *Parent) giveSlots(ln *lane) {
-	for ; p.pacer.hasRoom(ln) && len(ln.line) > 0; ln.line = ln.line[1:] {
-		if w := ln.line[0]; p.live[w.id] == w {
-			w.slot, w.weight = hasSlot, p.weigh(w)
-			p.pacer.count(w, 1)
-			p.wake(w)
+func (n *negotiator) giveSlots(ln *lane) {
+	for ; n.pacer.hasRoom(ln) && len(ln.line) > 0; ln.line = ln.line[1:] {
+		if w := ln.line[0]; n.live[w.id] == w {
+			w.slot, w.weight = hasSlot, n.weigh(w)
+			n.pacer.count(w, 1)
+			n.wake(w)
 		}
 	}
-	if ln.asking == 0 && ln != &p.pacer.tasks {
-		delete(p.pacer.separate, ln.key)
+	if ln.asking == 0 && ln != &n.pacer.tasks {
+		delete(n.pacer.separate, ln.key)
 	}
 }
 
-func (p *Parent) weigh(w *workflow) int {
+func (n *negotiator) weigh(w *workflow) int {
 	bytes := 0
 	for piece := range w.spec.Pieces {
-		task := p.task(w, piece)
+		task := n.task(w, piece)
 		bytes += proto.Size(task.Script) + len(task.Array.GetIndices())
 	}
 	return 1 + bytes/slotBytes
@@ -135,22 +135,22 @@ func (p *Parent) weigh(w *workflow) int {
 
 // needsSlot reports whether w is in a round, or has large scripts that are still on their way: to its
 // clusters' disks, or to its nodes if it starts at once.
-func (p *Parent) needsSlot(w *workflow) bool {
+func (n *negotiator) needsSlot(w *workflow) bool {
 	switch {
 	case w.phase.inRound() || w.comparing():
 		return true
 	case w.slot != hasSlot || w.weight <= 1 || closedLink(w.parts) != nil:
 		return false
 	}
-	starting := (w.committed() || w.row.Stage == rows.ParentProgress_STAGE_GO) && w.start() <= p.env.Now()
-	return w.phase == saving || w.phase == confirming || starting && !p.reached(w, w.start().Add(core.StartWindow))
+	starting := (w.committed() || w.row.Stage == rows.ParentProgress_STAGE_GO) && w.start() <= n.env.Now()
+	return w.phase == saving || w.phase == confirming || starting && !n.reached(w, w.start().Add(core.StartWindow))
 }
 
 // freeSlot is called for a workflow that needs none.
-func (p *Parent) freeSlot(w *workflow) {
+func (n *negotiator) freeSlot(w *workflow) {
 	if w.slot == hasSlot {
 		w.slot = noSlot
-		p.pacer.count(w, -1)
-		p.giveSlots(w.lane)
+		n.pacer.count(w, -1)
+		n.giveSlots(w.lane)
 	}
 }

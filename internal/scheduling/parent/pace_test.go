@@ -84,8 +84,8 @@ func TestSeparateWorkflowsThatAreLetInTogetherAskInTurns(t *testing.T) {
 		}
 	}
 	r.cut(c)
-	if len(r.pacer.separate) != 0 || r.pacer.asking != 0 {
-		t.Errorf("the pacer is left with %+v", r.pacer)
+	if len(r.agreeing.pacer.separate) != 0 || r.agreeing.pacer.asking != 0 {
+		t.Errorf("the pacer is left with %+v", r.agreeing.pacer)
 	}
 }
 

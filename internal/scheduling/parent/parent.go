@@ -37,56 +37,23 @@ const (
 	standbyTable    = 'Y'
 )
 
-// Parent is the core.Scheduler for workflows.
+// Parent is the core.Scheduler for workflows. It loads them, serves calls, and hands each message
+// and each step to the negotiator or the runner.
 type Parent struct {
-	env  core.SchedulerEnv
-	site *site.Site
-	// links[i] leads to group i+1.
-	links  []*link
-	timers timers.Queue
+	*registry
+	agreeing *negotiator
+	running  *runner
 
-	counter  rows.ParentCounter
-	observer Observer // or nil
-
-	// live holds the unfinished workflows, and byUser the same ones by owner.
-	live   map[uint64]*workflow
-	byUser map[string]map[uint64]*workflow
-	// weights adds up those of each owner's.
+	// byUser has the live workflows by owner, and weights adds up each owner's.
+	byUser  map[string]map[uint64]*workflow
 	weights map[string]int
-	counts  map[tuttiv1.State]int32
 	// lastSubmitted is the latest of any workflow that has been loaded.
 	lastSubmitted core.Time
-	// bookings has the unfinished ones by account.
-	bookings map[string][]*workflow
-	// applied has those that are applying, and some that have been accepted since.
-	applied []*workflow
-	// dying has the finished workflows that may still be running somewhere.
-	dying map[uint64]*rows.ParentDying
-	// losses has, by job and in order, the requeued attempts of which word may yet come.
-	losses map[uint64][]*rows.ParentLoss
-	// lobby says which workflows may compete for nodes.
-	lobby    *lobby.Lobby
-	sweeping sweeping
 	// active has the workflows that did more than wait for their turn at their last
 	// step, and unsure those of them whose state may be unknown.
 	active, unsure map[uint64]bool
-	roll           roll
-	walks          walks
 	steps          steps
-	inbound        inbound
-	order          siteOrder
-
-	bounds    *calibration.Calibrator
-	pacer     pacer
-	crowd     crowd
-	beats     beats
-	polls     map[uint64]*poll
-	inquiries map[uint64]*inquiry
-	lastPoll  uint64
-
-	// parked holds the queries that wait for a link that is expected to open, or for a child to hear its agents.
-	parked    []*core.Call
-	unparking timers.Timer
+	unparking      timers.Timer
 }
 
 var (
@@ -96,27 +63,19 @@ var (
 
 // New returns a parent with no workflows.
 func New(env core.SchedulerEnv, s *site.Site) *Parent {
+	g := &registry{env: env, site: s, live: map[uint64]*workflow{}, counts: map[tuttiv1.State]int32{}, losses: map[uint64][]*rows.ParentLoss{}}
 	p := &Parent{
-		env:       env,
-		site:      s,
-		live:      map[uint64]*workflow{},
-		byUser:    map[string]map[uint64]*workflow{},
-		bookings:  map[string][]*workflow{},
-		counts:    map[tuttiv1.State]int32{},
-		dying:     map[uint64]*rows.ParentDying{},
-		active:    map[uint64]bool{},
-		losses:    map[uint64][]*rows.ParentLoss{},
-		unsure:    map[uint64]bool{},
-		pacer:     pacer{separate: map[laneKey]*lane{}},
-		order:     siteOrder{agreed: map[uint64]bool{}},
-		crowd:     crowd{},
-		polls:     map[uint64]*poll{},
-		inquiries: map[uint64]*inquiry{},
+		registry: g,
+		agreeing: newNegotiator(g),
+		running:  &runner{registry: g, dying: map[uint64]*rows.ParentDying{}},
+		byUser:   map[string]map[uint64]*workflow{},
+		weights:  map[string]int{},
+		active:   map[uint64]bool{},
+		unsure:   map[uint64]bool{},
 	}
+	g.driver, p.agreeing.attempts, p.running.starts = p, p.running, p.agreeing
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
-	p.lobby.MayUpdate = p.mayUpdate
-	p.weights = map[string]int{}
-	p.lobby.MayBook, p.bounds = p.mayBook, calibration.New(p.waits)
+	p.lobby.MayUpdate, p.lobby.MayBook = p.mayUpdate, p.agreeing.mayBook
 	for _, cluster := range s.Clusters {
 		none := &sentHold{}
 		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, ways: map[uint64][]*part{}, lastHold: none, lastGone: none})
@@ -131,9 +90,9 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 	}
 	switch key.Table() {
 	case dyingTable:
-		return p.loadDying(key.Number(), value)
+		return p.running.loadDying(key.Number(), value)
 	case lossTable:
-		return p.loadLoss(value)
+		return p.running.loadLoss(value)
 	case counterTable:
 		return proto.Unmarshal(value, &p.counter)
 	case submissionTable:
@@ -189,7 +148,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	w.applyChoice()
 	w.applyChanges()
 	w.rankAsAccepted()
-	p.crowd.follow(w)
+	p.agreeing.crowd.follow(w)
 	p.show(w, core.Time(row.ShownStart), row.Reason)
 	include(p.active, w.id, w.decided() || w.spec.Book)
 	return nil
@@ -197,17 +156,17 @@ func (p *Parent) loadProgress(value []byte) error {
 
 // Start begins a term, with every link closed.
 func (p *Parent) Start() {
-	p.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
+	p.agreeing.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
 	p.redate()
 	p.watchGuess()
 	for _, l := range p.links {
 		l.closedAt = p.env.Now()
 		p.expect(l)
-		p.aimWithout(l)
+		p.agreeing.aimWithout(l)
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.losses)) {
 		if w := p.live[id]; w != nil {
-			p.applyFence(w)
+			p.running.applyFence(w)
 			p.show(w, core.Time(w.row.ShownStart), w.row.Reason)
 		}
 	}

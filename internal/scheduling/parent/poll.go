@@ -34,10 +34,10 @@ type bid struct {
 }
 
 // newPoll returns a poll whose heard the caller sets before it asks.
-func (p *Parent) newPoll(parts []*part, question *wire.Ask) *poll {
-	p.lastPoll++
-	pl := &poll{id: p.lastPoll, question: question, bids: make([]bid, len(parts)), stretch: p.bounds.Stretch}
-	p.polls[pl.id] = pl
+func (n *negotiator) newPoll(parts []*part, question *wire.Ask) *poll {
+	n.lastPoll++
+	pl := &poll{id: n.lastPoll, question: question, bids: make([]bid, len(parts)), stretch: n.bounds.Stretch}
+	n.polls[pl.id] = pl
 	for i, pt := range parts {
 		pl.bids[i] = bid{part: pt, seen: pt.link.lastHold, session: pt.link.session}
 	}
@@ -45,18 +45,18 @@ func (p *Parent) newPoll(parts []*part, question *wire.Ask) *poll {
 }
 
 // ask sends a copy of the question to each part.
-func (p *Parent) ask(pl *poll) {
+func (n *negotiator) ask(pl *poll) {
 	for _, b := range pl.bids {
-		pl.sendAsk(p.env.Send, b.part)
+		pl.sendAsk(n.env.Send, b.part)
 	}
 }
 
 // askEarly is ask with no wait for the disk.
-func (p *Parent) askEarly(pl *poll) {
+func (n *negotiator) askEarly(pl *poll) {
 	for i, b := range pl.bids {
 		b.part.link.passHolds()
 		pl.bids[i].seen = b.part.link.lastGone
-		pl.sendAsk(p.env.Advise, b.part)
+		pl.sendAsk(n.env.Advise, b.part)
 	}
 }
 
@@ -66,22 +66,22 @@ func (pl *poll) sendAsk(send sender, pt *part) {
 }
 
 // repeatProbes asks again what a link left unanswered when it closed. Rounds ended then.
-func (p *Parent) repeatProbes(l *link) {
-	for _, id := range slices.Sorted(maps.Keys(p.polls)) {
-		pl := p.polls[id]
+func (n *negotiator) repeatProbes(l *link) {
+	for _, id := range slices.Sorted(maps.Keys(n.polls)) {
+		pl := n.polls[id]
 		for _, b := range pl.bids {
 			if pl.question.Dry && b.part.link == l && b.quote == nil && b.session != l.session {
-				pl.sendAsk(p.env.Send, b.part)
+				pl.sendAsk(n.env.Send, b.part)
 			}
 		}
 	}
 }
 
-func (p *Parent) closePoll(pl *poll) { delete(p.polls, pl.id) }
+func (n *negotiator) closePoll(pl *poll) { delete(n.polls, pl.id) }
 
-func (p *Parent) quoted(l *link, quote *wire.Quote) {
+func (n *negotiator) quoted(l *link, quote *wire.Quote) {
 	l.lastSerial = cmp.Or(quote.Serial, l.lastSerial)
-	pl := p.polls[quote.Id]
+	pl := n.polls[quote.Id]
 	if pl == nil {
 		return
 	}
@@ -102,20 +102,20 @@ func (pl *poll) note(l *link, quote *wire.Quote) *bid {
 
 // probe asks when some parts could start, and changes nothing at the children.
 // It calls done once: when all have answered, or at the deadline.
-func (p *Parent) probe(parts []*part, deadline core.Time, done func(*poll)) {
-	pl := p.newPoll(parts, &wire.Ask{Dry: true, Precise: true})
+func (n *negotiator) probe(parts []*part, deadline core.Time, done func(*poll)) {
+	pl := n.newPoll(parts, &wire.Ask{Dry: true, Precise: true})
 	var timer timers.Timer
 	finish := func() {
-		p.closePoll(pl)
+		n.closePoll(pl)
 		done(pl)
 	}
 	pl.heard = func(*bid) {
 		if pl.silent() == nil {
-			p.timers.Set(&timer, p.env.Now(), finish)
+			n.timers.Set(&timer, n.env.Now(), finish)
 		}
 	}
-	p.ask(pl)
-	p.timers.Set(&timer, deadline, finish)
+	n.ask(pl)
+	n.timers.Set(&timer, deadline, finish)
 }
 
 // silent returns a part that has not answered, or nil.

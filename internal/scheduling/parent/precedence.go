@@ -39,8 +39,8 @@ type precedence struct {
 	again, stale bool
 }
 
-func (p *Parent) noteOffer(w *workflow, b *bid) {
-	l, o := b.part.link, offer{w: w, until: p.env.Now().Add(offerPatience), turn: b.quote.Turn}
+func (n *negotiator) noteOffer(w *workflow, b *bid) {
+	l, o := b.part.link, offer{w: w, until: n.env.Now().Add(offerPatience), turn: b.quote.Turn}
 	if w.queues() && b.part.aim.start == 0 && b.quote.Serial != 0 && l.traits == nil {
 		o.unaimed, o.from = b.part.nodes(), core.Time(soonest(b.quote))
 	}
@@ -62,7 +62,7 @@ func (r *round) keeps(start core.Time) bool {
 }
 
 // awaitsEarlier reports whether w must leave the first choice to another. If so, it is woken when that may have changed.
-func (p *Parent) awaitsEarlier(w *workflow, r *round, start core.Time) bool {
+func (n *negotiator) awaitsEarlier(w *workflow, r *round, start core.Time) bool {
 	r.awaited = nil
 	kept := r.keeps(start)
 	for _, b := range r.bids {
@@ -78,7 +78,7 @@ func (p *Parent) awaitsEarlier(w *workflow, r *round, start core.Time) bool {
 				spare -= o.unaimed
 				competes = competes || spare < 0
 			}
-			if competes && o.w.spec.Priority >= w.spec.Priority && !o.w.round.awaits(r) && !p.reached(w, o.until) {
+			if competes && o.w.spec.Priority >= w.spec.Priority && !o.w.round.awaits(r) && !n.reached(w, o.until) {
 				r.awaited = o.w.round
 				r.awaited.followers = append(r.awaited.followers, w)
 				return true
@@ -127,14 +127,14 @@ func (w *workflow) repeatLater(needed bool) {
 }
 
 // closeQuotes follows the last use of a round's quotes.
-func (p *Parent) closeQuotes(w *workflow, r *round) {
-	p.closePoll(r.poll)
+func (n *negotiator) closeQuotes(w *workflow, r *round) {
+	n.closePoll(r.poll)
 	for _, b := range r.bids {
 		l := b.part.link
 		if i := l.offerOf(w); i >= 0 {
 			l.offers = slices.Delete(l.offers, i, i+1)
 		}
 	}
-	p.wakeLive(r.followers)
+	n.wakeLive(r.followers)
 	r.precedence = precedence{}
 }

@@ -18,7 +18,7 @@ func (p host) SetPriority(id uint64, priority int32) {
 	w.applyChanges()
 	p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	// Quotes at the old rank must not turn into holds.
-	p.dropRound(w)
+	p.agreeing.dropRound(w)
 	for _, pt := range w.parts {
 		p.sendRank(w, pt)
 	}
@@ -31,11 +31,11 @@ func (p host) SetPriority(id uint64, priority int32) {
 // SetLimit has the workflow ask afresh. A child replaces a part that comes with another limit.
 func (p host) SetLimit(id uint64, limit float64) {
 	w := p.live[id]
-	p.dropRound(w)
-	p.dropFallback(w)
+	p.agreeing.dropRound(w)
+	p.agreeing.dropFallback(w)
 	w.row.Limit = limit
 	w.applyChanges()
-	p.queueAfresh(w)
+	p.agreeing.queueAfresh(w)
 	p.seek(w)
 }
 

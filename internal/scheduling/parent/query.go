@@ -16,18 +16,18 @@ import (
 
 // unreachable turns away a query that needs a closed link. If the link is
 // expected to open, the call is parked instead, and served again later.
-func (p *Parent) unreachable(call *core.Call, l *link) error {
-	if p.env.Now() < l.expected {
-		p.parked = append(p.parked, call)
+func (g *registry) unreachable(call *core.Call, l *link) error {
+	if g.env.Now() < l.expected {
+		g.parked = append(g.parked, call)
 		return nil
 	}
 	return connect.NewError(connect.CodeUnavailable, l.outOfReach())
 }
 
 // shownState is the saved state, unless the time to start is over and a lone piece is being stopped.
-func (p *Parent) shownState(w *workflow) tuttiv1.State {
+func (g *registry) shownState(w *workflow) tuttiv1.State {
 	stopping := w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Stage == rows.ParentProgress_STAGE_STOPPING
-	if stopping && slices.ContainsFunc(w.runs(), alive) && p.reached(w, w.start().Add(core.StartDeadline)) {
+	if stopping && slices.ContainsFunc(w.runs(), alive) && g.reached(w, w.start().Add(core.StartDeadline)) {
 		return tuttiv1.State_STATE_RUNNING
 	}
 	return w.row.State
@@ -64,15 +64,15 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if queues, err := p.lobby.Plan(call, spec); !queues {
 		return err
 	}
-	if m := p.newMenu(0, spec, p.env.Now()); m != nil {
-		p.planChoice(call, spec, m)
+	if m := p.agreeing.newMenu(0, spec, p.env.Now()); m != nil {
+		p.agreeing.planChoice(call, spec, m)
 		return nil
 	}
 	parts := p.splitParts(0, jobspec.AsBooked(spec), spec.Pieces, p.env.Now())
 	if l := closedLink(parts); l != nil {
 		return p.unreachable(call, l)
 	}
-	p.probe(parts, p.env.Now().Add(planPatience), func(pl *poll) {
+	p.agreeing.probe(parts, p.env.Now().Add(planPatience), func(pl *poll) {
 		if pt := pl.silent(); pt != nil {
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "cluster %s did not answer in time", pt.name()))
 			return

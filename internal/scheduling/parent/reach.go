@@ -20,10 +20,10 @@ const (
 
 // reachOf returns how far ahead w may be promised its joint start, or zero. A piece on an
 // idle cluster earns it nothing.
-func (p *Parent) reachOf(w *workflow) time.Duration {
+func (n *negotiator) reachOf(w *workflow) time.Duration {
 	busy := 0
 	for _, pt := range w.parts {
-		if !pt.openings.always(p.env.Now()) {
+		if !pt.openings.always(n.env.Now()) {
 			busy++
 		}
 	}
@@ -33,14 +33,14 @@ func (p *Parent) reachOf(w *workflow) time.Duration {
 	if w.spec.FixedStart || !w.every((*part).narrow) || !owed && busy < manyBusy {
 		return 0
 	}
-	return time.Duration(reachPerPart*len(w.parts)) * p.site.Policy.Horizon
+	return time.Duration(reachPerPart*len(w.parts)) * n.site.Policy.Horizon
 }
 
 // noteTurn follows a nudge, which may complete what a workflow needs for a reach.
-func (p *Parent) noteTurn(w *workflow, pt *part) {
+func (n *negotiator) noteTurn(w *workflow, pt *part) {
 	if !pt.hadTurn {
 		pt.hadTurn = true
-		p.aim(w)
+		n.aim(w)
 	}
 }
 

@@ -21,9 +21,9 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 		case w != nil && w.row.Attempt == report.Attempt:
 			current[report.Job] = report
 		case report.Phase == wire.Phase_PHASE_ENDED:
-			p.closeAttempt(l, report)
+			p.running.closeAttempt(l, report)
 		default:
-			p.sendRelease(l, report.Job, report.Attempt, p.pastOutcome(report))
+			p.sendRelease(l, report.Job, report.Attempt, p.running.pastOutcome(report))
 		}
 	}
 	// The news may be old, and calls are answered from now on, so these cannot wait.
@@ -35,10 +35,10 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	p.walk(l, func(id uint64) { p.reconcileWorkflow(l, id, nil) }, func() {
 		p.send(l, &wire.ToChild{Body: &wire.ToChild_Watched{Watched: &wire.Watched{}}})
 	})
-	p.reconcileLosses(l, inventory)
-	p.reconcileDying(l, inventory)
+	p.running.reconcileLosses(l, inventory)
+	p.running.reconcileDying(l, inventory)
 	p.lobby.Connected(l.cluster.Group)
-	p.repeatProbes(l)
+	p.agreeing.repeatProbes(l)
 	p.unpark()
 }
 
@@ -76,7 +76,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	case 0:
 	case w.row.Revision:
 		// The leader that decided may have died before anyone heard of it.
-		p.witnessPromise(w)
+		p.agreeing.witnessPromise(w)
 		p.send(pt.link, p.commitMessage(w, pt))
 	default:
 		p.sendAbort(w, pt, pt.tentative)
@@ -100,7 +100,7 @@ func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 			w.hasten()
 		}
 		p.sendWatch(pt)
-		p.aim(w)
+		p.agreeing.aim(w)
 	}
 }
 

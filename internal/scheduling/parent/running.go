@@ -13,42 +13,42 @@ import (
 
 // stepRunning follows an attempt that has had go. Only the children's reports
 // can end it. Silence ends nothing here: the leases see to a lost partner.
-func (p *Parent) stepRunning(w *workflow) {
+func (r *runner) stepRunning(w *workflow) {
 	runs := w.runs()
-	p.correctGroups(w, runs)
-	p.sendSignals(w)
+	r.correctGroups(w, runs)
+	r.sendSignals(w)
 	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
 		w.row.Stage = rows.ParentProgress_STAGE_STARTED
-		p.dropFallback(w)
-		p.markStarted(w, runs)
+		r.starts.dropFallback(w)
+		r.markStarted(w, runs)
 	}
-	p.tellOfPartners(w)
-	switch v, bad := p.judge(w); {
-	case bad && p.mayBeCleared(w, v):
-	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || p.reached(w, w.start().Add(core.StartWindow))):
-		p.stop(w, v)
+	r.tellOfPartners(w)
+	switch v, bad := r.judge(w); {
+	case bad && r.mayBeCleared(w, v):
+	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || r.reached(w, w.start().Add(core.StartWindow))):
+		r.stop(w, v)
 	case w.every((*part).ended):
-		p.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+		r.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
 	case w.row.Stage == rows.ParentProgress_STAGE_GO:
-		p.sendGo(w)
-	case p.scriptCompleted(w, runs):
+		r.sendGo(w)
+	case r.scriptCompleted(w, runs):
 		// The other pieces only stood by for that script.
-		p.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
+		r.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
 	default:
-		p.passOnStart(w, runs)
-		p.extendLeases(w, runs)
+		r.passOnStart(w, runs)
+		r.extendLeases(w, runs)
 	}
 }
 
 // tellOfPartners tells each cluster whether the attempt may have been lost on another. One whose pieces
 // have ended then keeps their nodes from lower jobs until the verdict.
-func (p *Parent) tellOfPartners(w *workflow) {
+func (r *runner) tellOfPartners(w *workflow) {
 	for _, pt := range w.parts {
 		inDoubt := slices.ContainsFunc(w.parts, func(other *part) bool { return other != pt && other.mayBeLost() })
 		if pt.link.open && inDoubt != pt.toldDoubt {
 			pt.toldDoubt = inDoubt
 			partners := &wire.Partners{Job: w.id, Attempt: w.row.Attempt, InDoubt: inDoubt}
-			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Partners{Partners: partners}})
+			r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Partners{Partners: partners}})
 		}
 	}
 }
@@ -62,9 +62,9 @@ func (pt *part) mayBeLost() bool {
 
 // mayBeCleared reports whether a lost piece's partners should be spared for now, since its script may have
 // completed before the loss, and not been heard of yet. They are still stopped within 30 s of the loss.
-func (p *Parent) mayBeCleared(w *workflow, v verdict) bool {
-	unheard := v.run.GetSilence() != nil && v.run.ScriptEnded == 0 && jobspec.RunsScript(p.task(w, v.piece))
-	return unheard && v.lost() && !notStarted(v.run) && !p.reached(w, core.Time(v.run.Stopped).Add(core.LeaseStep))
+func (r *runner) mayBeCleared(w *workflow, v verdict) bool {
+	unheard := v.run.GetSilence() != nil && v.run.ScriptEnded == 0 && jobspec.RunsScript(r.task(w, v.piece))
+	return unheard && v.lost() && !notStarted(v.run) && !r.reached(w, core.Time(v.run.Stopped).Add(core.LeaseStep))
 }
 
 func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
@@ -73,16 +73,16 @@ func notStarted(run *wire.RunStatus) bool { return run.GetStarted() == 0 }
 // starts, the partner ran alone, and its failure proves nothing.
 func mayYetStart(run *wire.RunStatus) bool { return notStarted(run) && run.GetOutcome() == 0 }
 
-func (p *Parent) markStarted(w *workflow, runs []*wire.RunStatus) {
+func (r *runner) markStarted(w *workflow, runs []*wire.RunStatus) {
 	byStart := func(a, b *wire.RunStatus) int { return cmp.Compare(a.Started, b.Started) }
 	first := slices.MinFunc(runs, byStart)
-	if p.observer != nil {
+	if r.observer != nil {
 		last := core.Time(slices.MaxFunc(runs, byStart).Started)
-		p.observer.Started(last.Sub(core.Time(first.Started)), last.Sub(w.start()))
+		r.observer.Started(last.Sub(core.Time(first.Started)), last.Sub(w.start()))
 	}
-	p.note(w, 0, "started on every cluster")
+	r.note(w, 0, "started on every cluster")
 	// The news may have been long on its way.
 	history := w.row.History
 	history[len(history)-1].At = max(core.Time(first.Started).Seconds(), history[len(history)-2].At)
-	p.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
+	r.announce(w, tuttiv1.State_STATE_RUNNING, core.Time(first.Started), "")
 }

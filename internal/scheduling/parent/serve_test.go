@@ -123,7 +123,7 @@ func TestGetRefreshesTheEstimateOnceForAllWhoAsk(t *testing.T) {
 
 // estimate answers the last slice of an inquiry.
 func (r *rig) estimate(group int, quotes ...*wire.Quote) {
-	r.hear(group, &wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: &wire.Estimates{Id: r.lastPoll, Quotes: quotes}}})
+	r.hear(group, &wire.ToParent{Body: &wire.ToParent_Estimates{Estimates: &wire.Estimates{Id: r.agreeing.lastPoll, Quotes: quotes}}})
 }
 
 func TestListShowsOnlyTheEstimatesThatItAskedFor(t *testing.T) {

@@ -20,25 +20,25 @@ func (a *aims) awaited(now core.Time) bool {
 	return a.settled < a.number && now < a.sentAt.Add(core.AimPatience)
 }
 
-func (p *Parent) sendAims(l *link) {
+func (n *negotiator) sendAims(l *link) {
 	if a := &l.aims; len(a.unsent) > 0 {
-		a.number, a.sentAt = a.number+1, p.env.Now()
-		p.send(l, &wire.ToChild{Body: &wire.ToChild_Aims{Aims: &wire.Aims{Parts: a.unsent, Number: a.number}}})
+		a.number, a.sentAt = a.number+1, n.env.Now()
+		n.send(l, &wire.ToChild{Body: &wire.ToChild_Aims{Aims: &wire.Aims{Parts: a.unsent, Number: a.number}}})
 		a.unsent = nil
 	}
 }
 
 // settleAims ends a batch.
-func (p *Parent) settleAims() {
-	now, settled := p.env.Now(), p.inbound.count == 0
-	for _, l := range p.links {
-		p.sendAims(l)
+func (n *negotiator) settleAims() {
+	now, settled := n.env.Now(), n.inbound.count == 0
+	for _, l := range n.links {
+		n.sendAims(l)
 		settled = settled && (l.aims.heard == l.aims.number || !l.aims.awaited(now))
 	}
-	for _, l := range p.links {
+	for _, l := range n.links {
 		if a := &l.aims; settled && a.awaited(now) {
 			a.settled = a.number
-			p.send(l, &wire.ToChild{Body: &wire.ToChild_Aims{Aims: &wire.Aims{Number: a.number, Settled: true}}})
+			n.send(l, &wire.ToChild{Body: &wire.ToChild_Aims{Aims: &wire.Aims{Number: a.number, Settled: true}}})
 		}
 	}
 }

@@ -13,7 +13,7 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 		w := p.live[id]
 		w.row.Signals = jobspec.WithSignal(w.row.Signals, signal)
 		p.save(w)
-		p.sendSignals(w)
+		p.running.sendSignals(w)
 	})
 	if err == nil {
 		err = p.checkReach(request.Id)
@@ -25,12 +25,12 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 }
 
 // sendSignals gives the attempt's signals to each child that has not had them all in this session.
-func (p *Parent) sendSignals(w *workflow) {
+func (r *runner) sendSignals(w *workflow) {
 	for _, pt := range w.parts {
 		if count := w.row.Signals.GetCount(); pt.link.open && pt.signalled < count {
 			pt.signalled = count
 			signals := &wire.SignalPart{Job: w.id, Attempt: w.row.Attempt, Signals: w.row.Signals}
-			p.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Signal{Signal: signals}})
+			r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Signal{Signal: signals}})
 		}
 	}
 }

@@ -39,48 +39,48 @@ func standingUntil(script *wire.RunStatus) core.Time {
 }
 
 // standbyOf returns what is known of a past attempt's script, or nil.
-func (p *Parent) standbyOf(job uint64, attempt uint32) *rows.ParentStandby {
-	if row := (&rows.ParentStandby{}); p.env.Get(core.NumberKey(standbyTable, job, uint64(attempt)), row) {
+func (g *registry) standbyOf(job uint64, attempt uint32) *rows.ParentStandby {
+	if row := (&rows.ParentStandby{}); g.env.Get(core.NumberKey(standbyTable, job, uint64(attempt)), row) {
 		return row
 	}
 	return nil
 }
 
 // saveStandby takes a report from the script's cluster, which may be nil.
-func (p *Parent) saveStandby(job uint64, attempt uint32, groups []int32, report *wire.Report) *rows.ParentStandby {
+func (r *runner) saveStandby(job uint64, attempt uint32, groups []int32, report *wire.Report) *rows.ParentStandby {
 	row, over := &rows.ParentStandby{Groups: groups}, report.GetPhase() == wire.Phase_PHASE_ENDED
 	if len(report.GetPieces()) > 0 {
 		script := report.Pieces[0]
 		row.ScriptEnded, row.ChargedUntil, row.Heard = goneAt(script), int64(standingUntil(script)), script.Ended != 0 && !unheard(script)
 	} else if over {
-		row.ScriptEnded, row.Heard = int64(p.env.Now()), true
+		row.ScriptEnded, row.Heard = int64(r.env.Now()), true
 	}
-	p.env.Put(core.NumberKey(standbyTable, job, uint64(attempt)), row)
+	r.env.Put(core.NumberKey(standbyTable, job, uint64(attempt)), row)
 	return row
 }
 
 // beginStandby is called as a hetjob's attempt that had go stops being current. It returns standingUntil.
-func (p *Parent) beginStandby(w *workflow) core.Time {
+func (r *runner) beginStandby(w *workflow) core.Time {
 	script := w.parts[slices.IndexFunc(w.parts, func(pt *part) bool { return pt.pieces[0] == 0 })]
-	return core.Time(p.saveStandby(w.id, w.row.Attempt, p.asLoss(w).Groups, script.report).ChargedUntil)
+	return core.Time(r.saveStandby(w.id, w.row.Attempt, r.asLoss(w).Groups, script.report).ChargedUntil)
 }
 
 // followStandby takes a report of a past attempt's end, and passes on any news of its script. It returns standbyOf.
-func (p *Parent) followStandby(from *link, report *wire.Report) *rows.ParentStandby {
-	was := p.standbyOf(report.Job, report.Attempt)
+func (r *runner) followStandby(from *link, report *wire.Report) *rows.ParentStandby {
+	was := r.standbyOf(report.Job, report.Attempt)
 	if was == nil || was.Heard || int(was.Groups[0]) != from.cluster.Group {
 		return was
 	}
-	row := p.saveStandby(report.Job, report.Attempt, was.Groups, report)
-	for _, l := range p.links {
+	row := r.saveStandby(report.Job, report.Attempt, was.Groups, report)
+	for _, l := range r.links {
 		if l != from && slices.Contains(row.Groups, int32(l.cluster.Group)) && !proto.Equal(row, was) {
-			p.sendStandby(l, &wire.Standby{Job: report.Job, Attempt: report.Attempt, Answer: true}, row)
+			r.sendStandby(l, &wire.Standby{Job: report.Job, Attempt: report.Attempt, Answer: true}, row)
 		}
 	}
 	return row
 }
 
-func (p *Parent) sendStandby(l *link, m *wire.Standby, row *rows.ParentStandby) {
+func (r *runner) sendStandby(l *link, m *wire.Standby, row *rows.ParentStandby) {
 	m.ScriptEnded, m.ChargedUntil = row.ScriptEnded, row.ChargedUntil
-	p.send(l, &wire.ToChild{Body: &wire.ToChild_Standby{Standby: m}})
+	r.send(l, &wire.ToChild{Body: &wire.ToChild_Standby{Standby: m}})
 }

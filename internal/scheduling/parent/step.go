@@ -25,7 +25,7 @@ type steps struct {
 
 // Advance runs what is due, and returns when more will be.
 func (p *Parent) Advance() core.Time {
-	p.inbound.take(p.surveyed)
+	p.agreeing.inbound.take(p.agreeing.surveyed)
 	s := &p.steps
 	for s.spent = 0; s.spent < stepSlice && len(s.line) > 0; {
 		w := s.line[0]
@@ -36,42 +36,42 @@ func (p *Parent) Advance() core.Time {
 		}
 	}
 	p.timers.Run(p.env.Now())
-	p.settleAims()
+	p.agreeing.settleAims()
 	p.closeBrackets()
-	if len(s.line) > 0 || p.inbound.count > 0 {
+	if len(s.line) > 0 || p.agreeing.inbound.count > 0 {
 		return p.env.Now()
 	}
 	return p.timers.Next()
 }
 
 // wake has w take a step, in this batch unless that is crowded. Workflows step in the order of waking.
-func (p *Parent) wake(w *workflow) {
-	p.wakeAt(w, p.env.Now())
+func (g *registry) wake(w *workflow) {
+	g.wakeAt(w, g.env.Now())
 }
 
 // wakeLive wakes those of some workflows that have not finished.
-func (p *Parent) wakeLive(workflows []*workflow) {
+func (g *registry) wakeLive(workflows []*workflow) {
 	for _, w := range workflows {
-		if p.live[w.id] == w {
-			p.wake(w)
+		if g.live[w.id] == w {
+			g.wake(w)
 		}
 	}
 }
 
 // wakeAt has w woken no later than at. A needless step does no harm.
-func (p *Parent) wakeAt(w *workflow, at core.Time) {
+func (g *registry) wakeAt(w *workflow, at core.Time) {
 	if !w.timer.Pending() || at < w.due {
 		w.due = at
-		p.timers.Set(&w.timer, at, func() { p.stepInTurn(w) })
+		g.timers.Set(&w.timer, at, func() { g.driver.stepInTurn(w) })
 	}
 }
 
 // reached reports whether at has come. If not, w is woken when it does.
-func (p *Parent) reached(w *workflow, at core.Time) bool {
-	if p.env.Now() >= at {
+func (g *registry) reached(w *workflow, at core.Time) bool {
+	if g.env.Now() >= at {
 		return true
 	}
-	p.wakeAt(w, at)
+	g.wakeAt(w, at)
 	return false
 }
 
@@ -96,28 +96,28 @@ func (p *Parent) pressing(w *workflow) bool {
 func (p *Parent) step(w *workflow) {
 	switch w.row.Stage {
 	case rows.ParentProgress_STAGE_OPEN:
-		if why := p.lapsed(w); why != "" {
-			p.failBooking(w, why)
+		if why := p.agreeing.lapsed(w); why != "" {
+			p.running.failBooking(w, why)
 		} else {
-			p.stepOpen(w)
+			p.agreeing.stepOpen(w)
 		}
 	case rows.ParentProgress_STAGE_COMMITTED:
-		p.stepCommitted(w)
+		p.agreeing.stepCommitted(w)
 	case rows.ParentProgress_STAGE_GO, rows.ParentProgress_STAGE_STARTED:
-		p.stepRunning(w)
+		p.running.stepRunning(w)
 	case rows.ParentProgress_STAGE_STOPPING:
-		p.stepStopping(w)
+		p.running.stepStopping(w)
 	}
 	// The children's reports tell of a lone piece, of one that has ended, and tell a new leader the nodes.
 	if (w.summary.State != p.shownState(w) || slices.Contains(w.summary.Nodes, "") || !w.showsEnds()) && p.live[w.id] == w {
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
 	}
 	if p.live[w.id] == w {
-		p.crowd.follow(w)
+		p.agreeing.crowd.follow(w)
 	}
-	p.syncCandidates(w)
-	if !p.needsSlot(w) {
-		p.freeSlot(w)
+	p.agreeing.syncCandidates(w)
+	if !p.agreeing.needsSlot(w) {
+		p.agreeing.freeSlot(w)
 	}
 	p.answerSubmitters(w)
 	include(p.active, w.id, (w.decided() || w.spec.Book || w.phase.inRound() || len(w.submitters.calls) > 0) && p.live[w.id] == w)

@@ -101,7 +101,7 @@ func (p *Parent) answerSubmitters(w *workflow) {
 		}
 	}
 	if receipt != settled && summary.Forecast != nil {
-		p.followBound(w, summary.Forecast)
+		p.agreeing.followBound(w, summary.Forecast)
 	}
 	*s = submitters{}
 }

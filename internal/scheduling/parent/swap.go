@@ -19,8 +19,8 @@ import (
 const swapAhead = fallbackWithin + holdPatience + core.MaxClockError
 
 // maySwap reports whether a workflow has a start that another combination could still improve on.
-func (p *Parent) maySwap(w *workflow) bool {
-	now := p.env.Now()
+func (n *negotiator) maySwap(w *workflow) bool {
+	now := n.env.Now()
 	return w.menu != nil && w.committed() && !w.asked.FixedStart && worthMoving(now, w.start(), now.Add(swapAhead))
 }
 
@@ -41,8 +41,8 @@ func (w *workflow) swaps(r *round) bool {
 }
 
 // partsToSwapTo returns those of the best combination that is worth asking about, or nil.
-func (p *Parent) partsToSwapTo(w *workflow) (best []*part) {
-	if !p.maySwap(w) || w.slowToCommit() != nil || !p.reachable(w, w.parts) {
+func (n *negotiator) partsToSwapTo(w *workflow) (best []*part) {
+	if !n.maySwap(w) || w.slowToCommit() != nil || !n.reachable(w, w.parts) {
 		return nil
 	}
 	bestStart := core.Never
@@ -53,8 +53,8 @@ func (p *Parent) partsToSwapTo(w *workflow) (best []*part) {
 		}
 		// A bridge would not take the tasks that come with the commit.
 		plain := every(c.parts, func(pt *part) bool { return pt.link.traits == nil })
-		start, known := p.jointStart(joiners)
-		if plain && known && start < bestStart && worthMoving(p.env.Now(), w.start(), start) && p.reached(w, c.expires) {
+		start, known := n.jointStart(joiners)
+		if plain && known && start < bestStart && worthMoving(n.env.Now(), w.start(), start) && n.reached(w, c.expires) {
 			best, bestStart = c.parts, start
 		}
 	}
@@ -74,9 +74,9 @@ func (w *workflow) swapChoice(r *round) []*tuttiv1.Piece {
 }
 
 // join completes the hold of a part that a swap adds, and has the child's answers reach the part.
-func (p *Parent) join(w *workflow, r *round, pt *part, hold *wire.Hold) {
+func (n *negotiator) join(w *workflow, r *round, pt *part, hold *wire.Hold) {
 	chosen := w.swapChoice(r)
-	hold.Part, hold.Tasks = proto.CloneOf(pt.wire), p.tasks(w, jobspec.Chosen(w.asked, chosen), pt)
+	hold.Part, hold.Tasks = proto.CloneOf(pt.wire), n.tasks(w, jobspec.Chosen(w.asked, chosen), pt)
 	for i, piece := range pt.pieces {
 		hold.Part.Pieces[i] = chosen[piece]
 	}
@@ -84,23 +84,23 @@ func (p *Parent) join(w *workflow, r *round, pt *part, hold *wire.Hold) {
 }
 
 // turnAway undoes join, once the hold has been aborted.
-func (p *Parent) turnAway(w *workflow, pt *part) {
+func (n *negotiator) turnAway(w *workflow, pt *part) {
 	if pt.ended() {
-		p.sendForget(pt.link, w.id, w.row.Attempt, 0)
+		n.sendForget(pt.link, w.id, w.row.Attempt, 0)
 	}
-	p.sendWithdraw(w, pt)
+	n.sendWithdraw(w, pt)
 	delete(pt.link.parts, w.id)
 	pt.partState = partState{}
 }
 
 // swap is called as a swap is decided.
-func (p *Parent) swap(w *workflow, r *round) {
+func (n *negotiator) swap(w *workflow, r *round) {
 	staying := w.menu.combinationAsked(r).parts
 	for _, pt := range w.parts {
 		if !slices.Contains(staying, pt) {
-			p.sendRelease(pt.link, w.id, w.row.Attempt, wire.Outcome_OUTCOME_KILLED_ALONE)
+			n.sendRelease(pt.link, w.id, w.row.Attempt, wire.Outcome_OUTCOME_KILLED_ALONE)
 		}
 	}
-	p.take(w, w.swapChoice(r))
-	p.note(w, 0, "changed to %s, which can start sooner", w.summary.Where)
+	n.take(w, w.swapChoice(r))
+	n.note(w, 0, "changed to %s, which can start sooner", w.summary.Where)
 }

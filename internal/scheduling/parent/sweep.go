@@ -64,17 +64,17 @@ func (p *Parent) closeBrackets() {
 
 // stays reports whether a sweep keeps w from a new start. Holds that are out rest on quotes from before
 // the sweep, and a booking or a fall-back asks only for a start that it has had.
-func (p *Parent) stays(w *workflow) bool {
-	return p.lobby.Stays(w.id) && w.phase != holding && !w.spec.Book && !p.mayFallBack(w)
+func (n *negotiator) stays(w *workflow) bool {
+	return n.lobby.Stays(w.id) && w.phase != holding && !w.spec.Book && !n.mayFallBack(w)
 }
 
 // stay has w wait, with no round, until a sweep ends.
-func (p *Parent) stay(w *workflow) {
-	p.dropRound(w)
-	if p.sweeping.stayed == nil {
-		p.sweeping.stayed = map[uint64]bool{}
+func (n *negotiator) stay(w *workflow) {
+	n.dropRound(w)
+	if n.sweeping.stayed == nil {
+		n.sweeping.stayed = map[uint64]bool{}
 	}
-	p.sweeping.stayed[w.id] = true
+	n.sweeping.stayed[w.id] = true
 }
 
 func (p host) Resume() {

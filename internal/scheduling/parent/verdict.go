@@ -50,7 +50,7 @@ func (v verdict) end() *wire.End {
 }
 
 // judge returns the cause of the current attempt's end, if a bad one is known.
-func (p *Parent) judge(w *workflow) (v verdict, bad bool) {
+func (r *runner) judge(w *workflow) (v verdict, bad bool) {
 	runs := w.runs()
 	if piece := w.misinformed(runs); piece >= 0 {
 		return misinformedAt(piece, runs[piece]), true
@@ -61,7 +61,7 @@ func (p *Parent) judge(w *workflow) (v verdict, bad bool) {
 			verdicts[piece] = verdictOn(piece, runs[piece], pt.ended())
 		}
 	}
-	return p.blame(w, runs, verdicts, w.row.Culprit)
+	return r.blame(w, runs, verdicts, w.row.Culprit)
 }
 
 // blame picks the cause among the verdicts on an attempt's pieces.
@@ -69,7 +69,7 @@ func (p *Parent) judge(w *workflow) (v verdict, bad bool) {
 // It goes by when things happened and not by when the news came. A program that fails because
 // its partner was lost is then requeued with it, and one that failed first is not rerun because
 // its partner's lease ran out later.
-func (p *Parent) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, stoppedFor *rows.ParentProgress_Culprit) (v verdict, bad bool) {
+func (r *runner) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, stoppedFor *rows.ParentProgress_Culprit) (v verdict, bad bool) {
 	ends := make([]*wire.End, len(verdicts))
 	over := !slices.ContainsFunc(runs, func(run *wire.RunStatus) bool { return run.GetEnded() == 0 })
 	for piece, v := range verdicts {
@@ -78,7 +78,7 @@ func (p *Parent) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, 
 			v.outcome = wire.Outcome_OUTCOME_NODE_FAILURE
 			verdicts[piece] = v
 		}
-		if !p.atFault(w, runs, v) {
+		if !r.atFault(w, runs, v) {
 			continue
 		}
 		ends[piece] = v.end()
@@ -106,33 +106,33 @@ func (v verdict) besideFrozen(runs []*wire.RunStatus) verdict {
 }
 
 // atFault reports whether a piece is known to have ended badly.
-func (p *Parent) atFault(w *workflow, runs []*wire.RunStatus, v verdict) bool {
+func (r *runner) atFault(w *workflow, runs []*wire.RunStatus, v verdict) bool {
 	return v.outcome != wire.Outcome_OUTCOME_UNSPECIFIED && v.outcome != wire.Outcome_OUTCOME_COMPLETED &&
-		!p.outlivedScript(w, runs, v.piece) && !p.hadItsTime(w, v)
+		!r.outlivedScript(w, runs, v.piece) && !r.hadItsTime(w, v)
 }
 
 // hadItsTime marks a piece of a hetjob that has reached a limit shorter than the script's. As in
 // Slurm, the others go on.
-func (p *Parent) hadItsTime(w *workflow, v verdict) bool {
-	return v.outcome == wire.Outcome_OUTCOME_TIMEOUT && p.task(w, 0).Script.GetHetjob() && p.task(w, v.piece).Limit < p.task(w, 0).Limit
+func (r *runner) hadItsTime(w *workflow, v verdict) bool {
+	return v.outcome == wire.Outcome_OUTCOME_TIMEOUT && r.task(w, 0).Script.GetHetjob() && r.task(w, v.piece).Limit < r.task(w, 0).Limit
 }
 
 // scriptCompleted reports whether w is a hetjob whose one script has completed.
-func (p *Parent) scriptCompleted(w *workflow, runs []*wire.RunStatus) bool {
-	return runs[0].GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && p.task(w, 0).Script.GetHetjob()
+func (r *runner) scriptCompleted(w *workflow, runs []*wire.RunStatus) bool {
+	return runs[0].GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && r.task(w, 0).Script.GetHetjob()
 }
 
 // outlivedScript marks a piece of a hetjob that was only waiting to be released. If an
 // outage lets it reach its limit or the end of its lease, the work is done all the same.
-func (p *Parent) outlivedScript(w *workflow, runs []*wire.RunStatus, piece int) bool {
+func (r *runner) outlivedScript(w *workflow, runs []*wire.RunStatus, piece int) bool {
 	script, run := runs[0], runs[piece]
-	if piece == 0 || notStarted(run) || !exited(script) || !p.task(w, 0).Script.GetHetjob() {
+	if piece == 0 || notStarted(run) || !exited(script) || !r.task(w, 0).Script.GetHetjob() {
 		return false
 	}
 	exit := &wire.End{Outcome: script.Outcome, At: int64(jobspec.Stopped(script))}
 	end := &wire.End{Outcome: run.Outcome, At: int64(jobspec.Stopped(run))}
 	unseen := end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && jobspec.ExitedUnseenBefore(exit.At, script.HeldUp, end.At)
-	return unseen || slices.Contains(script.WholePieces, int32(piece)) || p.scriptCompleted(w, runs) && jobspec.Cause(exit, end) == 0
+	return unseen || slices.Contains(script.WholePieces, int32(piece)) || r.scriptCompleted(w, runs) && jobspec.Cause(exit, end) == 0
 }
 
 // exited reports whether a piece's script has come to its own end.

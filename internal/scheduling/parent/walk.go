@@ -34,18 +34,18 @@ type walks struct {
 }
 
 // walk begins one, in place of any other of the same link.
-func (p *Parent) walk(l *link, visit func(id uint64), done func()) {
-	p.endWalk(l)
-	p.walks.line = append(p.walks.line, &walk{link: l, visit: visit, done: done})
-	p.walkOn()
+func (g *registry) walk(l *link, visit func(id uint64), done func()) {
+	g.endWalk(l)
+	g.walks.line = append(g.walks.line, &walk{link: l, visit: visit, done: done})
+	g.walkOn()
 }
 
-func (p *Parent) endWalk(l *link) {
-	p.walks.line = slices.DeleteFunc(p.walks.line, func(w *walk) bool { return w.link == l })
+func (g *registry) endWalk(l *link) {
+	g.walks.line = slices.DeleteFunc(g.walks.line, func(w *walk) bool { return w.link == l })
 }
 
-func (p *Parent) walkOn() {
-	ws := &p.walks
+func (g *registry) walkOn() {
+	ws := &g.walks
 	for len(ws.line) > 0 && ws.spent < walkSlice {
 		w := ws.line[0]
 		w.after = w.link.workflows.after(w.after)
@@ -54,13 +54,13 @@ func (p *Parent) walkOn() {
 			w.done()
 			continue
 		}
-		ws.spent += p.live[w.after].effort()
+		ws.spent += g.live[w.after].effort()
 		w.visit(w.after)
 	}
 	if ws.spent > 0 && !ws.pause.Pending() {
-		p.timers.Set(&ws.pause, p.env.Now().Add(walkPause), func() {
+		g.timers.Set(&ws.pause, g.env.Now().Add(walkPause), func() {
 			ws.spent = 0
-			p.walkOn()
+			g.walkOn()
 		})
 	}
 }

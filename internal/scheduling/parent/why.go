@@ -47,18 +47,18 @@ func (w *workflow) asPromised(why string) string {
 }
 
 // excuse follows a nudge. A cluster that set T now has room, and no round will say what sets T until the others have too.
-func (p *Parent) excuse(w *workflow, pt *part) {
+func (n *negotiator) excuse(w *workflow, pt *part) {
 	i := slices.IndexFunc(w.parts, func(other *part) bool { return !other.nudged })
 	if i >= 0 && slices.Contains(w.parts, pt) && strings.HasPrefix(w.row.Why, pt.name()+setsT) {
-		p.restate(w, w.parts[i].name()+setsT+"it has no room much sooner")
+		n.restate(w, w.parts[i].name()+setsT+"it has no room much sooner")
 	}
 }
 
 // restate says what now keeps a promised start from being sooner.
-func (p *Parent) restate(w *workflow, why string) {
+func (n *negotiator) restate(w *workflow, why string) {
 	if why != "" && why != w.row.Why && w.row.State == tuttiv1.State_STATE_PROMISED && w.row.Reason == w.row.Why {
 		w.row.Why = why
-		p.announce(w, w.row.State, core.Time(w.row.ShownStart), why)
+		n.announce(w, w.row.State, core.Time(w.row.ShownStart), why)
 	}
 }
 

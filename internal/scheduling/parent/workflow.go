@@ -105,14 +105,14 @@ type partState struct {
 }
 
 // splitParts groups a workflow's pieces by cluster.
-func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.Piece, submitted core.Time) []*part {
+func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.Piece, submitted core.Time) []*part {
 	var parts []*part
 	slack := core.Slack
 	if len(pieces) == 1 || spec.Book {
 		slack = 0 // It cannot choose its start.
 	}
 	for index, piece := range pieces {
-		l := p.link(p.site.Cluster(piece.Cluster).Group)
+		l := g.link(g.site.Cluster(piece.Cluster).Group)
 		i := slices.IndexFunc(parts, func(pt *part) bool { return pt.link == l })
 		if i < 0 {
 			i = len(parts)
@@ -142,97 +142,34 @@ func (p *Parent) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.
 	return parts
 }
 
-// admit adds a workflow to the indexes. The caller gives it a row and shows it.
-func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
-	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted), hasSlack: s.HasSlack}
-	w.menu = p.newMenu(w.id, w.asked, w.submitted)
-	if w.menu == nil {
-		w.parts = p.splitParts(w.id, w.asked, w.asked.Pieces, w.submitted)
-	}
-	w.applyChoice()
-	p.live[w.id] = w
-	if w.spec.Book {
-		p.bookings[w.spec.Account] = append(p.bookings[w.spec.Account], w)
-		p.applied = append(p.applied, w)
-	}
-	if p.byUser[w.spec.User] == nil {
-		p.byUser[w.spec.User] = map[uint64]*workflow{}
-	}
-	p.byUser[w.spec.User][w.id] = w
-	p.weights[w.spec.User] += lobby.Weight(core.ParentGroup, w.asked)
-	for _, pt := range w.parts {
-		pt.link.parts[w.id] = pt
-	}
-	for _, pt := range w.ways() {
-		pt.link.workflows.add(w.id)
-		pt.session = pt.link.session
-		if !w.hasSlack {
-			pt.wire.Slack = 0
-		}
-		if w.menu != nil {
-			pt.link.ways[w.id] = append(pt.link.ways[w.id], pt)
-		}
-	}
-	return w
-}
-
-// evict undoes admit and show.
-func (p *Parent) evict(w *workflow) {
-	p.timers.Stop(&w.timer)
-	p.counts[w.summary.State]--
-	p.roll.set(w.id, nil)
-	delete(p.live, w.id)
-	if w.spec.Book {
-		same := func(other *workflow) bool { return other == w }
-		p.bookings[w.spec.Account], p.applied = slices.DeleteFunc(p.bookings[w.spec.Account], same), slices.DeleteFunc(p.applied, same)
-		p.wakeWaiters(w)
-	}
-	delete(p.active, w.id)
-	delete(p.unsure, w.id)
-	p.freeSlot(w)
-	p.crowd.reseat(w, seat{})
-	delete(p.byUser[w.spec.User], w.id)
-	p.weights[w.spec.User] -= lobby.Weight(core.ParentGroup, w.asked)
-	if len(p.byUser[w.spec.User]) == 0 {
-		delete(p.byUser, w.spec.User)
-		delete(p.weights, w.spec.User)
-	}
-	for _, pt := range w.ways() {
-		delete(pt.link.parts, w.id)
-		delete(pt.link.ways, w.id)
-		pt.link.workflows.remove(w.id)
-		p.dropCandidate(pt)
-	}
-}
-
-func (p *Parent) save(w *workflow) {
-	p.env.Put(core.NumberKey(progressTable, w.id), w.row)
+func (g *registry) save(w *workflow) {
+	g.env.Put(core.NumberKey(progressTable, w.id), w.row)
 }
 
 // announce changes what clients are told, for good.
-func (p *Parent) announce(w *workflow, state tuttiv1.State, start core.Time, reason string) {
+func (g *registry) announce(w *workflow, state tuttiv1.State, start core.Time, reason string) {
 	w.row.State, w.row.ShownStart, w.row.Reason = state, int64(start), reason
-	p.save(w)
-	p.show(w, start, reason)
+	g.save(w)
+	g.show(w, start, reason)
 }
 
 // show changes the start and reason that clients are told, until the term ends.
-func (p *Parent) show(w *workflow, start core.Time, reason string) {
+func (g *registry) show(w *workflow, start core.Time, reason string) {
 	if w.summary != nil {
-		p.counts[w.summary.State]--
+		g.counts[w.summary.State]--
 	}
 	s := jobspec.Summarize(w.id, w.spec, w.submitted.Seconds())
-	s.State, s.Start, s.Reason = p.shownState(w), start.Seconds(), reason
+	s.State, s.Start, s.Reason = g.shownState(w), start.Seconds(), reason
 	s.Uses, s.Choices = w.ends(), jobspec.Choices(w.asked.Pieces)
-	p.counts[s.State]++
+	g.counts[s.State]++
 	switch {
 	case s.State == tuttiv1.State_STATE_RUNNING:
 		for _, run := range w.runs() {
 			s.Nodes = append(s.Nodes, run.GetNodes())
 		}
 	case jobspec.Finished(s.State):
-	case p.fencedLoss(w.id) != nil:
-		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Fenced(p.fenceOf(w.id))
+	case g.fencedLoss(w.id) != nil:
+		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Fenced(g.fenceOf(w.id))
 	case w.spec.Begin > s.Submitted && start <= core.TimeOf(w.spec.Begin):
 		s.Cause = tuttiv1.Cause_CAUSE_BEGIN
 	case s.State == tuttiv1.State_STATE_PROMISED:
@@ -247,22 +184,22 @@ func (p *Parent) show(w *workflow, start core.Time, reason string) {
 	if w.bookedInDoubt() && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && !jobspec.Finished(s.State) {
 		s.Reason = heldBooking + w.row.Ticket.LastTry
 	}
-	p.lobby.Changed(w.row.Ticket)
+	g.lobby.Changed(w.row.Ticket)
 	w.summary = s
-	if p.live[w.id] == w {
-		p.roll.set(w.id, s)
+	if g.live[w.id] == w {
+		g.roll.set(w.id, s)
 	}
 }
 
 // note adds to the history. An old event after the submission may make way.
-func (p *Parent) note(w *workflow, start core.Time, format string, args ...any) {
+func (g *registry) note(w *workflow, start core.Time, format string, args ...any) {
 	w.row.History = jobspec.Trim(w.row.History, 1, maxHistory-1)
 	w.row.History = append(w.row.History, &tuttiv1.Event{
-		At:    p.env.Now().Seconds(),
+		At:    g.env.Now().Seconds(),
 		Text:  fmt.Sprintf(format, args...),
 		Start: start.Seconds(),
 	})
-	p.save(w)
+	g.save(w)
 }
 
 // start returns the decided start.

@@ -1,0 +1,61 @@
+package parent
+
+import (
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/lobby"
+)
+
+// admit adds a workflow to the indexes. The caller gives it a row and shows it.
+func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
+	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted), hasSlack: s.HasSlack}
+	w.menu = p.agreeing.newMenu(w.id, w.asked, w.submitted)
+	if w.menu == nil {
+		w.parts = p.splitParts(w.id, w.asked, w.asked.Pieces, w.submitted)
+	}
+	w.applyChoice()
+	p.live[w.id] = w
+	p.agreeing.admit(w)
+	if p.byUser[w.spec.User] == nil {
+		p.byUser[w.spec.User] = map[uint64]*workflow{}
+	}
+	p.byUser[w.spec.User][w.id] = w
+	p.weights[w.spec.User] += lobby.Weight(core.ParentGroup, w.asked)
+	for _, pt := range w.parts {
+		pt.link.parts[w.id] = pt
+	}
+	for _, pt := range w.ways() {
+		pt.link.workflows.add(w.id)
+		pt.session = pt.link.session
+		if !w.hasSlack {
+			pt.wire.Slack = 0
+		}
+		if w.menu != nil {
+			pt.link.ways[w.id] = append(pt.link.ways[w.id], pt)
+		}
+	}
+	return w
+}
+
+// evict undoes admit and show.
+func (p *Parent) evict(w *workflow) {
+	p.timers.Stop(&w.timer)
+	p.counts[w.summary.State]--
+	p.roll.set(w.id, nil)
+	delete(p.live, w.id)
+	p.agreeing.forget(w)
+	delete(p.active, w.id)
+	delete(p.unsure, w.id)
+	delete(p.byUser[w.spec.User], w.id)
+	p.weights[w.spec.User] -= lobby.Weight(core.ParentGroup, w.asked)
+	if len(p.byUser[w.spec.User]) == 0 {
+		delete(p.byUser, w.spec.User)
+		delete(p.weights, w.spec.User)
+	}
+	for _, pt := range w.ways() {
+		delete(pt.link.parts, w.id)
+		delete(pt.link.ways, w.id)
+		pt.link.workflows.remove(w.id)
+		p.agreeing.dropCandidate(pt)
+	}
+}
