@@ -18,9 +18,9 @@ const (
 )
 
 func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
-	t.Allow("name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agents_per_relay", "agent", "slurm")
+	t.Allow(append([]string{"name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agents_per_relay", "agent", "slurm"}, programKeys...)...)
 	t.Require("name")
-	c := &Cluster{Name: readName(t, "name"), Group: group, Replicas: r.replicas(t)}
+	c := &Cluster{Name: readName(t, "name"), Group: group, Replicas: r.replicas(t), Programs: readPrograms(t)}
 	// Names end up in paths and certificates, where case may not count.
 	folded := strings.ToLower(c.Name)
 	if folded == ParentName {

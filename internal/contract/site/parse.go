@@ -91,22 +91,24 @@ func Parse(filename string, data []byte) (*Site, error) {
 
 func readPolicy(t tomlfile.Table) Policy {
 	t.Allow("horizon", "half_life", "max_limit", "node_timeout", "max_jobs", "max_rate", "users")
-	read := func(key string, usual, least, most time.Duration) time.Duration {
-		d := t.Duration(key)
-		if t.Has(key) && (d < least || d > most) {
-			t.Fail(key, "%s must be from %s to %s", key, units.FormatDuration(least), units.FormatDuration(most))
-		}
-		return cmp.Or(d, usual)
-	}
 	const year = 365 * units.Day
 	return Policy{
-		Horizon:     read("horizon", 5*time.Minute, time.Second, 10*year),
-		HalfLife:    read("half_life", 7*units.Day, time.Second, 10*year),
-		MaxLimit:    read("max_limit", year, time.Second, 10*year),
-		NodeTimeout: read("node_timeout", 2*time.Minute, core.SilenceShown, units.Day),
+		Horizon:     readSpan(t, "horizon", 5*time.Minute, time.Second, 10*year),
+		HalfLife:    readSpan(t, "half_life", 7*units.Day, time.Second, 10*year),
+		MaxLimit:    readSpan(t, "max_limit", year, time.Second, 10*year),
+		NodeTimeout: readSpan(t, "node_timeout", 2*time.Minute, core.SilenceShown, units.Day),
 		maxJobs:     readLimit(t, "max_jobs", 0, defaultMaxJobs),
 		maxRate:     readLimit(t, "max_rate", 1, defaultMaxRate),
 	}
+}
+
+// readSpan reads a duration that has a default and bounds.
+func readSpan(t tomlfile.Table, key string, usual, least, most time.Duration) time.Duration {
+	d := t.Duration(key)
+	if t.Has(key) && (d < least || d > most) {
+		t.Fail(key, "%s must be from %s to %s", key, units.FormatDuration(least), units.FormatDuration(most))
+	}
+	return cmp.Or(d, usual)
 }
 
 // replicas reads a list of addresses, or a count of replicas without any.

@@ -86,6 +86,7 @@ type Cluster struct {
 	Drains []Drain
 	// Slurm is set if the cluster keeps its own Slurm. It then has no classes, nodes or agents here.
 	Slurm *Slurm
+	Programs
 
 	division division
 	// perRelay is agents_per_relay, or zero.

@@ -34,24 +34,30 @@ func readSlurm(cluster tomlfile.Table) *Slurm {
 			cluster.Fail(key, "a cluster with a [cluster.slurm] table has its nodes from Slurm, and no agents: remove %s", key)
 		}
 	}
+	for _, key := range programKeys {
+		if cluster.Has(key) {
+			cluster.Fail(key, "a cluster with a [cluster.slurm] table runs the programs that its slurm.conf names: remove %s", key)
+		}
+	}
 	t := cluster.Table("slurm")
 	t.Allow("conf", "partition", "commands", "program", "lead")
 	t.Require("conf")
-	readPath := func(key string) string {
-		text := t.Word(key)
-		if t.Has(key) && !path.IsAbs(text) {
-			t.Fail(key, "%s must be an absolute path, not %.80q", key, text)
-		}
-		return text
-	}
 	s := &Slurm{
-		Conf: readPath("conf"), Partition: readName(t, "partition"), Commands: cmp.Or(readPath("commands"), "/usr/bin"),
-		Program: readPath("program"), LeadTime: t.Duration("lead").Round(time.Second),
+		Conf: readPath(t, "conf"), Partition: readName(t, "partition"), Commands: cmp.Or(readPath(t, "commands"), "/usr/bin"),
+		Program: readPath(t, "program"), LeadTime: t.Duration("lead").Round(time.Second),
 	}
 	if t.Has("lead") && (s.LeadTime < 15*time.Second || s.LeadTime > maxLeadTime) {
 		t.Fail("lead", "lead must be from 15s to %s", units.FormatDuration(maxLeadTime))
 	}
 	return s
+}
+
+func readPath(t tomlfile.Table, key string) string {
+	text := t.Word(key)
+	if t.Has(key) && !path.IsAbs(text) {
+		t.Fail(key, "%s must be an absolute path, not %.80q", key, text)
+	}
+	return text
 }
 
 // ByScarcity returns classes in the order in which jobs take them, and each one's new place.
