@@ -745,7 +745,9 @@ type Piece struct {
 	// Limit replaces the job's for this piece.
 	Limit float64 `protobuf:"fixed64,82,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Alternative is set in answers. It is 0 for the piece itself, and n for the nth of its `or`.
-	Alternative   int32 `protobuf:"varint,83,opt,name=alternative,proto3" json:"alternative,omitempty"`
+	Alternative int32 `protobuf:"varint,83,opt,name=alternative,proto3" json:"alternative,omitempty"`
+	// Name stands for the piece's index in commands, variables and files. An alternative has its piece's.
+	Name          string `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -883,6 +885,13 @@ func (x *Piece) GetAlternative() int32 {
 		return x.Alternative
 	}
 	return 0
+}
+
+func (x *Piece) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 // Script is a program to run, and where.
@@ -4931,7 +4940,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
 	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
-	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xa2\x03\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xb7\x03\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -4948,7 +4957,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x02or\x18P \x03(\v2\x0f.tutti.v1.PieceR\x02or\x12\x1b\n" +
 	"\tmax_nodes\x18Q \x01(\x05R\bmaxNodes\x12\x14\n" +
 	"\x05limit\x18R \x01(\x01R\x05limit\x12 \n" +
-	"\valternative\x18S \x01(\x05R\valternative\"\xb0\x03\n" +
+	"\valternative\x18S \x01(\x05R\valternative\x12\x13\n" +
+	"\x04name\x18\xc8\x01 \x01(\tR\x04name\"\xb0\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +

@@ -64,6 +64,8 @@ func ParseNodes(text string) (n Nodes, err error) {
 
 func set(piece *tuttiv1.Piece, key, value string) (err error) {
 	switch strings.ReplaceAll(key, "-", "_") {
+	case "name":
+		piece.Name = value
 	case "cpus":
 		piece.Cpus, err = ParseCount(value)
 	case "memory":
@@ -87,7 +89,7 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 		piece.Script = &tuttiv1.Script{}
 		piece.Script.Text, err = LoadScript(value)
 	default:
-		known := []string{"cpus", "memory", "gpus", "gpu_type", "storage", "feature", "script", "limit", "or"}
+		known := []string{"name", "cpus", "memory", "gpus", "gpu_type", "storage", "feature", "script", "limit", "or"}
 		return fmt.Errorf("unknown setting %.40q%s", key, suggest.Hint(key, known))
 	}
 	if value == "" {

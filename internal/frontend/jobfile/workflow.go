@@ -16,9 +16,9 @@ import (
 	"tutti/internal/text/units"
 )
 
-// Beside these, the job and each piece may have a limit.
+// Beside these, the job and each piece may have a name and a limit.
 var jobKeys = []string{
-	"name", "begin", "fixed_start", "book", "account", "user", "priority", "key", "runtime", "exit_code",
+	"begin", "fixed_start", "book", "account", "user", "priority", "key", "runtime", "exit_code",
 	"array", "after", "hold", "comment", "no_requeue", "piece",
 }
 
@@ -55,7 +55,7 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 		return nil, err
 	}
 	refuseKeys(top, pieceKeys, "belongs below a [[piece]] line, because each piece has its own")
-	top.Allow(append(jobKeys, "limit")...)
+	top.Allow(append(jobKeys, "name", "limit")...)
 	spec := &tuttiv1.JobSpec{
 		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
 		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
@@ -110,13 +110,13 @@ func refuseKeys(t tomlfile.Table, keys []string, why string) {
 
 func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 	refuseKeys(t, jobKeys, "belongs above the first [[piece]], because it applies to the whole job")
-	t.Allow(append(pieceKeys, "limit")...)
+	t.Allow(append(pieceKeys, "name", "limit")...)
 	t.Require("cluster", "nodes")
 	if t.Has("limit") && t.Duration("limit") == 0 {
 		t.Fail("limit", "a limit must be above 0")
 	}
 	return &tuttiv1.Piece{
-		Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
+		Name: t.Word("name"), Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
 		MaxNodes: int32(t.Int("max_nodes", 1, math.MaxInt32)), Limit: t.Duration("limit").Seconds(),
 		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
 		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),

@@ -97,7 +97,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 			return inPiece(spec.Pieces, i, err)
 		}
 	}
-	if err := cmp.Or(checkHetjob(spec.Pieces), checkCombinations(spec.Pieces), checkBooking(s, spec)); err != nil {
+	if err := cmp.Or(checkNames(spec.Pieces), checkHetjob(spec.Pieces), checkCombinations(spec.Pieces), checkBooking(s, spec)); err != nil {
 		return err
 	}
 	return cmp.Or(checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
@@ -108,7 +108,7 @@ func inPiece(pieces []*tuttiv1.Piece, i int, err error) error {
 	if len(pieces) == 1 {
 		return err
 	}
-	return fmt.Errorf("piece %d: %w", i, err)
+	return fmt.Errorf("%s: %w", PieceLabel(pieces, i), err)
 }
 
 // within is false for NaN.

@@ -1,0 +1,58 @@
+package jobspec
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tutti/api/tuttiv1"
+)
+
+// A piece's name goes into the names of variables and files, and cannot be taken for an index.
+var pieceName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,31}$`)
+
+// VariableSuffix is a piece's name as it stands in that of a variable. No two of a job's are equal.
+func VariableSuffix(name string) string { return strings.ToUpper(strings.ReplaceAll(name, "-", "_")) }
+
+// PieceWord is a piece's name, or its index if it has none.
+func PieceWord(pieces []*tuttiv1.Piece, i int) string {
+	if i < len(pieces) && pieces[i].GetName() != "" {
+		return pieces[i].Name
+	}
+	return strconv.Itoa(i)
+}
+
+// PieceLabel names a piece in a sentence, as "piece ocean" or "piece 1".
+func PieceLabel(pieces []*tuttiv1.Piece, i int) string { return "piece " + PieceWord(pieces, i) }
+
+// FindPiece returns the index of the piece that a name or an index stands for.
+func FindPiece(pieces []*tuttiv1.Piece, word string) (int, error) {
+	var known []string
+	for i := range pieces {
+		if known = append(known, PieceWord(pieces, i)); word == strconv.Itoa(i) || strings.EqualFold(word, known[i]) {
+			return i, nil
+		}
+	}
+	return 0, fmt.Errorf("no piece %.40q, only %s", word, strings.Join(known, ", "))
+}
+
+func checkNames(pieces []*tuttiv1.Piece) error {
+	for i, piece := range pieces {
+		clash := slices.IndexFunc(pieces[:i], func(other *tuttiv1.Piece) bool { return VariableSuffix(other.Name) == VariableSuffix(piece.Name) })
+		switch {
+		case slices.ContainsFunc(piece.Or, func(other *tuttiv1.Piece) bool { return other.Name != "" }):
+			return inPiece(pieces, i, errors.New("an alternative has its piece's name, and none of its own"))
+		case piece.Name == "":
+		case !pieceName.MatchString(piece.Name):
+			return fmt.Errorf("the name %.40q of piece %d must begin with a letter, and have at most 32 letters, digits, - and _", piece.Name, i)
+		case clash >= 0 && pieces[clash].Name == piece.Name:
+			return fmt.Errorf("two pieces have the name %s", piece.Name)
+		case clash >= 0:
+			return fmt.Errorf("the pieces' names %s and %s would be the same in the name of a variable", pieces[clash].Name, piece.Name)
+		}
+	}
+	return nil
+}
