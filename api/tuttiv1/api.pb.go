@@ -747,7 +747,9 @@ type Piece struct {
 	// Alternative is set in answers. It is 0 for the piece itself, and n for the nth of its `or`.
 	Alternative int32 `protobuf:"varint,83,opt,name=alternative,proto3" json:"alternative,omitempty"`
 	// Name stands for the piece's index in commands, variables and files. An alternative has its piece's.
-	Name          string `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`
+	// PrepareLimit is how long its script's prepare command may take, by default a minute.
+	PrepareLimit  float64 `protobuf:"fixed64,240,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *Piece) GetName() string {
 	return ""
 }
 
+func (x *Piece) GetPrepareLimit() float64 {
+	if x != nil {
+		return x.PrepareLimit
+	}
+	return 0
+}
+
 // Script is a program to run, and where.
 type Script struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -926,7 +935,9 @@ type Script struct {
 	// File is where the text was read from. It is only shown.
 	File string `protobuf:"bytes,24,opt,name=file,proto3" json:"file,omitempty"`
 	// Warning is sent once in each run, as the limit nears.
-	Warning       *Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
+	Warning *Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
+	// Prepare is a script that must succeed before any piece starts. It runs as the text would.
+	Prepare       string `protobuf:"bytes,240,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1082,13 @@ func (x *Script) GetWarning() *Warning {
 		return x.Warning
 	}
 	return nil
+}
+
+func (x *Script) GetPrepare() string {
+	if x != nil {
+		return x.Prepare
+	}
+	return ""
 }
 
 // Signal is a signal for some of a running piece's processes.
@@ -4940,7 +4958,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
 	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
-	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xb7\x03\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xdd\x03\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -4958,7 +4976,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\tmax_nodes\x18Q \x01(\x05R\bmaxNodes\x12\x14\n" +
 	"\x05limit\x18R \x01(\x01R\x05limit\x12 \n" +
 	"\valternative\x18S \x01(\x05R\valternative\x12\x13\n" +
-	"\x04name\x18\xc8\x01 \x01(\tR\x04name\"\xb0\x03\n" +
+	"\x04name\x18\xc8\x01 \x01(\tR\x04name\x12$\n" +
+	"\rprepare_limit\x18\xf0\x01 \x01(\x01R\fprepareLimit\"\xcb\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -4976,7 +4995,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x03gid\x18\x16 \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x14\n" +
 	"\x05login\x18\x17 \x01(\bR\x05login\x12\x12\n" +
 	"\x04file\x18\x18 \x01(\tR\x04file\x12+\n" +
-	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarningB\b\n" +
+	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12\x19\n" +
+	"\aprepare\x18\xf0\x01 \x01(\tR\aprepareB\b\n" +
 	"\x06_umaskB\x06\n" +
 	"\x04_gid\"\x90\x01\n" +
 	"\x06Signal\x12\x16\n" +

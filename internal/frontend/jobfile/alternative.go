@@ -9,7 +9,7 @@ import (
 )
 
 // PassOnSettings has each alternative with a script of its own run it as the piece's would be run:
-// in the same folder, with the same files, variables and signal, unless it gives its own.
+// in the same folder, with the same files, variables, signal and prepare command, unless it gives its own.
 func PassOnSettings(piece *tuttiv1.Piece) {
 	for _, other := range piece.Or {
 		own := other.Script
@@ -20,6 +20,9 @@ func PassOnSettings(piece *tuttiv1.Piece) {
 		script.Text, script.File, script.Args = own.Text, own.File, own.Args
 		script.Dir, script.Output = cmp.Or(own.Dir, script.Dir), cmp.Or(own.Output, script.Output)
 		script.Env, script.Warning = append(script.Env, own.Env...), cmp.Or(own.Warning, script.Warning)
+		if script.Prepare = cmp.Or(own.Prepare, script.Prepare); own.Prepare == "" {
+			other.PrepareLimit = cmp.Or(other.PrepareLimit, piece.PrepareLimit)
+		}
 		other.Script = script
 	}
 }

@@ -24,7 +24,7 @@ var jobKeys = []string{
 
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "script", "command", "dir", "output", "env",
-	"signal", "max_nodes", "or",
+	"signal", "prepare", "prepare_limit", "max_nodes", "or",
 }
 
 // Load reads a workflow file. Its scripts and folders are relative to the file.
@@ -121,6 +121,7 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
 		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),
 		Storage: t.Size("storage"), Features: t.Words("features"), Script: readScript(t, base),
+		PrepareLimit: t.Duration("prepare_limit").Seconds(),
 	}
 }
 
@@ -135,7 +136,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 		}
 		return path
 	}
-	script := &tuttiv1.Script{Output: t.Word("output"), Warning: tomlfile.Parsed(t, "signal", jobspec.ParseWarning)}
+	script := &tuttiv1.Script{Output: t.Word("output"), Prepare: t.Text("prepare"), Warning: tomlfile.Parsed(t, "signal", jobspec.ParseWarning)}
 	switch {
 	case t.Has("script") && t.Has("command"):
 		t.Fail("command", "a piece has a script or a command, not both")
@@ -147,7 +148,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 			t.Fail("script", "%v", err)
 		}
 	default:
-		refuseKeys(t, []string{"dir", "output", "env", "signal"}, "needs a script or a command")
+		refuseKeys(t, []string{"dir", "output", "env", "signal", "prepare"}, "needs a script or a command")
 		return nil
 	}
 	if t.Has("dir") {

@@ -35,6 +35,9 @@ func checkOptions(piece *tuttiv1.Piece, maxLimit time.Duration) error {
 		if err == nil && option.Limit != 0 {
 			err = CheckLimit(option.Limit, maxLimit)
 		}
+		if err == nil {
+			err = checkStageIn(option, piece)
+		}
 		if err != nil {
 			return inOption(n, err)
 		}
@@ -63,7 +66,7 @@ func checkCombinations(pieces []*tuttiv1.Piece) error {
 func checkHetjob(pieces []*tuttiv1.Piece) error {
 	for _, piece := range pieces {
 		for n, option := range Options(piece) {
-			inherits := n > 0 && (option.Script == nil || OnlyEnv(option.Script))
+			inherits := n > 0 && inheritsScript(option)
 			if !inherits && option.Script.GetHetjob() != pieces[0].Script.GetHetjob() {
 				return errors.New("hetjob must be set on the script of every piece, or of none")
 			}
@@ -113,6 +116,9 @@ func tidy(spec *tuttiv1.JobSpec) {
 		if !HasRange(option) {
 			option.MaxNodes = 0
 		}
+	}
+	for _, piece := range spec.Pieces {
+		tidyStageIn(piece)
 	}
 	longest := LongestLimit(spec)
 	if HasChoice(spec.Pieces) {
