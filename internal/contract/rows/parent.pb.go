@@ -286,7 +286,11 @@ type ParentProgress struct {
 	// Earlier is as in a summary.
 	Earlier []*tuttiv1.ClusterUse `protobuf:"bytes,81,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Accepted marks a booking whose start an earlier attempt promised.
-	Accepted      bool `protobuf:"varint,90,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	Accepted bool `protobuf:"varint,90,opt,name=accepted,proto3" json:"accepted,omitempty"`
+	// Cancelled lists the pieces that have been cancelled by themselves in this attempt.
+	Cancelled []int32 `protobuf:"varint,200,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// PieceSignals is the of_pieces of a SignalPart.
+	PieceSignals  []*wire.Signals `protobuf:"bytes,201,rep,name=piece_signals,json=pieceSignals,proto3" json:"piece_signals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +533,20 @@ func (x *ParentProgress) GetAccepted() bool {
 		return x.Accepted
 	}
 	return false
+}
+
+func (x *ParentProgress) GetCancelled() []int32 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetPieceSignals() []*wire.Signals {
+	if x != nil {
+		return x.PieceSignals
+	}
+	return nil
 }
 
 // ParentDying is a finished workflow whose pieces may still be running.
@@ -902,7 +920,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
-	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xcd\t\n" +
+	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xa7\n" +
+	"\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -937,7 +956,9 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\asignals\x18F \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12'\n" +
 	"\x06chosen\x18P \x03(\v2\x0f.tutti.v1.PieceR\x06chosen\x12.\n" +
 	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x1a\n" +
-	"\baccepted\x18Z \x01(\bR\baccepted\x1aF\n" +
+	"\baccepted\x18Z \x01(\bR\baccepted\x12\x1d\n" +
+	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\x129\n" +
+	"\rpiece_signals\x18\xc9\x01 \x03(\v2\x13.tutti.wire.SignalsR\fpieceSignals\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +
@@ -1025,16 +1046,17 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	14, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
 	15, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
 	16, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	12, // 11: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	10, // 12: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	17, // 13: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	15, // 14: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	10, // 15: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	14, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
+	12, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	10, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	17, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	15, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	10, // 16: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

@@ -175,7 +175,16 @@ type Task struct {
 	// Limits has the limit of each piece of a hetjob.
 	Limits []int64 `protobuf:"varint,90,rep,packed,name=limits,proto3" json:"limits,omitempty"`
 	// NoRequeue is the job's.
-	NoRequeue     bool `protobuf:"varint,140,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	NoRequeue bool `protobuf:"varint,140,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	// Names has each piece's, if any has one.
+	Names []string `protobuf:"bytes,200,rep,name=names,proto3" json:"names,omitempty"`
+	// Waits says that the piece needs others. It starts with them, and its script waits for a cue.
+	Waits bool `protobuf:"varint,201,opt,name=waits,proto3" json:"waits,omitempty"`
+	// Readiness is set if it has a ready command, or another piece needs it.
+	Readiness *Readiness `protobuf:"bytes,202,opt,name=readiness,proto3" json:"readiness,omitempty"`
+	Service   bool       `protobuf:"varint,203,opt,name=service,proto3" json:"service,omitempty"`
+	// World lists the pieces whose steps form one MPI world, if this is one of them.
+	World         []int32 `protobuf:"varint,204,rep,packed,name=world,proto3" json:"world,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +352,95 @@ func (x *Task) GetNoRequeue() bool {
 	return false
 }
 
+func (x *Task) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *Task) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
+func (x *Task) GetReadiness() *Readiness {
+	if x != nil {
+		return x.Readiness
+	}
+	return nil
+}
+
+func (x *Task) GetService() bool {
+	if x != nil {
+		return x.Service
+	}
+	return false
+}
+
+func (x *Task) GetWorld() []int32 {
+	if x != nil {
+		return x.World
+	}
+	return nil
+}
+
+// Readiness is the terms on which a piece becomes ready. Both times count from when its script begins.
+type Readiness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Limit int64                  `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	// After stands for the ready command of a piece without a script.
+	After         int64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Readiness) Reset() {
+	*x = Readiness{}
+	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Readiness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Readiness) ProtoMessage() {}
+
+func (x *Readiness) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Readiness.ProtoReflect.Descriptor instead.
+func (*Readiness) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Readiness) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Readiness) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
 // Signals is the signals that users have sent to one attempt. Each
 // hop passes on the whole list, and a watchdog delivers those that are new to it.
 type Signals struct {
@@ -359,7 +457,7 @@ type Signals struct {
 
 func (x *Signals) Reset() {
 	*x = Signals{}
-	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	mi := &file_tutti_wire_run_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +469,7 @@ func (x *Signals) String() string {
 func (*Signals) ProtoMessage() {}
 
 func (x *Signals) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[1]
+	mi := &file_tutti_wire_run_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +482,7 @@ func (x *Signals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals.ProtoReflect.Descriptor instead.
 func (*Signals) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Signals) GetCount() uint32 {
@@ -426,7 +524,7 @@ type Meeting struct {
 
 func (x *Meeting) Reset() {
 	*x = Meeting{}
-	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	mi := &file_tutti_wire_run_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +536,7 @@ func (x *Meeting) String() string {
 func (*Meeting) ProtoMessage() {}
 
 func (x *Meeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[2]
+	mi := &file_tutti_wire_run_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +549,7 @@ func (x *Meeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Meeting.ProtoReflect.Descriptor instead.
 func (*Meeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Meeting) GetLeads() []string {
@@ -495,7 +593,7 @@ type NodeList struct {
 
 func (x *NodeList) Reset() {
 	*x = NodeList{}
-	mi := &file_tutti_wire_run_proto_msgTypes[3]
+	mi := &file_tutti_wire_run_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +605,7 @@ func (x *NodeList) String() string {
 func (*NodeList) ProtoMessage() {}
 
 func (x *NodeList) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[3]
+	mi := &file_tutti_wire_run_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +618,7 @@ func (x *NodeList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeList.ProtoReflect.Descriptor instead.
 func (*NodeList) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeList) GetNames() string {
@@ -555,7 +653,7 @@ type End struct {
 
 func (x *End) Reset() {
 	*x = End{}
-	mi := &file_tutti_wire_run_proto_msgTypes[4]
+	mi := &file_tutti_wire_run_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +665,7 @@ func (x *End) String() string {
 func (*End) ProtoMessage() {}
 
 func (x *End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[4]
+	mi := &file_tutti_wire_run_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +678,7 @@ func (x *End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use End.ProtoReflect.Descriptor instead.
 func (*End) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *End) GetOutcome() Outcome {
@@ -697,13 +795,21 @@ type RunStatus struct {
 	Basis Basis `protobuf:"varint,45,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
 	// ExitedWithZero says of a loss that the script did so all the same, and not because it was told to stop.
 	ExitedWithZero bool `protobuf:"varint,46,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Waiting says that the piece needs others, and that its script has not been told to begin.
+	Waiting bool `protobuf:"varint,200,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Ready is set for good once a piece with a readiness has been ready.
+	Ready bool `protobuf:"varint,201,opt,name=ready,proto3" json:"ready,omitempty"`
+	// Dismissed is the outcome with which the parent had this piece stopped, and not the others.
+	Dismissed Outcome `protobuf:"varint,202,opt,name=dismissed,proto3,enum=tutti.wire.Outcome" json:"dismissed,omitempty"`
+	// LastWords is as in the state of the share with the script.
+	LastWords     string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RunStatus) Reset() {
 	*x = RunStatus{}
-	mi := &file_tutti_wire_run_proto_msgTypes[5]
+	mi := &file_tutti_wire_run_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +821,7 @@ func (x *RunStatus) String() string {
 func (*RunStatus) ProtoMessage() {}
 
 func (x *RunStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[5]
+	mi := &file_tutti_wire_run_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +834,7 @@ func (x *RunStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunStatus.ProtoReflect.Descriptor instead.
 func (*RunStatus) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RunStatus) GetPiece() int32 {
@@ -976,6 +1082,34 @@ func (x *RunStatus) GetExitedWithZero() bool {
 	return false
 }
 
+func (x *RunStatus) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *RunStatus) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *RunStatus) GetDismissed() Outcome {
+	if x != nil {
+		return x.Dismissed
+	}
+	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *RunStatus) GetLastWords() string {
+	if x != nil {
+		return x.LastWords
+	}
+	return ""
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -990,7 +1124,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_tutti_wire_run_proto_msgTypes[6]
+	mi := &file_tutti_wire_run_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1136,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[6]
+	mi := &file_tutti_wire_run_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1149,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Silence) GetNodes() string {
@@ -1050,7 +1184,7 @@ type Signals_Streak struct {
 
 func (x *Signals_Streak) Reset() {
 	*x = Signals_Streak{}
-	mi := &file_tutti_wire_run_proto_msgTypes[7]
+	mi := &file_tutti_wire_run_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1062,7 +1196,7 @@ func (x *Signals_Streak) String() string {
 func (*Signals_Streak) ProtoMessage() {}
 
 func (x *Signals_Streak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[7]
+	mi := &file_tutti_wire_run_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1075,7 +1209,7 @@ func (x *Signals_Streak) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signals_Streak.ProtoReflect.Descriptor instead.
 func (*Signals_Streak) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1, 0}
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2, 0}
 }
 
 func (x *Signals_Streak) GetSignal() *tuttiv1.Signal {
@@ -1097,7 +1231,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xad\x04\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xc3\x05\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1120,8 +1254,16 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05where\x18Q \x01(\tR\x05where\x12\x16\n" +
 	"\x06limits\x18Z \x03(\x03R\x06limits\x12\x1e\n" +
 	"\n" +
-	"no_requeue\x18\x8c\x01 \x01(\bR\tnoRequeueB\x06\n" +
-	"\x04_gid\"\xc9\x01\n" +
+	"no_requeue\x18\x8c\x01 \x01(\bR\tnoRequeue\x12\x15\n" +
+	"\x05names\x18\xc8\x01 \x03(\tR\x05names\x12\x15\n" +
+	"\x05waits\x18\xc9\x01 \x01(\bR\x05waits\x124\n" +
+	"\treadiness\x18\xca\x01 \x01(\v2\x15.tutti.wire.ReadinessR\treadiness\x12\x19\n" +
+	"\aservice\x18\xcb\x01 \x01(\bR\aservice\x12\x15\n" +
+	"\x05world\x18\xcc\x01 \x03(\x05R\x05worldB\x06\n" +
+	"\x04_gid\"7\n" +
+	"\tReadiness\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x03R\x05after\"\xc9\x01\n" +
 	"\aSignals\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12(\n" +
 	"\x06latest\x18\x02 \x03(\v2\x10.tutti.v1.SignalR\x06latest\x124\n" +
@@ -1145,7 +1287,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x98\b\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x9e\t\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1182,7 +1324,12 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05fence\x18* \x01(\x03R\x05fence\x12*\n" +
 	"\bif_alive\x18+ \x01(\v2\x0f.tutti.wire.EndR\aifAlive\x12'\n" +
 	"\x05basis\x18- \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
-	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZeroB\x0f\n" +
+	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZero\x12\x19\n" +
+	"\awaiting\x18\xc8\x01 \x01(\bR\awaiting\x12\x15\n" +
+	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x122\n" +
+	"\tdismissed\x18\xca\x01 \x01(\x0e2\x13.tutti.wire.OutcomeR\tdismissed\x12\x1e\n" +
+	"\n" +
+	"last_words\x18\xcb\x01 \x01(\tR\tlastWordsB\x0f\n" +
 	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
@@ -1215,41 +1362,44 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),            // 0: tutti.wire.Outcome
 	(Basis)(0),              // 1: tutti.wire.Basis
 	(*Task)(nil),            // 2: tutti.wire.Task
-	(*Signals)(nil),         // 3: tutti.wire.Signals
-	(*Meeting)(nil),         // 4: tutti.wire.Meeting
-	(*NodeList)(nil),        // 5: tutti.wire.NodeList
-	(*End)(nil),             // 6: tutti.wire.End
-	(*RunStatus)(nil),       // 7: tutti.wire.RunStatus
-	(*Silence)(nil),         // 8: tutti.wire.Silence
-	(*Signals_Streak)(nil),  // 9: tutti.wire.Signals.Streak
-	(*tuttiv1.Script)(nil),  // 10: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 11: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 12: tutti.v1.Warning
-	(*tuttiv1.Signal)(nil),  // 13: tutti.v1.Signal
+	(*Readiness)(nil),       // 3: tutti.wire.Readiness
+	(*Signals)(nil),         // 4: tutti.wire.Signals
+	(*Meeting)(nil),         // 5: tutti.wire.Meeting
+	(*NodeList)(nil),        // 6: tutti.wire.NodeList
+	(*End)(nil),             // 7: tutti.wire.End
+	(*RunStatus)(nil),       // 8: tutti.wire.RunStatus
+	(*Silence)(nil),         // 9: tutti.wire.Silence
+	(*Signals_Streak)(nil),  // 10: tutti.wire.Signals.Streak
+	(*tuttiv1.Script)(nil),  // 11: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 12: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 13: tutti.v1.Warning
+	(*tuttiv1.Signal)(nil),  // 14: tutti.v1.Signal
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	10, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	11, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	12, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
-	13, // 3: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	9,  // 4: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
-	5,  // 5: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0,  // 6: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
-	0,  // 7: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	8,  // 8: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	6,  // 9: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
-	1,  // 10: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
-	13, // 11: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	12, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	13, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	3,  // 3: tutti.wire.Task.readiness:type_name -> tutti.wire.Readiness
+	14, // 4: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	10, // 5: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	6,  // 6: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0,  // 7: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
+	0,  // 8: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	9,  // 9: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	7,  // 10: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	1,  // 11: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
+	0,  // 12: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
+	14, // 13: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -1258,14 +1408,14 @@ func file_tutti_wire_run_proto_init() {
 		return
 	}
 	file_tutti_wire_run_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tutti_wire_run_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tutti_wire_run_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -50,25 +50,30 @@ const (
 	Witness_KIND_JOB_HELD Witness_Kind = 70
 	// It ended such a hold by itself.
 	Witness_KIND_JOB_RELEASED Witness_Kind = 71
+	// An agent's share of a piece ended its wait for others, or was ready for them: piece, nodes.
+	Witness_KIND_RUN_BEGUN Witness_Kind = 200
+	Witness_KIND_RUN_READY Witness_Kind = 201
 )
 
 // Enum value maps for Witness_Kind.
 var (
 	Witness_Kind_name = map[int32]string{
-		0:  "KIND_UNSPECIFIED",
-		1:  "KIND_PROMISE",
-		2:  "KIND_HOLD_PLACED",
-		3:  "KIND_HOLD_COMMITTED",
-		4:  "KIND_HOLD_ARMED",
-		5:  "KIND_HOLD_RELEASED",
-		6:  "KIND_RUN_STARTED",
-		7:  "KIND_RUN_ENDED",
-		8:  "KIND_PASS",
-		20: "KIND_RUN_FROZEN",
-		21: "KIND_RUN_THAWED",
-		22: "KIND_LAUNCH_FAILED",
-		70: "KIND_JOB_HELD",
-		71: "KIND_JOB_RELEASED",
+		0:   "KIND_UNSPECIFIED",
+		1:   "KIND_PROMISE",
+		2:   "KIND_HOLD_PLACED",
+		3:   "KIND_HOLD_COMMITTED",
+		4:   "KIND_HOLD_ARMED",
+		5:   "KIND_HOLD_RELEASED",
+		6:   "KIND_RUN_STARTED",
+		7:   "KIND_RUN_ENDED",
+		8:   "KIND_PASS",
+		20:  "KIND_RUN_FROZEN",
+		21:  "KIND_RUN_THAWED",
+		22:  "KIND_LAUNCH_FAILED",
+		70:  "KIND_JOB_HELD",
+		71:  "KIND_JOB_RELEASED",
+		200: "KIND_RUN_BEGUN",
+		201: "KIND_RUN_READY",
 	}
 	Witness_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -85,6 +90,8 @@ var (
 		"KIND_LAUNCH_FAILED":  22,
 		"KIND_JOB_HELD":       70,
 		"KIND_JOB_RELEASED":   71,
+		"KIND_RUN_BEGUN":      200,
+		"KIND_RUN_READY":      201,
 	}
 )
 
@@ -666,7 +673,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xa6\x06\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xd0\x06\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -687,7 +694,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x06reason\x18\x10 \x01(\tR\x06reason\x12$\n" +
 	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\x12\x1a\n" +
 	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
-	"\x05where\x18P \x01(\tR\x05where\"\xaf\x02\n" +
+	"\x05where\x18P \x01(\tR\x05where\"\xd9\x02\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +
@@ -702,7 +709,9 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x0fKIND_RUN_THAWED\x10\x15\x12\x16\n" +
 	"\x12KIND_LAUNCH_FAILED\x10\x16\x12\x11\n" +
 	"\rKIND_JOB_HELD\x10F\x12\x15\n" +
-	"\x11KIND_JOB_RELEASED\x10G\"\x9b\x05\n" +
+	"\x11KIND_JOB_RELEASED\x10G\x12\x13\n" +
+	"\x0eKIND_RUN_BEGUN\x10\xc8\x01\x12\x13\n" +
+	"\x0eKIND_RUN_READY\x10\xc9\x01\"\x9b\x05\n" +
 	"\x04Pass\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x03(\x05R\bcapacity\x12+\n" +
