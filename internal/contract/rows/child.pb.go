@@ -108,7 +108,9 @@ type ChildState struct {
 	// Lots says what the holds' claims count, in order. Formats 1 to 4 lack it.
 	Lots []*ChildLot `protobuf:"bytes,91,rep,name=lots,proto3" json:"lots,omitempty"`
 	// Restored is what jobs was in the latest backup to be restored.
-	Restored      uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
+	Restored uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Machines digests where the agents ran when the last backup was taken, or is zero.
+	Machines      uint64 `protobuf:"fixed64,61,opt,name=machines,proto3" json:"machines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,6 +204,13 @@ func (x *ChildState) GetLots() []*ChildLot {
 func (x *ChildState) GetRestored() uint64 {
 	if x != nil {
 		return x.Restored
+	}
+	return 0
+}
+
+func (x *ChildState) GetMachines() uint64 {
+	if x != nil {
+		return x.Machines
 	}
 	return 0
 }
@@ -1142,7 +1151,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xc6\x02\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xe2\x02\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1154,7 +1163,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x06clocks\x18o \x03(\v2\x16.tutti.rows.ChildClockR\x06clocks\x12\x18\n" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
 	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\x12\x1a\n" +
-	"\brestored\x18< \x01(\x04R\brestored\"n\n" +
+	"\brestored\x18< \x01(\x04R\brestored\x12\x1a\n" +
+	"\bmachines\x18= \x01(\x06R\bmachines\"n\n" +
 	"\n" +
 	"ChildClock\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12 \n" +

@@ -923,7 +923,10 @@ type WatchdogSpec struct {
 	// Cgroup is the folder of the control group to make for the script, if it is to have one.
 	Cgroup string `protobuf:"bytes,10,opt,name=cgroup,proto3" json:"cgroup,omitempty"`
 	// Tag marks the script's processes. A record of version 1 has none, and its tag follows from scratch.
-	Tag           uint64 `protobuf:"fixed64,11,opt,name=tag,proto3" json:"tag,omitempty"`
+	Tag uint64 `protobuf:"fixed64,11,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Surroundings is set if an agent starts the script with no control group of its own. It names the group and the
+	// network namespace that its processes inherit.
+	Surroundings  string `protobuf:"bytes,12,opt,name=surroundings,proto3" json:"surroundings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1015,13 @@ func (x *WatchdogSpec) GetTag() uint64 {
 		return x.Tag
 	}
 	return 0
+}
+
+func (x *WatchdogSpec) GetSurroundings() string {
+	if x != nil {
+		return x.Surroundings
+	}
+	return ""
 }
 
 // WatchdogReport is the file in which a watchdog says how its script is doing.
@@ -1198,7 +1208,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"FleetDrain\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xe7\x01\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8b\x02\n" +
 	"\fWatchdogSpec\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12\x12\n" +
@@ -1208,7 +1218,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\fhas_endpoint\x18\x06 \x01(\bR\vhasEndpoint\x12\x16\n" +
 	"\x06cgroup\x18\n" +
 	" \x01(\tR\x06cgroup\x12\x10\n" +
-	"\x03tag\x18\v \x01(\x06R\x03tag\"\xb5\x01\n" +
+	"\x03tag\x18\v \x01(\x06R\x03tag\x12\"\n" +
+	"\fsurroundings\x18\f \x01(\tR\fsurroundings\"\xb5\x01\n" +
 	"\x0eWatchdogReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +

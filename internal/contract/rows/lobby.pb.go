@@ -76,7 +76,7 @@ func (x Chore_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Chore_Kind.Descriptor instead.
 func (Chore_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2, 0}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // Ticket is what may keep a job out of the queue. It is saved in the job's own
@@ -206,6 +206,61 @@ func (x *Ticket) GetRestored() tuttiv1.Cause {
 	return tuttiv1.Cause(0)
 }
 
+// RestoreFence keeps a backup's scripts from starting, while a machine that is not heard may be running them.
+type RestoreFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Last is the backup's highest job number.
+	Last uint64 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	// Span is for how long a script can go on with no word from its scheduler.
+	Span          int64 `protobuf:"varint,2,opt,name=span,proto3" json:"span,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreFence) Reset() {
+	*x = RestoreFence{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreFence) ProtoMessage() {}
+
+func (x *RestoreFence) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
+func (*RestoreFence) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestoreFence) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *RestoreFence) GetSpan() int64 {
+	if x != nil {
+		return x.Span
+	}
+	return 0
+}
+
 // LobbyArray is what changes about an array. Its spec has a row of its own.
 type LobbyArray struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -228,7 +283,7 @@ type LobbyArray struct {
 
 func (x *LobbyArray) Reset() {
 	*x = LobbyArray{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +295,7 @@ func (x *LobbyArray) String() string {
 func (*LobbyArray) ProtoMessage() {}
 
 func (x *LobbyArray) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +308,7 @@ func (x *LobbyArray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyArray.ProtoReflect.Descriptor instead.
 func (*LobbyArray) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LobbyArray) GetId() uint64 {
@@ -334,7 +389,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +401,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +414,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Chore) GetKind() Chore_Kind {
@@ -409,7 +464,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +476,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +489,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Change) GetBy() string {
@@ -508,7 +563,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +575,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +588,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Sweep) GetUser() string {
@@ -575,7 +630,7 @@ type Swept struct {
 
 func (x *Swept) Reset() {
 	*x = Swept{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +642,7 @@ func (x *Swept) String() string {
 func (*Swept) ProtoMessage() {}
 
 func (x *Swept) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +655,7 @@ func (x *Swept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swept.ProtoReflect.Descriptor instead.
 func (*Swept) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Swept) GetCount() int32 {
@@ -632,7 +687,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +699,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +712,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tally) GetCounts() []int32 {
@@ -704,7 +759,10 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
 	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
 	"\adoubted\x18I \x01(\rR\adoubted\x12+\n" +
-	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"\x96\x02\n" +
+	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"6\n" +
+	"\fRestoreFence\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
+	"\x04span\x18\x02 \x01(\x03R\x04span\"\x96\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -767,34 +825,35 @@ func file_tutti_rows_lobby_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_lobby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tutti_rows_lobby_proto_goTypes = []any{
 	(Chore_Kind)(0),               // 0: tutti.rows.Chore.Kind
 	(*Ticket)(nil),                // 1: tutti.rows.Ticket
-	(*LobbyArray)(nil),            // 2: tutti.rows.LobbyArray
-	(*Chore)(nil),                 // 3: tutti.rows.Chore
-	(*Change)(nil),                // 4: tutti.rows.Change
-	(*Sweep)(nil),                 // 5: tutti.rows.Sweep
-	(*Swept)(nil),                 // 6: tutti.rows.Swept
-	(*Tally)(nil),                 // 7: tutti.rows.Tally
-	(tuttiv1.Cause)(0),            // 8: tutti.v1.Cause
-	(*tuttiv1.Dependency)(nil),    // 9: tutti.v1.Dependency
-	(tuttiv1.State)(0),            // 10: tutti.v1.State
-	(*tuttiv1.ChangeRequest)(nil), // 11: tutti.v1.ChangeRequest
+	(*RestoreFence)(nil),          // 2: tutti.rows.RestoreFence
+	(*LobbyArray)(nil),            // 3: tutti.rows.LobbyArray
+	(*Chore)(nil),                 // 4: tutti.rows.Chore
+	(*Change)(nil),                // 5: tutti.rows.Change
+	(*Sweep)(nil),                 // 6: tutti.rows.Sweep
+	(*Swept)(nil),                 // 7: tutti.rows.Swept
+	(*Tally)(nil),                 // 8: tutti.rows.Tally
+	(tuttiv1.Cause)(0),            // 9: tutti.v1.Cause
+	(*tuttiv1.Dependency)(nil),    // 10: tutti.v1.Dependency
+	(tuttiv1.State)(0),            // 11: tutti.v1.State
+	(*tuttiv1.ChangeRequest)(nil), // 12: tutti.v1.ChangeRequest
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	8,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	9,  // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	8,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	8,  // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
-	9,  // 4: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	7,  // 5: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
-	3,  // 6: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
+	9,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	10, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	9,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	9,  // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
+	10, // 4: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	8,  // 5: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	4,  // 6: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
 	0,  // 7: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
-	4,  // 8: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	8,  // 9: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	10, // 10: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	11, // 11: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	5,  // 8: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	9,  // 9: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	11, // 10: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	12, // 11: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -807,14 +866,14 @@ func file_tutti_rows_lobby_proto_init() {
 	if File_tutti_rows_lobby_proto != nil {
 		return
 	}
-	file_tutti_rows_lobby_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tutti_rows_lobby_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_lobby_proto_rawDesc), len(file_tutti_rows_lobby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1420,7 +1420,10 @@ type JobNews struct {
 	Probe  *JobNews_Probe `protobuf:"bytes,3,opt,name=probe,proto3" json:"probe,omitempty"`
 	// Midway, from the parent, brackets the messages of one change to many workflows. A child runs no pass
 	// from a true to the next false, as long as the true is repeated. One that starts no jobs may ignore it.
-	Midway        *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
+	Midway *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
+	// Fenced is true from a parent whose restored workflows wait for the old machines. A child answers false
+	// once its own have all been heard, or have surely stopped. A bridge is not asked.
+	Fenced        *bool `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1479,6 +1482,13 @@ func (x *JobNews) GetProbe() *JobNews_Probe {
 func (x *JobNews) GetMidway() bool {
 	if x != nil && x.Midway != nil {
 		return *x.Midway
+	}
+	return false
+}
+
+func (x *JobNews) GetFenced() bool {
+	if x != nil && x.Fenced != nil {
+		return *x.Fenced
 	}
 	return false
 }
@@ -3490,12 +3500,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xc2\x03\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xea\x03\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
 	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x12\x1b\n" +
-	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x1a\\\n" +
+	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x12\x1b\n" +
+	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x1a\\\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1c\n" +
@@ -3508,7 +3519,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05about\x18\a \x03(\x04R\x05about\x12+\n" +
 	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\aB\t\n" +
-	"\a_midway\"\x81\x01\n" +
+	"\a_midwayB\t\n" +
+	"\a_fenced\"\x81\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
