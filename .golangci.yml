@@ -65,7 +65,7 @@ linters:
           list-mode: lax
           allow: [
             tutti/internal/contract/core$, tutti/internal/contract/endpoint$, tutti/internal/scheduling/jobspec$,
-            tutti/internal/contract/pki$, tutti/internal/text/suggest$]
+            tutti/internal/contract/pki$, tutti/internal/contract/tether$, tutti/internal/text/suggest$]
           deny:
             - {pkg: tutti/internal, desc: other programs link the client}
         front-ends:
@@ -75,7 +75,8 @@ linters:
             tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$, tutti/internal/text/term$,
             tutti/internal/text/textfile$, tutti/internal/text/tomlfile$, tutti/internal/text/units$, tutti/internal/scripts/jobenv$,
             tutti/internal/frontend/jobfile$, tutti/internal/scheduling/jobspec$, tutti/internal/contract/core$,
-            tutti/internal/frontend/sbatch$, tutti/internal/frontend/srun$, tutti/internal/frontend/once$, tutti/internal/frontend/interrupt$, tutti/internal/scripts/step$]
+            tutti/internal/frontend/sbatch$, tutti/internal/frontend/srun$, tutti/internal/frontend/once$, tutti/internal/frontend/interrupt$,
+            tutti/internal/frontend/inside$, tutti/internal/scripts/step$]
           deny:
             - {pkg: tutti/internal, desc: &public a front end reaches a scheduler only through tutti/client}
             - {pkg: tutti/api/tuttiv1/tuttiv1connect, desc: *public}

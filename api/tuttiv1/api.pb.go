@@ -4783,6 +4783,137 @@ func (x *Standing) GetRank() int32 {
 	return 0
 }
 
+type VisitRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Piece int32                  `protobuf:"varint,2,opt,name=piece,proto3" json:"piece,omitempty"`
+	// Node is one of the piece's. By default it is the script's.
+	Node string `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	// Files asks to read the output of the piece's latest run, and not to run a command. The job may have finished.
+	Files         bool `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VisitRequest) Reset() {
+	*x = VisitRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VisitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VisitRequest) ProtoMessage() {}
+
+func (x *VisitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
+func (*VisitRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *VisitRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *VisitRequest) GetPiece() int32 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *VisitRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *VisitRequest) GetFiles() bool {
+	if x != nil {
+		return x.Files
+	}
+	return false
+}
+
+type VisitResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Token leads to the node from any of that cluster's replicas, for a few seconds.
+	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VisitResponse) Reset() {
+	*x = VisitResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VisitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VisitResponse) ProtoMessage() {}
+
+func (x *VisitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
+func (*VisitResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *VisitResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *VisitResponse) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *VisitResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
 // Result holds the job, or a Connect code and the cause of the refusal.
 type SubmitBatchResponse_Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4796,7 +4927,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4808,7 +4939,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4864,7 +4995,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4876,7 +5007,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5312,7 +5443,16 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05share\x18\x03 \x01(\x01R\x05share\x12\x14\n" +
 	"\x05usage\x18\x04 \x01(\x01R\x05usage\x12\x16\n" +
 	"\x06queued\x18\x05 \x01(\x05R\x06queued\x12\x12\n" +
-	"\x04rank\x18\x06 \x01(\x05R\x04rank*\xd6\x01\n" +
+	"\x04rank\x18\x06 \x01(\x05R\x04rank\"^\n" +
+	"\fVisitRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05piece\x18\x02 \x01(\x05R\x05piece\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\bR\x05files\"S\n" +
+	"\rVisitResponse\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token*\xd6\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x11\n" +
@@ -5337,7 +5477,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
 	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
 	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
-	"2\xd8\a\n" +
+	"2\x92\b\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -5350,7 +5490,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05Share\x12\x16.tutti.v1.ShareRequest\x1a\x17.tutti.v1.ShareResponse\x12;\n" +
 	"\x06Update\x12\x17.tutti.v1.UpdateRequest\x1a\x18.tutti.v1.UpdateResponse\x12;\n" +
 	"\x06Change\x12\x17.tutti.v1.ChangeRequest\x1a\x18.tutti.v1.ChangeResponse\x12;\n" +
-	"\x06Signal\x12\x17.tutti.v1.SignalRequest\x1a\x18.tutti.v1.SignalResponse\x12>\n" +
+	"\x06Signal\x12\x17.tutti.v1.SignalRequest\x1a\x18.tutti.v1.SignalResponse\x128\n" +
+	"\x05Visit\x12\x16.tutti.v1.VisitRequest\x1a\x17.tutti.v1.VisitResponse\x12>\n" +
 	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x128\n" +
 	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
 	"\x05Drain\x12\x16.tutti.v1.DrainRequest\x1a\x17.tutti.v1.DrainResponse\x12A\n" +
@@ -5369,7 +5510,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(State)(0),                         // 0: tutti.v1.State
 	(Cause)(0),                         // 1: tutti.v1.Cause
@@ -5432,9 +5573,11 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*ShareRequest)(nil),               // 58: tutti.v1.ShareRequest
 	(*ShareResponse)(nil),              // 59: tutti.v1.ShareResponse
 	(*Standing)(nil),                   // 60: tutti.v1.Standing
-	(*SubmitBatchResponse_Result)(nil), // 61: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 62: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 63: tutti.v1.NodesResponse.MovedFromEntry
+	(*VisitRequest)(nil),               // 61: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 62: tutti.v1.VisitResponse
+	(*SubmitBatchResponse_Result)(nil), // 63: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 64: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 65: tutti.v1.NodesResponse.MovedFromEntry
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	9,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -5463,7 +5606,7 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	5,  // 23: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
 	15, // 24: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
 	5,  // 25: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	61, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	63, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
 	5,  // 27: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	1,  // 28: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
 	18, // 29: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
@@ -5479,14 +5622,14 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	15, // 39: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
 	4,  // 40: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
 	15, // 41: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	62, // 42: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	64, // 42: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
 	11, // 43: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
 	15, // 44: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
 	15, // 45: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
 	49, // 46: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
 	52, // 47: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
 	49, // 48: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	63, // 49: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	65, // 49: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
 	9,  // 50: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
 	52, // 51: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
 	57, // 52: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
@@ -5506,28 +5649,30 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	39, // 66: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
 	41, // 67: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
 	43, // 68: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	45, // 69: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	47, // 70: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	50, // 71: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	53, // 72: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	24, // 73: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	26, // 74: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	28, // 75: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	30, // 76: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	32, // 77: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	34, // 78: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	38, // 79: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	56, // 80: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	59, // 81: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	40, // 82: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	42, // 83: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	44, // 84: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	46, // 85: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	48, // 86: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	51, // 87: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	54, // 88: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	73, // [73:89] is the sub-list for method output_type
-	57, // [57:73] is the sub-list for method input_type
+	61, // 69: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	45, // 70: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	47, // 71: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	50, // 72: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	53, // 73: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	24, // 74: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	26, // 75: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	28, // 76: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	30, // 77: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	32, // 78: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	34, // 79: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	38, // 80: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	56, // 81: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	59, // 82: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	40, // 83: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	42, // 84: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	44, // 85: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	62, // 86: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	46, // 87: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	48, // 88: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	51, // 89: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	54, // 90: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	74, // [74:91] is the sub-list for method output_type
+	57, // [57:74] is the sub-list for method input_type
 	57, // [57:57] is the sub-list for extension type_name
 	57, // [57:57] is the sub-list for extension extendee
 	0,  // [0:57] is the sub-list for field type_name
@@ -5549,7 +5694,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

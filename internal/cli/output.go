@@ -19,7 +19,7 @@ func newOutputCommand() *cobra.Command {
 		Short: "Print or follow what jobs have written",
 		Long: `Print the output files of jobs, of a workflow's pieces or of an array's tasks. If
 there are several, each line starts with its file's name. A separate error file goes
-to standard error. The files must be on a file system that this machine shares.
+to standard error. A file that this machine lacks is read on the job's node.
 Interrupting it leaves the jobs alone.`,
 		Example: `  tutti output -f 17001
   tutti output 17001_4

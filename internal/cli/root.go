@@ -33,6 +33,7 @@ var verbs = []verb{
 	{"priority", newPriorityCommand},
 	{"wait", newWaitCommand},
 	{"output", newOutputCommand},
+	{"exec", newExecCommand},
 	{"run", newRunCommand},
 	{"clusters", newClustersCommand},
 	{"nodes", newNodesCommand},
@@ -152,6 +153,9 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	}
 	if cmd == root && len(args) > 0 && !strings.HasPrefix(args[0], "-") {
 		err = fmt.Errorf("%w%s", err, hintAtVerb(root, args[0]))
+	}
+	if errors.Is(err, errSilent) {
+		return exitCodeOf(err)
 	}
 	prefix := "tutti: "
 	for line := range strings.SplitSeq(strings.TrimSpace(err.Error()), "\n") {

@@ -50,6 +50,8 @@ const (
 	SchedulerChangeProcedure = "/tutti.v1.Scheduler/Change"
 	// SchedulerSignalProcedure is the procedure name of the Scheduler's Signal RPC.
 	SchedulerSignalProcedure = "/tutti.v1.Scheduler/Signal"
+	// SchedulerVisitProcedure is the procedure name of the Scheduler's Visit RPC.
+	SchedulerVisitProcedure = "/tutti.v1.Scheduler/Visit"
 	// SchedulerHistoryProcedure is the procedure name of the Scheduler's History RPC.
 	SchedulerHistoryProcedure = "/tutti.v1.Scheduler/History"
 	// SchedulerNodesProcedure is the procedure name of the Scheduler's Nodes RPC.
@@ -145,6 +147,13 @@ var (
 			Procedure:  SchedulerSignalProcedure,
 		}
 	})
+	schedulerVisitSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Visit"),
+			Procedure:  SchedulerVisitProcedure,
+		}
+	})
 	schedulerHistorySpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -201,6 +210,8 @@ type SchedulerClient interface {
 	Change(context.Context, *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error)
 	// Signal sends a signal to a running job's processes. It answers once that is saved.
 	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)
+	// Visit asks one of a job's nodes to meet the caller, for `tutti exec` and `tutti output`. It saves nothing.
+	Visit(context.Context, *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
@@ -243,6 +254,8 @@ type SchedulerHandler interface {
 	Change(context.Context, *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error)
 	// Signal sends a signal to a running job's processes. It answers once that is saved.
 	Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error)
+	// Visit asks one of a job's nodes to meet the caller, for `tutti exec` and `tutti output`. It saves nothing.
+	Visit(context.Context, *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
@@ -269,6 +282,7 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerUpdateSpec(), Handler: adapter.update},
 		connect.Method{Spec: schedulerChangeSpec(), Handler: adapter.change},
 		connect.Method{Spec: schedulerSignalSpec(), Handler: adapter.signal},
+		connect.Method{Spec: schedulerVisitSpec(), Handler: adapter.visit},
 		connect.Method{Spec: schedulerHistorySpec(), Handler: adapter.history},
 		connect.Method{Spec: schedulerNodesSpec(), Handler: adapter.nodes},
 		connect.Method{Spec: schedulerDrainSpec(), Handler: adapter.drain},
@@ -325,6 +339,10 @@ func (UnimplementedSchedulerHandler) Change(context.Context, *tuttiv1.ChangeRequ
 
 func (UnimplementedSchedulerHandler) Signal(context.Context, *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Signal is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Visit(context.Context, *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Visit is not implemented")
 }
 
 func (UnimplementedSchedulerHandler) History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
@@ -438,6 +456,14 @@ func (c *schedulerClient) Change(ctx context.Context, req *tuttiv1.ChangeRequest
 func (c *schedulerClient) Signal(ctx context.Context, req *tuttiv1.SignalRequest) (*tuttiv1.SignalResponse, error) {
 	var res tuttiv1.SignalResponse
 	if err := c.client.CallUnary(ctx, schedulerSignalSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Visit(ctx context.Context, req *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error) {
+	var res tuttiv1.VisitResponse
+	if err := c.client.CallUnary(ctx, schedulerVisitSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -615,6 +641,18 @@ func (h schedulerHandler) signal(ctx context.Context, _ connect.Spec, stream con
 		return err
 	}
 	res, err := h.svc.Signal(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) visit(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.VisitRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Visit(ctx, &req)
 	if err != nil {
 		return err
 	}

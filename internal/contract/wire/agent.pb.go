@@ -92,6 +92,7 @@ type ToAgent struct {
 	//	*ToAgent_Check
 	//	*ToAgent_Signal
 	//	*ToAgent_Knock
+	//	*ToAgent_Visit
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -233,6 +234,15 @@ func (x *ToAgent) GetKnock() *Knock {
 	return nil
 }
 
+func (x *ToAgent) GetVisit() *Visit {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Visit); ok {
+			return x.Visit
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -281,6 +291,10 @@ type ToAgent_Knock struct {
 	Knock *Knock `protobuf:"bytes,95,opt,name=knock,proto3,oneof"`
 }
 
+type ToAgent_Visit struct {
+	Visit *Visit `protobuf:"bytes,240,opt,name=visit,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -302,6 +316,8 @@ func (*ToAgent_Check) isToAgent_Body() {}
 func (*ToAgent_Signal) isToAgent_Body() {}
 
 func (*ToAgent_Knock) isToAgent_Body() {}
+
+func (*ToAgent_Visit) isToAgent_Body() {}
 
 // ArmShare sets empty nodes aside. The agent always answers with the share's state.
 type ArmShare struct {
@@ -1928,7 +1944,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xa6\x04\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xd2\x04\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -1941,7 +1957,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x120\n" +
 	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
-	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knockB\x06\n" +
+	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x12*\n" +
+	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visitB\x06\n" +
 	"\x04body\"\xa2\x01\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -2117,12 +2134,13 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*SignalShare)(nil),   // 18: tutti.wire.SignalShare
 	(*Greeting)(nil),      // 19: tutti.wire.Greeting
 	(*ShareState)(nil),    // 20: tutti.wire.ShareState
-	(*Task)(nil),          // 21: tutti.wire.Task
-	(*Meeting)(nil),       // 22: tutti.wire.Meeting
-	(*NodeList)(nil),      // 23: tutti.wire.NodeList
-	(Outcome)(0),          // 24: tutti.wire.Outcome
-	(*Signals)(nil),       // 25: tutti.wire.Signals
-	(*End)(nil),           // 26: tutti.wire.End
+	(*Visit)(nil),         // 21: tutti.wire.Visit
+	(*Task)(nil),          // 22: tutti.wire.Task
+	(*Meeting)(nil),       // 23: tutti.wire.Meeting
+	(*NodeList)(nil),      // 24: tutti.wire.NodeList
+	(Outcome)(0),          // 25: tutti.wire.Outcome
+	(*Signals)(nil),       // 26: tutti.wire.Signals
+	(*End)(nil),           // 27: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -2136,30 +2154,31 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	15, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
 	18, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
 	17, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	21, // 11: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 12: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 13: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	22, // 14: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 15: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	23, // 16: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	10, // 17: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	24, // 18: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	19, // 19: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	20, // 20: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	16, // 21: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	17, // 22: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	4,  // 23: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	6,  // 24: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	25, // 25: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 26: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	24, // 27: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 28: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	26, // 29: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	21, // 11: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	22, // 12: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 13: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 14: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	23, // 15: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	6,  // 16: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	24, // 17: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	10, // 18: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	25, // 19: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	19, // 20: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	20, // 21: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	16, // 22: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	17, // 23: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	4,  // 24: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	6,  // 25: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	26, // 26: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 27: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	25, // 28: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 29: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	27, // 30: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -2168,6 +2187,7 @@ func file_tutti_wire_agent_proto_init() {
 		return
 	}
 	file_tutti_wire_run_proto_init()
+	file_tutti_wire_visit_proto_init()
 	file_tutti_wire_agent_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToAgent_Arm)(nil),
 		(*ToAgent_Start)(nil),
@@ -2180,6 +2200,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Check)(nil),
 		(*ToAgent_Signal)(nil),
 		(*ToAgent_Knock)(nil),
+		(*ToAgent_Visit)(nil),
 	}
 	file_tutti_wire_agent_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

@@ -108,6 +108,7 @@ type ToChild struct {
 	//	*ToChild_Signal
 	//	*ToChild_Standby
 	//	*ToChild_Partners
+	//	*ToChild_Visit
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -339,6 +340,15 @@ func (x *ToChild) GetPartners() *Partners {
 	return nil
 }
 
+func (x *ToChild) GetVisit() *Visit {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Visit); ok {
+			return x.Visit
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -427,6 +437,10 @@ type ToChild_Partners struct {
 	Partners *Partners `protobuf:"bytes,72,opt,name=partners,proto3,oneof"`
 }
 
+type ToChild_Visit struct {
+	Visit *Visit `protobuf:"bytes,240,opt,name=visit,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -468,6 +482,8 @@ func (*ToChild_Signal) isToChild_Body() {}
 func (*ToChild_Standby) isToChild_Body() {}
 
 func (*ToChild_Partners) isToChild_Body() {}
+
+func (*ToChild_Visit) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -3408,7 +3424,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\"\xda\a\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x86\b\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -3431,7 +3447,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
 	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signal\x12/\n" +
 	"\astandby\x18G \x01(\v2\x13.tutti.wire.StandbyH\x00R\astandby\x122\n" +
-	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartnersB\x06\n" +
+	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartners\x12*\n" +
+	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visitB\x06\n" +
 	"\x04body\"\xba\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -3708,13 +3725,14 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Report)(nil),        // 37: tutti.wire.Report
 	(*JobNews_End)(nil),   // 38: tutti.wire.JobNews.End
 	(*JobNews_Probe)(nil), // 39: tutti.wire.JobNews.Probe
-	(*tuttiv1.Piece)(nil), // 40: tutti.v1.Piece
-	(*Task)(nil),          // 41: tutti.wire.Task
-	(*Meeting)(nil),       // 42: tutti.wire.Meeting
-	(*Signals)(nil),       // 43: tutti.wire.Signals
-	(Outcome)(0),          // 44: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 45: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 46: tutti.v1.State
+	(*Visit)(nil),         // 40: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil), // 41: tutti.v1.Piece
+	(*Task)(nil),          // 42: tutti.wire.Task
+	(*Meeting)(nil),       // 43: tutti.wire.Meeting
+	(*Signals)(nil),       // 44: tutti.wire.Signals
+	(Outcome)(0),          // 45: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 46: tutti.wire.RunStatus
+	(tuttiv1.State)(0),    // 47: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -3738,44 +3756,45 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
 	34, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
 	35, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	36, // 21: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 22: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 23: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 24: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	37, // 25: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 26: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 27: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 28: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 29: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	40, // 30: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 31: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 32: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 33: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	38, // 34: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	39, // 35: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 36: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 37: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 38: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 39: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 40: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	41, // 41: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 42: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	41, // 43: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 44: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	42, // 45: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	43, // 46: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	44, // 47: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 48: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	37, // 49: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 50: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	45, // 51: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	46, // 52: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	38, // 53: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	40, // 21: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	36, // 22: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 23: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 24: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 25: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	37, // 26: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 27: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 28: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 29: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 30: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	41, // 31: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 32: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 33: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 34: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	38, // 35: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	39, // 36: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	4,  // 37: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 38: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 39: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 40: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 41: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	42, // 42: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 43: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	42, // 44: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 45: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	43, // 46: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	44, // 47: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	45, // 48: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 49: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	37, // 50: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 51: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	46, // 52: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	47, // 53: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	38, // 54: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -3784,6 +3803,7 @@ func file_tutti_wire_link_proto_init() {
 		return
 	}
 	file_tutti_wire_run_proto_init()
+	file_tutti_wire_visit_proto_init()
 	file_tutti_wire_link_proto_msgTypes[0].OneofWrappers = []any{
 		(*ToChild_Watch)(nil),
 		(*ToChild_Ask)(nil),
@@ -3806,6 +3826,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Signal)(nil),
 		(*ToChild_Standby)(nil),
 		(*ToChild_Partners)(nil),
+		(*ToChild_Visit)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),

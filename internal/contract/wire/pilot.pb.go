@@ -163,9 +163,11 @@ type PilotCall struct {
 	Lease int64   `protobuf:"varint,8,opt,name=lease,proto3" json:"lease,omitempty"`
 	Kill  Outcome `protobuf:"varint,9,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
 	// Signals counts those that it has had, and alerted is set once it has had that order.
-	Signals       uint32    `protobuf:"varint,10,opt,name=signals,proto3" json:"signals,omitempty"`
-	Alerted       bool      `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
-	Findings      *Findings `protobuf:"bytes,14,opt,name=findings,proto3" json:"findings,omitempty"`
+	Signals  uint32    `protobuf:"varint,10,opt,name=signals,proto3" json:"signals,omitempty"`
+	Alerted  bool      `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
+	Findings *Findings `protobuf:"bytes,14,opt,name=findings,proto3" json:"findings,omitempty"`
+	// Visit, if set, stands for all the rest. It is the token of one, and the connection is then its tether's.
+	Visit         string `protobuf:"bytes,240,opt,name=visit,proto3" json:"visit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *PilotCall) GetFindings() *Findings {
 	return nil
 }
 
+func (x *PilotCall) GetVisit() string {
+	if x != nil {
+		return x.Visit
+	}
+	return ""
+}
+
 // Findings is what a pilot has learnt of its share's end, beyond its own node.
 type Findings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +394,9 @@ type PilotOrders struct {
 	// piece has started, so the pilot owes it a receipt even if it never does.
 	Alert bool `protobuf:"varint,6,opt,name=alert,proto3" json:"alert,omitempty"`
 	// Receipt has a dismissed pilot leave one all the same. Slurm says why it ended a job only once the pilot has gone.
-	Receipt       bool `protobuf:"varint,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	Receipt bool `protobuf:"varint,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// Visits are sent once.
+	Visits        []*Visit `protobuf:"bytes,240,rep,name=visits,proto3" json:"visits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +480,13 @@ func (x *PilotOrders) GetReceipt() bool {
 	return false
 }
 
+func (x *PilotOrders) GetVisits() []*Visit {
+	if x != nil {
+		return x.Visits
+	}
+	return nil
+}
+
 // PilotReceipt says how a piece ended, to a bridge that did not answer then. Slurm soon
 // forgets a job that is over, so the pilot leaves this as the comment of a held job.
 type PilotReceipt struct {
@@ -546,7 +564,7 @@ var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/pilot.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\x8d\x02\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x8d\x02\n" +
 	"\vPilotTicket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1d\n" +
@@ -559,7 +577,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\x95\x03\n" +
+	" \x01(\x05R\x04gpus\"\xac\x03\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -574,13 +592,14 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\asignals\x18\n" +
 	" \x01(\rR\asignals\x12\x18\n" +
 	"\aalerted\x18\v \x01(\bR\aalerted\x120\n" +
-	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindingsJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindings\x12\x15\n" +
+	"\x05visit\x18\xf0\x01 \x01(\tR\x05visitJ\x04\b\x05\x10\x06\"\xad\x01\n" +
 	"\bFindings\x12\x1c\n" +
 	"\texplained\x18\x01 \x01(\bR\texplained\x12'\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
 	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
-	"\alingers\x18\x05 \x01(\x03R\alingers\"\xf7\x01\n" +
+	"\alingers\x18\x05 \x01(\x03R\alingers\"\xa3\x02\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
@@ -588,7 +607,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\tdismissed\x18\x04 \x01(\bR\tdismissed\x12-\n" +
 	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x14\n" +
 	"\x05alert\x18\x06 \x01(\bR\x05alert\x12\x18\n" +
-	"\areceipt\x18\a \x01(\bR\areceipt\"\x96\x01\n" +
+	"\areceipt\x18\a \x01(\bR\areceipt\x12*\n" +
+	"\x06visits\x18\xf0\x01 \x03(\v2\x11.tutti.wire.VisitR\x06visits\"\x96\x01\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +
@@ -619,22 +639,24 @@ var file_tutti_wire_pilot_proto_goTypes = []any{
 	(Basis)(0),           // 7: tutti.wire.Basis
 	(*StartShare)(nil),   // 8: tutti.wire.StartShare
 	(*Signals)(nil),      // 9: tutti.wire.Signals
+	(*Visit)(nil),        // 10: tutti.wire.Visit
 }
 var file_tutti_wire_pilot_proto_depIdxs = []int32{
-	5, // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
-	6, // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
-	2, // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
-	7, // 3: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
-	8, // 4: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
-	6, // 5: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
-	9, // 6: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
-	5, // 7: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
-	2, // 8: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
+	6,  // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
+	2,  // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
+	7,  // 3: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
+	8,  // 4: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
+	6,  // 5: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
+	9,  // 6: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
+	10, // 7: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
+	5,  // 8: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
+	2,  // 9: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_pilot_proto_init() }
@@ -644,6 +666,7 @@ func file_tutti_wire_pilot_proto_init() {
 	}
 	file_tutti_wire_agent_proto_init()
 	file_tutti_wire_run_proto_init()
+	file_tutti_wire_visit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

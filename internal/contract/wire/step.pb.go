@@ -68,7 +68,7 @@ func (x WireUp_Protocol) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WireUp_Protocol.Descriptor instead.
 func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Errand is the first message to an endpoint. Unless it is for tasks, a Reception
@@ -612,6 +612,7 @@ type ToTasks struct {
 	//	*ToTasks_Signal
 	//	*ToTasks_Stop
 	//	*ToTasks_WireUp
+	//	*ToTasks_Resize
 	Body          isToTasks_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -699,6 +700,15 @@ func (x *ToTasks) GetWireUp() *WireUp {
 	return nil
 }
 
+func (x *ToTasks) GetResize() *Terminal {
+	if x != nil {
+		if x, ok := x.Body.(*ToTasks_Resize); ok {
+			return x.Resize
+		}
+	}
+	return nil
+}
+
 type isToTasks_Body interface {
 	isToTasks_Body()
 }
@@ -725,6 +735,10 @@ type ToTasks_WireUp struct {
 	WireUp *WireUp `protobuf:"bytes,5,opt,name=wire_up,json=wireUp,proto3,oneof"`
 }
 
+type ToTasks_Resize struct {
+	Resize *Terminal `protobuf:"bytes,6,opt,name=resize,proto3,oneof"`
+}
+
 func (*ToTasks_Launch) isToTasks_Body() {}
 
 func (*ToTasks_Input) isToTasks_Body() {}
@@ -734,6 +748,61 @@ func (*ToTasks_Signal) isToTasks_Body() {}
 func (*ToTasks_Stop) isToTasks_Body() {}
 
 func (*ToTasks_WireUp) isToTasks_Body() {}
+
+func (*ToTasks_Resize) isToTasks_Body() {}
+
+// Terminal is the size of one.
+type Terminal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          int32                  `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Columns       int32                  `protobuf:"varint,2,opt,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terminal) Reset() {
+	*x = Terminal{}
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terminal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terminal) ProtoMessage() {}
+
+func (x *Terminal) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
+func (*Terminal) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Terminal) GetRows() int32 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Terminal) GetColumns() int32 {
+	if x != nil {
+		return x.Columns
+	}
+	return 0
+}
 
 // Launch is one agent's part of a step. Its words need not be UTF-8, and those
 // of a list are each followed by a NUL.
@@ -754,14 +823,16 @@ type Launch struct {
 	// Crowded says that the tasks are mpirun's daemons, and that their nodes share hosts.
 	Crowded bool `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	// Devices are the GPUs that the tasks have to themselves.
-	Devices       *Devices `protobuf:"bytes,12,opt,name=devices,proto3" json:"devices,omitempty"`
+	Devices *Devices `protobuf:"bytes,12,opt,name=devices,proto3" json:"devices,omitempty"`
+	// Terminal gives the only task one, for its input and all its output.
+	Terminal      *Terminal `protobuf:"bytes,13,opt,name=terminal,proto3" json:"terminal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Launch) Reset() {
 	*x = Launch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +844,7 @@ func (x *Launch) String() string {
 func (*Launch) ProtoMessage() {}
 
 func (x *Launch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +857,7 @@ func (x *Launch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch.ProtoReflect.Descriptor instead.
 func (*Launch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Launch) GetTasks() []*Launch_Member {
@@ -866,6 +937,13 @@ func (x *Launch) GetDevices() *Devices {
 	return nil
 }
 
+func (x *Launch) GetTerminal() *Terminal {
+	if x != nil {
+		return x.Terminal
+	}
+	return nil
+}
+
 // World is all of a step's tasks, as an MPI library sees them.
 type World struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -882,7 +960,7 @@ type World struct {
 
 func (x *World) Reset() {
 	*x = World{}
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +972,7 @@ func (x *World) String() string {
 func (*World) ProtoMessage() {}
 
 func (x *World) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +985,7 @@ func (x *World) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use World.ProtoReflect.Descriptor instead.
 func (*World) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *World) GetKey() string {
@@ -959,7 +1037,7 @@ type WireUp struct {
 
 func (x *WireUp) Reset() {
 	*x = WireUp{}
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1049,7 @@ func (x *WireUp) String() string {
 func (*WireUp) ProtoMessage() {}
 
 func (x *WireUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1062,7 @@ func (x *WireUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp.ProtoReflect.Descriptor instead.
 func (*WireUp) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WireUp) GetRank() int32 {
@@ -1111,7 +1189,7 @@ type PmixOrder struct {
 
 func (x *PmixOrder) Reset() {
 	*x = PmixOrder{}
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1201,7 @@ func (x *PmixOrder) String() string {
 func (*PmixOrder) ProtoMessage() {}
 
 func (x *PmixOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1214,7 @@ func (x *PmixOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixOrder.ProtoReflect.Descriptor instead.
 func (*PmixOrder) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PmixOrder) GetWorld() *World {
@@ -1182,7 +1260,7 @@ type PmixReady struct {
 
 func (x *PmixReady) Reset() {
 	*x = PmixReady{}
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1272,7 @@ func (x *PmixReady) String() string {
 func (*PmixReady) ProtoMessage() {}
 
 func (x *PmixReady) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1285,7 @@ func (x *PmixReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixReady.ProtoReflect.Descriptor instead.
 func (*PmixReady) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PmixReady) GetTrouble() string {
@@ -1258,7 +1336,7 @@ type FromTasks struct {
 
 func (x *FromTasks) Reset() {
 	*x = FromTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1348,7 @@ func (x *FromTasks) String() string {
 func (*FromTasks) ProtoMessage() {}
 
 func (x *FromTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1361,7 @@ func (x *FromTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromTasks.ProtoReflect.Descriptor instead.
 func (*FromTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FromTasks) GetRank() int32 {
@@ -1423,7 +1501,7 @@ type Devices_Gpu struct {
 
 func (x *Devices_Gpu) Reset() {
 	*x = Devices_Gpu{}
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1435,7 +1513,7 @@ func (x *Devices_Gpu) String() string {
 func (*Devices_Gpu) ProtoMessage() {}
 
 func (x *Devices_Gpu) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1477,7 +1555,7 @@ type Launch_Member struct {
 
 func (x *Launch_Member) Reset() {
 	*x = Launch_Member{}
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1567,7 @@ func (x *Launch_Member) String() string {
 func (*Launch_Member) ProtoMessage() {}
 
 func (x *Launch_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1580,7 @@ func (x *Launch_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch_Member.ProtoReflect.Descriptor instead.
 func (*Launch_Member) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *Launch_Member) GetRank() int32 {
@@ -1537,7 +1615,7 @@ type WireUp_Abort struct {
 
 func (x *WireUp_Abort) Reset() {
 	*x = WireUp_Abort{}
-	mi := &file_tutti_wire_step_proto_msgTypes[18]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1549,7 +1627,7 @@ func (x *WireUp_Abort) String() string {
 func (*WireUp_Abort) ProtoMessage() {}
 
 func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[18]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1562,7 +1640,7 @@ func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Abort.ProtoReflect.Descriptor instead.
 func (*WireUp_Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *WireUp_Abort) GetCode() int32 {
@@ -1594,7 +1672,7 @@ type WireUp_Barrier struct {
 
 func (x *WireUp_Barrier) Reset() {
 	*x = WireUp_Barrier{}
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1684,7 @@ func (x *WireUp_Barrier) String() string {
 func (*WireUp_Barrier) ProtoMessage() {}
 
 func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1697,7 @@ func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Barrier.ProtoReflect.Descriptor instead.
 func (*WireUp_Barrier) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 1}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 1}
 }
 
 func (x *WireUp_Barrier) GetRanks() []int32 {
@@ -1656,7 +1734,7 @@ type WireUp_Fetch struct {
 
 func (x *WireUp_Fetch) Reset() {
 	*x = WireUp_Fetch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[20]
+	mi := &file_tutti_wire_step_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1746,7 @@ func (x *WireUp_Fetch) String() string {
 func (*WireUp_Fetch) ProtoMessage() {}
 
 func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[20]
+	mi := &file_tutti_wire_step_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1759,7 @@ func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Fetch.ProtoReflect.Descriptor instead.
 func (*WireUp_Fetch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 2}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 2}
 }
 
 func (x *WireUp_Fetch) GetOwner() int32 {
@@ -1754,14 +1832,18 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04gpus\x18\x01 \x03(\v2\x17.tutti.wire.Devices.GpuR\x04gpus\x1a1\n" +
 	"\x03Gpu\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x05R\x06number\"\xb6\x01\n" +
+	"\x06number\x18\x02 \x01(\x05R\x06number\"\xe6\x01\n" +
 	"\aToTasks\x12,\n" +
 	"\x06launch\x18\x01 \x01(\v2\x12.tutti.wire.LaunchH\x00R\x06launch\x12\x16\n" +
 	"\x05input\x18\x02 \x01(\fH\x00R\x05input\x12\x18\n" +
 	"\x06signal\x18\x03 \x01(\x05H\x00R\x06signal\x12\x14\n" +
 	"\x04stop\x18\x04 \x01(\bH\x00R\x04stop\x12-\n" +
-	"\awire_up\x18\x05 \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUpB\x06\n" +
-	"\x04body\"\xf7\x03\n" +
+	"\awire_up\x18\x05 \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUp\x12.\n" +
+	"\x06resize\x18\x06 \x01(\v2\x14.tutti.wire.TerminalH\x00R\x06resizeB\x06\n" +
+	"\x04body\"8\n" +
+	"\bTerminal\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x05R\x04rows\x12\x18\n" +
+	"\acolumns\x18\x02 \x01(\x05R\acolumns\"\xa9\x04\n" +
 	"\x06Launch\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.tutti.wire.Launch.MemberR\x05tasks\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x10\n" +
@@ -1776,7 +1858,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x05world\x18\n" +
 	" \x01(\v2\x11.tutti.wire.WorldR\x05world\x12\x18\n" +
 	"\acrowded\x18\v \x01(\bR\acrowded\x12-\n" +
-	"\adevices\x18\f \x01(\v2\x13.tutti.wire.DevicesR\adevices\x1aO\n" +
+	"\adevices\x18\f \x01(\v2\x13.tutti.wire.DevicesR\adevices\x120\n" +
+	"\bterminal\x18\r \x01(\v2\x14.tutti.wire.TerminalR\bterminal\x1aO\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x1f\n" +
@@ -1850,7 +1933,7 @@ func file_tutti_wire_step_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tutti_wire_step_proto_goTypes = []any{
 	(WireUp_Protocol)(0),   // 0: tutti.wire.WireUp.Protocol
 	(*Errand)(nil),         // 1: tutti.wire.Errand
@@ -1862,47 +1945,50 @@ var file_tutti_wire_step_proto_goTypes = []any{
 	(*Loss)(nil),           // 7: tutti.wire.Loss
 	(*Devices)(nil),        // 8: tutti.wire.Devices
 	(*ToTasks)(nil),        // 9: tutti.wire.ToTasks
-	(*Launch)(nil),         // 10: tutti.wire.Launch
-	(*World)(nil),          // 11: tutti.wire.World
-	(*WireUp)(nil),         // 12: tutti.wire.WireUp
-	(*PmixOrder)(nil),      // 13: tutti.wire.PmixOrder
-	(*PmixReady)(nil),      // 14: tutti.wire.PmixReady
-	(*FromTasks)(nil),      // 15: tutti.wire.FromTasks
-	(*Devices_Gpu)(nil),    // 16: tutti.wire.Devices.Gpu
-	(*Launch_Member)(nil),  // 17: tutti.wire.Launch.Member
-	nil,                    // 18: tutti.wire.Launch.LimitsEntry
-	(*WireUp_Abort)(nil),   // 19: tutti.wire.WireUp.Abort
-	(*WireUp_Barrier)(nil), // 20: tutti.wire.WireUp.Barrier
-	(*WireUp_Fetch)(nil),   // 21: tutti.wire.WireUp.Fetch
-	(*Endpoint)(nil),       // 22: tutti.wire.Endpoint
-	(*StartShare)(nil),     // 23: tutti.wire.StartShare
-	(*Roster)(nil),         // 24: tutti.wire.Roster
+	(*Terminal)(nil),       // 10: tutti.wire.Terminal
+	(*Launch)(nil),         // 11: tutti.wire.Launch
+	(*World)(nil),          // 12: tutti.wire.World
+	(*WireUp)(nil),         // 13: tutti.wire.WireUp
+	(*PmixOrder)(nil),      // 14: tutti.wire.PmixOrder
+	(*PmixReady)(nil),      // 15: tutti.wire.PmixReady
+	(*FromTasks)(nil),      // 16: tutti.wire.FromTasks
+	(*Devices_Gpu)(nil),    // 17: tutti.wire.Devices.Gpu
+	(*Launch_Member)(nil),  // 18: tutti.wire.Launch.Member
+	nil,                    // 19: tutti.wire.Launch.LimitsEntry
+	(*WireUp_Abort)(nil),   // 20: tutti.wire.WireUp.Abort
+	(*WireUp_Barrier)(nil), // 21: tutti.wire.WireUp.Barrier
+	(*WireUp_Fetch)(nil),   // 22: tutti.wire.WireUp.Fetch
+	(*Endpoint)(nil),       // 23: tutti.wire.Endpoint
+	(*StartShare)(nil),     // 24: tutti.wire.StartShare
+	(*Roster)(nil),         // 25: tutti.wire.Roster
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
-	22, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
-	23, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
-	24, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
+	23, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
+	24, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
+	25, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
 	5,  // 3: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
 	5,  // 4: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
-	16, // 5: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
-	10, // 6: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	12, // 7: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	17, // 8: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	18, // 9: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	11, // 10: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	8,  // 11: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
-	0,  // 12: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	19, // 13: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	20, // 14: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	21, // 15: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	21, // 16: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	11, // 17: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	12, // 18: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 5: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	11, // 6: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	13, // 7: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	10, // 8: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
+	18, // 9: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	19, // 10: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	12, // 11: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	8,  // 12: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	10, // 13: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
+	0,  // 14: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	20, // 15: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	21, // 16: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	22, // 17: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	22, // 18: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	12, // 19: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	13, // 20: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -1922,8 +2008,9 @@ func file_tutti_wire_step_proto_init() {
 		(*ToTasks_Signal)(nil),
 		(*ToTasks_Stop)(nil),
 		(*ToTasks_WireUp)(nil),
+		(*ToTasks_Resize)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[11].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[12].OneofWrappers = []any{
 		(*WireUp_Joined)(nil),
 		(*WireUp_Left)(nil),
 		(*WireUp_Abort_)(nil),
@@ -1931,7 +2018,7 @@ func file_tutti_wire_step_proto_init() {
 		(*WireUp_Fetch_)(nil),
 		(*WireUp_Answer)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[14].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[15].OneofWrappers = []any{
 		(*FromTasks_Output)(nil),
 		(*FromTasks_Error)(nil),
 		(*FromTasks_ExitCode)(nil),
@@ -1946,7 +2033,7 @@ func file_tutti_wire_step_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_step_proto_rawDesc), len(file_tutti_wire_step_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

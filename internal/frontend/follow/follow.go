@@ -1,5 +1,5 @@
-// Package follow prints the output files of jobs, from a file system that it
-// shares with their nodes. The schedulers only say which files they are.
+// Package follow prints the output files of jobs. The schedulers say which files they are, and
+// it reads each on this machine if it is there, or else on the job's node.
 package follow
 
 import (
@@ -54,6 +54,10 @@ func Print(ctx context.Context, c *client.Client, r Request) error {
 	rounds := make(chan news, 2) // There is room for what is under way when Print returns.
 	go ask(ctx, c, r, rounds)
 	p := &printer{Request: r, me: c.User(), byPath: map[string]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
+	p.read = func(f *file, buffer []byte, offset int64) ([]byte, int64, error) {
+		return f.read(ctx, c, buffer, offset)
+	}
+	defer p.close()
 	for {
 		var round news
 		select {

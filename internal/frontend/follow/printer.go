@@ -7,15 +7,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
 	"tutti/internal/text/term"
 )
 
@@ -38,13 +39,15 @@ type printer struct {
 	latest *tuttiv1.Summary
 	// requeued is the last job whose files had to be worked out, if there is one.
 	requeued uint64
-	buffer   [64 << 10]byte
+	read     func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
+	buffer   [step.LargestRead]byte
 }
 
 type file struct {
+	source
 	// label is the file's name, or its path if an earlier file has that name.
-	path, label string
-	to          io.Writer
+	label string
+	to    io.Writer
 	// foreign marks another user's file, whose text must not command our terminal.
 	foreign bool
 	// writers are the unfinished jobs that have the file. It is read once more after the last.
@@ -72,8 +75,8 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 	for i, run := range job.Runs {
 		if run.Output != "" && (p.Piece < 0 || p.Piece == i) {
 			p.restarts[summary.Id] = restarts
-			p.add(run.Output, p.Stdout, job)
-			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job)
+			p.add(run.Output, p.Stdout, job).writtenBy(summary.Id, i, run)
+			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job).writtenBy(summary.Id, i, run)
 		}
 	}
 	if _, named := p.restarts[summary.Id]; !named && restarts > 0 && (!p.Follow || jobspec.Finished(summary.State)) {
@@ -106,7 +109,7 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 	p.requeued = job.Summary.Id
 }
 
-func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
+func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) *file {
 	job, f := whole.Summary, p.byPath[path]
 	if f == nil {
 		label := filepath.Base(path)
@@ -114,12 +117,19 @@ func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) {
 			label = path
 		}
 		p.labels[label] = true
-		f = &file{path: path, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
+		f = &file{source: source{path: path}, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
 		p.byPath[path], p.files = f, append(p.files, f)
 	}
 	f.settled, f.writers[job.Id] = false, true
 	if jobspec.Finished(job.State) && !dying(whole) {
 		delete(f.writers, job.Id)
+	}
+	return f
+}
+
+func (p *printer) close() {
+	for _, f := range p.files {
+		f.close()
 	}
 }
 
@@ -134,6 +144,9 @@ func (p *printer) copyAll(last bool) error {
 		if err := p.copy(f); err != nil {
 			return err
 		}
+		if f.settled {
+			f.close()
+		}
 		if f.err != nil && had == nil && !f.settled {
 			p.Note(f.err.Error())
 		}
@@ -141,31 +154,25 @@ func (p *printer) copyAll(last bool) error {
 	return nil
 }
 
-// copy opens the file afresh each time, which is when NFS looks for changes.
+// copy reads the tail again with what follows it, since a job that empties the file may write as much again before the next look.
 func (p *printer) copy(f *file) error {
-	in, size, err := openRegular(f.path)
-	f.err = err
-	if in == nil {
-		return nil
-	}
-	defer in.Close()
-	// A job that empties the file may write as much again before the next look.
-	if n, _ := in.ReadAt(p.buffer[:len(f.tail)], f.offset-int64(len(f.tail))); !bytes.Equal(p.buffer[:n], f.tail) {
-		f.offset, f.tail = 0, nil
-	}
-	for f.offset < size {
-		n, err := in.ReadAt(p.buffer[:min(int64(len(p.buffer)), size-f.offset)], f.offset)
-		data := p.buffer[:n]
-		if whole := bytes.LastIndexByte(data, '\n') + 1; p.several && (whole > 0 || n < len(p.buffer) && !f.settled) {
+	for end := int64(math.MaxInt64); f.offset < end; {
+		read, size, err := p.read(f, p.buffer[:], f.offset-int64(len(f.tail)))
+		if f.err = err; err != nil {
+			return nil
+		}
+		data, same := bytes.CutPrefix(read, f.tail)
+		if !same {
+			f.offset, f.tail = 0, nil
+			continue
+		}
+		if whole := bytes.LastIndexByte(data, '\n') + 1; p.several && (whole > 0 || len(read) < len(p.buffer) && !f.settled) {
 			data = data[:whole]
 		}
 		if len(data) == 0 {
-			if !errors.Is(err, io.EOF) {
-				f.err = err
-			}
 			return nil
 		}
-		f.offset += int64(len(data))
+		end, f.offset = min(end, size), f.offset+int64(len(data))
 		f.tail = append(f.tail, data[max(0, len(data)-tailBytes):]...)
 		f.tail = f.tail[max(0, len(f.tail)-tailBytes):]
 		if _, err := f.to.Write(p.show(f, data)); err != nil {
@@ -173,25 +180,6 @@ func (p *printer) copy(f *file) error {
 		}
 	}
 	return nil
-}
-
-// openRegular gives no file, and no error, for /dev/null.
-func openRegular(path string) (*os.File, int64, error) {
-	info, err := os.Stat(path)
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, 0, fmt.Errorf("%s is not on this machine: it was removed, or the job's first node does not share that folder", path)
-	case err != nil || path == os.DevNull:
-		return nil, 0, err
-	case !info.Mode().IsRegular():
-		return nil, 0, fmt.Errorf("%s is not a plain file", path)
-	}
-	in, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if err != nil {
-		return nil, 0, err
-	}
-	size, err := in.Seek(0, io.SeekEnd)
-	return in, size, err
 }
 
 // show puts the file's name before each line, if there is a choice of files.

@@ -64,14 +64,7 @@ func parse(args []string) (*words, error) {
 func parseOptions(args []string) (w *words, err error) {
 	w = &words{}
 	w.flags = newFlags(w)
-	// pflag wants "-K=1", and would take Slurm's "-K1" for two options.
-	probe := slices.Clone(args)
-	for i, arg := range probe {
-		if arg == "-K0" || arg == "-K1" {
-			probe[i] = "-K=" + arg[2:]
-		}
-	}
-	if err := cmp.Or(w.flags.Parse(probe), w.refusal); err != nil {
+	if err := cmp.Or(w.flags.Parse(withPlainK(args)), w.refusal); err != nil {
 		return nil, err
 	}
 	if w.flags.Changed("version") {
@@ -87,6 +80,17 @@ func parseOptions(args []string) (w *words, err error) {
 		w.Dir = jobenv.Within(here, w.Dir)
 	}
 	return w, cmp.Or(err, w.readMPI(), w.readNodes(), w.readModes(), w.readGPUs())
+}
+
+// withPlainK is for pflag, which wants "-K=1", and would take Slurm's "-K1" for two options.
+func withPlainK(args []string) []string {
+	plain := slices.Clone(args)
+	for i, arg := range plain {
+		if arg == "-K0" || arg == "-K1" {
+			plain[i] = "-K=" + arg[2:]
+		}
+	}
+	return plain
 }
 
 // readMPI accepts each of Slurm's names for what is always offered.

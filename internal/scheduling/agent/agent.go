@@ -138,6 +138,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		}
 	case *wire.ToAgent_Signal:
 		a.signal(order.Signal)
+	case *wire.ToAgent_Visit:
+		a.visit(order.Visit)
 	case *wire.ToAgent_Knock:
 		a.knock(order.Knock)
 	case *wire.ToAgent_Check:

@@ -30,6 +30,8 @@ type Scripts interface {
 	Check(launch *wire.StartShare, done func(*wire.Checked))
 	// Knock calls opened, as part of a later batch, if the process behind an endpoint shows its key.
 	Knock(endpoint *wire.Endpoint, opened func())
+	// Visit meets a visitor. Share is the job's on the visit's node, or zero.
+	Visit(visit *wire.Visit, share uint64)
 	// Forget drops what is kept of a script that has ended.
 	Forget(share uint64)
 	// News returns the states that scripts have reached since the last call, and

@@ -126,6 +126,7 @@ func short(text string) string {
 
 func (p *piece) answer(orders *wire.PilotOrders) {
 	if p.waiting != nil {
+		orders.Visits, p.visits = p.visits, nil
 		p.hold.env.Reply(p.waiting, orders, nil)
 		p.waiting = nil
 	}
@@ -164,5 +165,7 @@ func (p *piece) passOrders() {
 		p.answer(&wire.PilotOrders{Signals: h.signals})
 	case p.latest.Lease < h.lease:
 		p.answer(&wire.PilotOrders{Lease: h.lease})
+	case len(p.visits) > 0:
+		p.answer(&wire.PilotOrders{})
 	}
 }

@@ -34,6 +34,8 @@ type piece struct {
 	scansBefore uint64
 	// waiting is that call, until it is answered.
 	waiting *core.Call
+	// visits wait for the next answer.
+	visits []*wire.Visit
 	// offset is the least by which the pilot's clock is ahead of site time.
 	offset time.Duration
 	// seen is since when its job is known to have been running, or zero.

@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -33,6 +34,9 @@ func (c *Child) Serve(call *core.Call) {
 		})
 	case *tuttiv1.SignalRequest:
 		err = c.serveSignal(call, request)
+	case *wire.Visit:
+		c.book.Visit(request)
+		c.env.Reply(call, &tuttiv1.VisitResponse{}, nil)
 	case *tuttiv1.ListRequest:
 		c.serveList(call, request)
 	case *tuttiv1.DetailsRequest:

@@ -9,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 )
 
 // Serve takes a client's request.
@@ -25,6 +26,8 @@ func (p *Parent) Serve(call *core.Call) {
 		err = p.update(call, request)
 	case *tuttiv1.SignalRequest:
 		err = p.signal(call, request)
+	case *wire.Visit:
+		err = p.passVisit(call, request)
 	case *tuttiv1.PlanRequest:
 		err = p.plan(call, request.Spec)
 	case *tuttiv1.GetRequest:

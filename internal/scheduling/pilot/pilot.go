@@ -131,6 +131,9 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	case p.next.Lease == 0:
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
 	}
+	for _, visit := range orders.Visits {
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Visit{Visit: visit}})
+	}
 	p.Affirm(p.answered)
 }
 

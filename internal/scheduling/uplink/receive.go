@@ -34,6 +34,7 @@ type Book interface {
 	Forget(m *wire.Forget)
 	Standby(m *wire.Standby)
 	Partners(m *wire.Partners)
+	Visit(m *wire.Visit)
 	// Inventory describes every hold, in a fixed order.
 	Inventory() []*wire.Report
 }
@@ -85,6 +86,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		l.book.Forget(body.Forget)
 	case *wire.ToChild_Standby:
 		l.book.Standby(body.Standby)
+	case *wire.ToChild_Visit:
+		l.book.Visit(body.Visit)
 	case *wire.ToChild_Partners:
 		l.book.Partners(body.Partners)
 	}

@@ -59,6 +59,7 @@ func fly(dir string) (int, error) {
 	defer folder.Close()
 	err = f.prepare(dir)
 	if f.scripts != nil {
+		f.scripts.Host.Boards = f.phone.boards
 		f.pilot = pilot.New(f, ticket, node, f.scripts)
 	} else {
 		f.pilot = pilot.New(f, ticket, node, nil)

@@ -91,7 +91,7 @@ func (l *Link) Receive(m proto.Message) error {
 
 // Splice joins a caller, whose bytes come from in, to another connection. It returns once
 // that one ends, which the caller's own end brings about.
-func Splice(caller io.Writer, in io.Reader, other net.Conn) {
+func Splice(caller io.Writer, in io.Reader, other io.ReadWriteCloser) {
 	defer other.Close()
 	go func() {
 		_, _ = io.Copy(other, in) // However it ends, the caller is gone.

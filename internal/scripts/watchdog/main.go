@@ -37,7 +37,9 @@ func Main(args []string) error {
 	}
 	switch args[0] {
 	case step.SupervisorWord:
-		return tend()
+		return tend(func(*wire.Launch) {})
+	case readerWord:
+		return readFiles()
 	case pmix.ServerWord:
 		return pmix.Main()
 	}
@@ -49,12 +51,15 @@ func Main(args []string) error {
 	if len(args) > 1 && args[1] == rehearseWord {
 		return printRehearsal(spec)
 	}
-	if len(args) > 1 && args[1] == launchWord {
+	if len(args) > 1 && (args[1] == launchWord || args[1] == visitWord) {
 		if swapped, setting := (&wire.Roster{}), spec.Order.Setting; f.read(swapFile, swapped) == nil {
 			setting.Nodes, setting.Cpus = swapped.Nodes, swapped.Cpus
 			if swapped.Groups != nil {
 				setting.Meeting.Groups = swapped.Groups
 			}
+		}
+		if args[1] == visitWord {
+			return superviseVisit(spec)
 		}
 		return launch(spec)
 	}

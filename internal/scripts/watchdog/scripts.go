@@ -37,6 +37,8 @@ func Now() core.Time { return step.Now() }
 type Scripts struct {
 	// Links, if set before the first Start, is the folder for [jobenv.WithCommands].
 	Links string
+	// Host must have its boards before the first Visit.
+	Host Host
 
 	dir, boot  string
 	tmp        string // where owners keep their copies of scripts

@@ -30,6 +30,8 @@ type supervisor struct {
 	copying  sync.WaitGroup
 	tree     tree
 	wireUp   wireUp
+	// terminal is nil unless the task has one.
+	terminal *os.File
 }
 
 type exit struct {
@@ -37,16 +39,17 @@ type exit struct {
 	status syscall.WaitStatus
 }
 
-// tend runs the step that standard input describes, and reports on standard output.
-func tend() error {
+// tend runs the step that standard input describes, and reports on standard output. Complete fills in what the caller could not know.
+func tend(complete func(*wire.Launch)) error {
 	terminated, wasTold := notifyShutdown(syscall.SIGTERM)
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	s := &supervisor{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
 	first := &wire.ToTasks{}
-	if s.link.Receive(first) != nil {
+	if s.link.Receive(first) != nil || len(first.GetLaunch().GetTasks()) == 0 {
 		return nil //nolint:nilerr // The caller is gone, or could not reach all of its nodes.
 	}
+	complete(first.GetLaunch())
 	orders, mark := make(chan *wire.ToTasks), os.Getenv(step.MarkName)
 	go s.listen(orders)
 	release := step.TakeDevices(mark, first.GetLaunch().GetDevices())
@@ -91,6 +94,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 	stop := func(signalled bool) {
 		if kill == nil {
 			kill = time.After(core.KillGrace)
+			s.hangUp()
 			if !signalled {
 				s.tree.signal(syscall.SIGTERM)
 			}
@@ -156,6 +160,8 @@ func (s *supervisor) obey(order *wire.ToTasks) {
 		for pid := range s.ranks {
 			_ = syscall.Kill(pid, syscall.Signal(body.Signal)) // It may have just ended.
 		}
+	case *wire.ToTasks_Resize:
+		s.resize(body.Resize)
 	case *wire.ToTasks_WireUp:
 		go s.wireUp.hear(body.WireUp)
 	case *wire.ToTasks_Input:

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"runtime"
@@ -49,7 +50,7 @@ func (s *supervisor) start(launch *wire.Launch) error {
 	startEach(launch.Tasks, func(task *wire.Launch_Member) {
 		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{pwd})}
 		wrap(cmd)
-		if err := s.startTask(cmd, task, launch.Unbuffered); err != nil {
+		if err := s.startTask(cmd, task, launch); err != nil {
 			s.copying.Go(func() {
 				s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_Error{Error: fmt.Appendln(nil, "tutti:", err)}})
 				s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_ExitCode{ExitCode: step.NotStarted}})
@@ -106,7 +107,11 @@ func command(launch *wire.Launch) (path string, args, env []string, err error) {
 	return "", nil, nil, &exec.Error{Name: args[0], Err: exec.ErrNotFound}
 }
 
-func (s *supervisor) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffered bool) error {
+func (s *supervisor) startTask(cmd *exec.Cmd, task *wire.Launch_Member, launch *wire.Launch) error {
+	if launch.Terminal != nil {
+		return s.startOnTerminal(cmd, task, launch.Terminal)
+	}
+	unbuffered := launch.Unbuffered
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	stdout, outErr := cmd.StdoutPipe()
 	stderr, errErr := cmd.StderrPipe()
@@ -118,23 +123,12 @@ func (s *supervisor) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffer
 		if err != nil {
 			return err
 		}
-		input := make(chan []byte, inputBacklog)
-		s.starting.Lock()
-		s.inputs = append(s.inputs, input)
-		s.starting.Unlock()
-		go func() {
-			for data := <-input; len(data) > 0; data = <-input {
-				_, _ = stdin.Write(data) // A task need not read it all.
-			}
-			stdin.Close()
-		}()
+		s.feed(stdin)
 	}
 	if err := s.wireUp.start(cmd, task.Rank); err != nil {
 		return err
 	}
-	s.starting.Lock()
-	s.ranks[cmd.Process.Pid] = task.Rank
-	s.starting.Unlock()
+	s.started(cmd, task)
 	s.copying.Go(func() {
 		copyLines(stdout.Read, unbuffered, func(data []byte) {
 			s.link.Send(&wire.FromTasks{Rank: task.Rank, Body: &wire.FromTasks_Output{Output: data}})
@@ -146,6 +140,26 @@ func (s *supervisor) startTask(cmd *exec.Cmd, task *wire.Launch_Member, unbuffer
 		})
 	})
 	return cmd.Process.Release()
+}
+
+// feed gives a task the caller's input.
+func (s *supervisor) feed(stdin io.WriteCloser) {
+	input := make(chan []byte, inputBacklog)
+	s.starting.Lock()
+	s.inputs = append(s.inputs, input)
+	s.starting.Unlock()
+	go func() {
+		for data := <-input; len(data) > 0; data = <-input {
+			_, _ = stdin.Write(data) // A task need not read it all.
+		}
+		stdin.Close()
+	}()
+}
+
+func (s *supervisor) started(cmd *exec.Cmd, task *wire.Launch_Member) {
+	s.starting.Lock()
+	defer s.starting.Unlock()
+	s.ranks[cmd.Process.Pid] = task.Rank
 }
 
 // copyLines passes on whole lines, so that those of two tasks are not mixed. It

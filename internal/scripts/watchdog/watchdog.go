@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -78,6 +79,9 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 		return err
 	}
 	if err := openDevices(filepath.Base(spec.Scratch)); err != nil {
+		return err
+	}
+	if _, err := openSocket(step.Entrance(filepath.Base(spec.Scratch)), func(conn *net.UnixConn) { w.admit(conn, mark(spec)) }); err != nil {
 		return err
 	}
 	if err := syscall.SetNonblock(inherited, true); err != nil {

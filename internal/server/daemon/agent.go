@@ -24,6 +24,7 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
+	scripts.Host.Boards = d.boards
 	above := scripts.UseCgroups()
 	if above != "" {
 		d.log.Info("scripts get control groups", "below", above)

@@ -13,6 +13,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
+	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/server/slurmcli"
 )
@@ -80,6 +81,10 @@ func (d *daemon) servePilot(conn *tls.Conn) {
 	for reader := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(pilotTimeout)) == nil; time.Sleep(callRest) {
 		word, life := &wire.PilotCall{}, d.life.Load()
 		if (protodelim.UnmarshalOptions{MaxSize: maxPilotCall}).UnmarshalFrom(reader, word) != nil || life == nil || len(d.hooks.faults().Islands) > 0 {
+			return
+		}
+		if word.Visit != "" {
+			d.board.Serve(&tether.Call{Token: word.Visit, Side: tether.HostSide, Conn: conn, In: reader})
 			return
 		}
 		select {

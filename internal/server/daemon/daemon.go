@@ -16,6 +16,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/tether"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/server/slurmcli"
 	"tutti/internal/server/transport"
@@ -59,6 +60,7 @@ type daemon struct {
 	witnesses  *witness.Writer
 	hooks      *hooks
 	monitor    *monitor // nil on an agent
+	board      tether.Board
 	// slurm is nil unless this is a replica of a bridge.
 	slurm *slurmcli.Client
 	// bootTime turns monotonic time into the true time of witnesses.

@@ -17,11 +17,13 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scheduling/child"
 	"tutti/internal/scheduling/parent"
+	"tutti/internal/scripts/watchdog"
 	"tutti/internal/server/gateway"
 	"tutti/internal/server/transport"
 	"tutti/internal/upkeep/folder"
@@ -80,11 +82,11 @@ func (d *daemon) runReplica(ctx context.Context) error {
 func (d *daemon) newServer(api http.Handler) *http.Server {
 	server := apiServer(d.hooks.isolating(api), readPatience)
 	server.TLSConfig = d.credential.ServerTLS()
-	server.TLSConfig.NextProtos = []string{transport.Protocol, transport.MemberProtocol, "h2", "http/1.1"}
+	server.TLSConfig.NextProtos = []string{transport.Protocol, transport.MemberProtocol, tether.Protocol, "h2", "http/1.1"}
 	server.TLSConfig.GetConfigForClient = d.network.Admit
 	accept := func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.network.Accept(conn) }
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){
-		transport.Protocol: accept, transport.MemberProtocol: accept,
+		transport.Protocol: accept, transport.MemberProtocol: accept, tether.Protocol: d.serveBoard,
 	}
 	server.ErrorLog = log.New(&sparseLog{log: d.log}, "", 0)
 	return server
@@ -122,7 +124,9 @@ func (d *daemon) ofItsKind(env core.SchedulerEnv) core.Scheduler {
 		return p
 	}
 	if d.slurm != nil {
-		return bridge.New(env, d.Site, d.Addr.Group, d.slurm)
+		b := bridge.New(env, d.Site, d.Addr.Group, d.slurm)
+		b.OnFileVisit((&watchdog.Host{Boards: d.boards}).ServeFiles)
+		return b
 	}
 	return child.New(env, d.Site, d.Addr.Group)
 }

@@ -1,0 +1,37 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/tether"
+)
+
+// Visit opens a stream to one of a job's nodes, and returns it with that node's name. What is said on it is
+// private to the tutti program. It passes through one of the cluster's replicas, and moves to another if that fails.
+func (c *Client) Visit(ctx context.Context, request *tuttiv1.VisitRequest) (io.ReadWriteCloser, string, error) {
+	s, err := c.forJob(ctx, request.GetId())
+	if err != nil {
+		return nil, "", err
+	}
+	response, err := call(ctx, s, reads, api.Visit, request)
+	if err == nil {
+		s, err = c.named(ctx, response.Cluster)
+	}
+	if err != nil {
+		return nil, "", err
+	}
+	config := c.credential.ClientTLS(s.group)
+	config.NextProtos = []string{tether.Protocol}
+	// The leader comes last, since it has other work.
+	follower := int(s.leader.Load()) + 1
+	addresses := slices.Concat(s.addresses[follower:], s.addresses[:follower])
+	conn, err := tether.Visit(ctx, tether.Dialers(addresses, config, []byte(response.Token)))
+	if err != nil {
+		return nil, "", fmt.Errorf("%s was asked, and %w", response.Node, err)
+	}
+	return conn, response.Node, nil
+}

@@ -1,0 +1,122 @@
+package tether
+
+import (
+	"bufio"
+	"net"
+	"sync"
+	"time"
+)
+
+// mostCalls bounds the calls that one caller may have at a board.
+const mostCalls = 1024
+
+// A Side is one of a tether's two ends.
+type Side bool
+
+// The sides.
+const (
+	VisitorSide Side = true
+	HostSide    Side = false
+)
+
+// A Call is one end at a board.
+type Call struct {
+	Token string
+	Side  Side
+	// Caller names whoever it counts against.
+	Caller string
+	Conn   net.Conn
+	// In has what follows the token.
+	In *bufio.Reader
+
+	other *Call
+}
+
+// A Board joins the two calls that have one token. It keeps nothing of what they say, so a
+// slow end holds up only the other. The zero value is ready.
+type Board struct {
+	mu      sync.Mutex
+	waiting map[place]*Call
+	counts  map[string]int
+}
+
+type place struct {
+	token string
+	side  Side
+}
+
+// Serve returns, and closes the connection, once either end has gone.
+func (b *Board) Serve(c *Call) {
+	defer c.Conn.Close()
+	defer b.leave(c)
+	other, admitted := b.enter(c)
+	if !admitted {
+		return
+	}
+	_ = c.Conn.SetDeadline(time.Now().Add(Patience)) // It fails only once reading does.
+	// An end says nothing before its welcome, and what this one says is copied only after both.
+	if other != nil {
+		for _, end := range []*Call{c, other} {
+			_, _ = end.Conn.Write([]byte{1}) // The copy fails too.
+		}
+	}
+	if _, err := c.In.Peek(1); err != nil {
+		return
+	}
+	if other = b.otherOf(c); other != nil {
+		relay(other.Conn, c)
+	}
+}
+
+// relay has a patience of its own, since both ends may vanish.
+func relay(to net.Conn, from *Call) {
+	for buffer := make([]byte, largestFrame); ; {
+		deadline := time.Now().Add(Patience)
+		_, _ = from.Conn.SetReadDeadline(deadline), to.SetWriteDeadline(deadline)
+		n, err := from.In.Read(buffer)
+		if _, failed := to.Write(buffer[:n]); err != nil || failed != nil {
+			return
+		}
+	}
+}
+
+// enter returns the call that was waiting for c, if one was.
+func (b *Board) enter(c *Call) (other *Call, admitted bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.counts == nil {
+		b.waiting, b.counts = map[place]*Call{}, map[string]int{}
+	}
+	if b.counts[c.Caller]++; b.counts[c.Caller] > mostCalls {
+		return nil, false
+	}
+	opposite := place{c.Token, !c.Side}
+	if other = b.waiting[opposite]; other == nil {
+		b.waiting[place{c.Token, c.Side}] = c
+		return nil, true
+	}
+	delete(b.waiting, opposite)
+	c.other, other.other = other, c
+	return other, true
+}
+
+func (b *Board) otherOf(c *Call) *Call {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return c.other
+}
+
+func (b *Board) leave(c *Call) {
+	b.mu.Lock()
+	if b.counts[c.Caller]--; b.counts[c.Caller] == 0 {
+		delete(b.counts, c.Caller)
+	}
+	if own := (place{c.Token, c.Side}); b.waiting[own] == c {
+		delete(b.waiting, own)
+	}
+	other := c.other
+	b.mu.Unlock()
+	if other != nil {
+		other.Conn.Close()
+	}
+}

@@ -1,0 +1,105 @@
+package follow
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+const (
+	// nodePatience is how long a node may take to answer, and nodeRest how long one that did not is left alone.
+	nodePatience, nodeRest = 10 * time.Second, 5 * time.Second
+	// clockSlack allows for a file server's clock.
+	clockSlack = 5 * time.Minute
+)
+
+// A source is where one file is read: here if this machine has it, and otherwise on the node that wrote it.
+type source struct {
+	path string
+	// request is nil if no node is known to have it. A file here that is older than written is another with its name.
+	request *tuttiv1.VisitRequest
+	written time.Time
+
+	visit *step.Visit
+	node  string
+	// failure stands for the node's answer until retry.
+	failure error
+	retry   time.Time
+}
+
+// writtenBy notes the latest run to have the file.
+func (s *source) writtenBy(job uint64, piece int, run *tuttiv1.PieceRun) {
+	if started := time.Unix(0, int64(core.TimeOf(run.Started))); s.request == nil || started.After(s.written) {
+		s.close()
+		s.request, s.written = &tuttiv1.VisitRequest{Id: job, Piece: int32(piece), Files: true}, started
+	}
+}
+
+func (s *source) isHere() bool {
+	if s.visit != nil {
+		return false
+	}
+	if s.request == nil || s.path == os.DevNull {
+		return true
+	}
+	info, err := os.Stat(s.path)
+	if err != nil || info.ModTime().Before(s.written.Add(-clockSlack)) {
+		return false
+	}
+	_, _, err = jobenv.ReadOutput(s.path, nil, 0)
+	return !errors.Is(err, os.ErrPermission)
+}
+
+// read is like [jobenv.ReadOutput].
+func (s *source) read(ctx context.Context, c *client.Client, buffer []byte, offset int64) (data []byte, size int64, err error) {
+	if s.isHere() {
+		return jobenv.ReadOutput(s.path, buffer, offset)
+	}
+	if time.Now().Before(s.retry) {
+		return nil, 0, s.failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, nodePatience)
+	defer cancel()
+	if s.visit == nil {
+		err = s.open(ctx, c)
+	}
+	if visit := s.visit; err == nil {
+		defer context.AfterFunc(ctx, func() { visit.Close() })()
+		data, size, err = visit.ReadFile(s.path, offset, len(buffer))
+	}
+	if _, answered := errors.AsType[step.FileError](err); answered {
+		return nil, 0, fmt.Errorf("%s is not on this machine, and %s cannot read it: %w", s.path, s.node, err)
+	} else if err != nil {
+		s.close()
+		s.failure, s.retry = fmt.Errorf("%s is not on this machine, and its node cannot be asked: %w", s.path, err), time.Now().Add(nodeRest)
+		return nil, 0, s.failure
+	}
+	return data, size, nil
+}
+
+func (s *source) open(ctx context.Context, c *client.Client) error {
+	conn, node, err := c.Visit(ctx, s.request)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	s.node = node
+	s.visit, err = step.Arrive(conn)
+	return err
+}
+
+// close lets the next read begin afresh.
+func (s *source) close() {
+	if s.visit != nil {
+		s.visit.Close()
+	}
+	s.visit, s.retry = nil, time.Time{}
+}

@@ -1,0 +1,106 @@
+// Package inside runs a command in a running job, from any machine that has a credential.
+package inside
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"golang.org/x/term"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/scripts/step"
+)
+
+// A Request is one command, and where it runs.
+type Request struct {
+	// Job names a job, and may name its piece, as in 18000+ocean. Without that it means the first.
+	Job string
+	// Node is one of the piece's, or "" for its script's.
+	Node     string
+	Terminal bool
+	step.Command
+}
+
+// Run returns the command's exit code, or an error if it did not come to an end of its own.
+// Ctx bounds only the way in.
+func Run(ctx context.Context, c *client.Client, r Request) (int, error) {
+	id, piece, err := c.ResolvePiece(ctx, r.Job)
+	if err != nil {
+		return 1, err
+	}
+	conn, node, err := c.Visit(ctx, &tuttiv1.VisitRequest{Id: id, Piece: int32(max(piece, 0)), Node: r.Node})
+	if err != nil {
+		return 1, err
+	}
+	// From here on the node must be told of the end, or the command would outlive this process for a while.
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH)
+	defer signal.Stop(signals)
+	visit, err := step.Arrive(conn)
+	if err != nil {
+		return 1, err
+	}
+	defer visit.Close()
+	r.Env = append(r.Env, "TUTTI_NODE="+node, "SLURMD_NODENAME="+node)
+	if r.Terminal {
+		r.Window, r.Env = r.window(), append(r.Env, "TERM="+cmp.Or(os.Getenv("TERM"), "dumb"))
+		if keyboard, ok := r.keyboard(); ok {
+			usual, err := term.MakeRaw(keyboard)
+			if err != nil {
+				return 1, err
+			}
+			defer term.Restore(keyboard, usual) //nolint:errcheck // The terminal may be gone.
+		}
+	}
+	return r.attend(visit, signals)
+}
+
+func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int, err error) {
+	wait, ended := visit.Start(&r.Command), make(chan struct{})
+	go func() {
+		defer close(ended)
+		code, err = wait()
+	}()
+	for {
+		select {
+		case <-ended:
+			if errors.Is(err, syscall.EPIPE) {
+				return signalled(syscall.SIGPIPE), nil
+			}
+			return code, err
+		case s := <-signals:
+			if s == syscall.SIGWINCH {
+				go visit.Resize(r.window())
+			} else if s != syscall.SIGPIPE { // A connection to a replica may have caused that.
+				visit.Close()
+				<-ended
+				return signalled(s.(syscall.Signal)), nil
+			}
+		}
+	}
+}
+
+func signalled(s syscall.Signal) int { return 128 + int(s) }
+
+func (r *Request) keyboard() (descriptor int, ok bool) {
+	file, ok := r.Stdin.(*os.File)
+	if !ok {
+		return 0, false
+	}
+	return int(file.Fd()), term.IsTerminal(int(file.Fd()))
+}
+
+// window returns the size of the caller's terminal, or the usual one.
+func (r *Request) window() *step.Window {
+	if keyboard, ok := r.keyboard(); ok {
+		if columns, rows, err := term.GetSize(keyboard); err == nil {
+			return &step.Window{Rows: rows, Columns: columns}
+		}
+	}
+	return &step.Window{Rows: 24, Columns: 80}
+}

@@ -1,0 +1,54 @@
+package jobspec
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/text/hostlist"
+)
+
+// VisitOf checks a request against its job, and says where it leads. The caller adds a token.
+func VisitOf(s *site.Site, job *tuttiv1.Job, request *tuttiv1.VisitRequest, user string, admin bool) (*wire.Visit, error) {
+	summary, pieces, index := job.Summary, job.Spec.GetPieces(), int(request.Piece)
+	if err := mayChange("look inside", summary.User, user, admin); err != nil {
+		return nil, err
+	}
+	if index < 0 || index >= len(pieces) {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "the pieces of job %d are numbered from 0 to %d", summary.Id, len(pieces)-1)
+	}
+	if index >= len(job.Runs) || job.Runs[index].Nodes == "" || !request.Files && !Underway(summary.State) {
+		return nil, cannotVisit("job %d is not running: it is %s", summary.Id, Word(summary.State))
+	}
+	run, cluster := job.Runs[index], s.Cluster(pieces[index].Cluster)
+	if pieces[index].Script == nil || cluster == nil {
+		return nil, cannotVisit("job %d has no script on %s, so nothing of it runs there", summary.Id, pieces[index].Cluster)
+	}
+	nodes, err := hostlist.Expand(run.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	visit := &wire.Visit{Job: summary.Id, Piece: request.Piece, Cluster: cluster.Name, Node: cmp.Or(request.Node, nodes[0]), Owner: summary.User}
+	switch {
+	case request.Files && run.Output == "":
+		return nil, cannotVisit("job %d has opened no output file", summary.Id)
+	case request.Files:
+		visit.Node, visit.Files = nodes[0], []string{run.Output, cmp.Or(run.Error, run.Output)}
+	case !slices.Contains(nodes, visit.Node):
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "%.80q is not one of the piece's nodes, which are %.200s", visit.Node, run.Nodes)
+	case cluster.Slurm != nil && visit.Node != nodes[0]:
+		return nil, cannotVisit("%s keeps its own Slurm, so a command starts on %s: reach the others from there with srun", cluster.Name, nodes[0])
+	}
+	if i := slices.IndexFunc(cluster.Nodes, func(n site.Node) bool { return n.Name == visit.Node }); i >= 0 {
+		visit.Agent = int32(cluster.Nodes[i].Agent)
+	}
+	return visit, nil
+}
+
+func cannotVisit(format string, args ...any) error {
+	return connect.Errorf(connect.CodeFailedPrecondition, format, args...)
+}

@@ -1,0 +1,102 @@
+package watchdog
+
+import (
+	"cmp"
+	"net"
+	"os"
+	"os/signal"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+const (
+	// visitWord makes the watchdog verb supervise a visitor's command.
+	visitWord = "visit"
+	// visitGrace is all the time that a visitor's command adds to its job's end.
+	visitGrace = 500 * time.Millisecond
+)
+
+// admit takes a call at the entrance, which is only for the agent. The supervisor is the
+// watchdog's child, so the job's limit, lease and fence bind the visitor's command.
+func (w *watchdog) admit(conn *net.UnixConn, mark string) {
+	if caller, err := step.PeerOf(conn); err != nil || int(caller.Uid) != os.Geteuid() {
+		return
+	}
+	file, err := conn.File()
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	admitted := make(chan bool, 1)
+	w.events <- func() { admitted <- w.startVisit(file, mark) }
+	if <-admitted {
+		_, _ = conn.Write([]byte{1}) // If the agent is gone, the supervisor exits.
+	}
+}
+
+// startVisit looks again after the start, since nothing is reaped once the script's last process has gone.
+// The supervisor runs nothing before its visitor is admitted.
+func (w *watchdog) startVisit(file *os.File, mark string) bool {
+	running := func() bool {
+		return w.state.Ran && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && w.state.FrozenAt == 0 && !w.hasExited()
+	}
+	cmd := step.Self("watchdog", string(w.folder), visitWord)
+	cmd.Stdin, cmd.Stdout, cmd.Env, cmd.SysProcAttr = file, file, []string{mark}, &syscall.SysProcAttr{Setpgid: true}
+	if !running() || cmd.Start() != nil {
+		return false
+	}
+	_ = cmd.Process.Release() // The reaper waits for it.
+	return running()
+}
+
+// superviseVisit joins the job as its script did, and is then a step's supervisor.
+func superviseVisit(spec *rows.WatchdogSpec) error {
+	takeTag(spec)
+	task := spec.Order.Task
+	task.Script = cmp.Or(task.Script, &tuttiv1.Script{Dir: spec.Order.Setting.GetDir()})
+	err := cgroup(spec.Cgroup).join()
+	if err != nil {
+		return refuseVisit(err)
+	}
+	owner, err := becomeOwner(task)
+	if err = cmp.Or(err, dieWithWatchdog()); err != nil {
+		return refuseVisit(err)
+	}
+	stopped := make(chan os.Signal, 1)
+	signal.Notify(stopped, syscall.SIGTERM)
+	go func() {
+		<-stopped
+		time.Sleep(visitGrace)
+		os.Exit(0)
+	}()
+	if task.Script.Login {
+		task.Script.Env = append(loginEnvironment(spec, owner), task.Script.Env...)
+	}
+	return tend(func(launch *wire.Launch) {
+		dirs := []string{string(launch.Dir), task.Script.Dir, owner.HomeDir, "/"}
+		dir := dirs[max(0, slices.IndexFunc(dirs, func(dir string) bool { return unix.Access(dir, unix.X_OK) == nil }))]
+		env := environment(spec, owner, dir)
+		launch.Dir, launch.Path = []byte(dir), []byte(jobenv.Value(env, "PATH"))
+		launch.Env = step.JoinWords(jobenv.Merge(env, step.Words(launch.Env)))
+		launch.Umask, launch.Limits = int32(jobenv.UmaskOf(task.Script)), jobenv.LimitsOf(task.Script)
+	})
+}
+
+// refuseVisit waits for the launch, since the agent must hear of its admission first.
+func refuseVisit(err error) error {
+	link := step.NewLink(os.Stdin, os.Stdout)
+	if link.Receive(&wire.ToTasks{}) == nil {
+		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: strings.ToValidUTF8(err.Error(), "?")}})
+	}
+	return nil
+}

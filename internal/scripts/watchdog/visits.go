@@ -1,0 +1,95 @@
+package watchdog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"tutti/internal/contract/tether"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
+)
+
+// mostVisits is how many one owner may have on a machine at once.
+const mostVisits = 64
+
+// A Host meets visitors on behalf of a machine, outside its agent's loop. A visit ends with the host's process.
+type Host struct {
+	// Boards gives the ways to the cluster's replicas.
+	Boards func(token string) []tether.Dialer
+
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+// Visit meets a visitor. Share is the job's on the visit's node, or zero.
+func (s *Scripts) Visit(visit *wire.Visit, share uint64) {
+	switch w := s.handles[share]; {
+	case len(visit.Files) > 0:
+		s.Host.ServeFiles(visit)
+	case w == nil:
+		go s.Host.meet(visit, func() (io.ReadWriteCloser, error) { return nil, errNotRunning })
+	default:
+		go s.Host.meet(visit, func() (io.ReadWriteCloser, error) { return enter(filepath.Base(w.spec.Scratch)) })
+	}
+}
+
+// ServeFiles meets a visitor who wants to read files, and does not wait.
+func (h *Host) ServeFiles(visit *wire.Visit) {
+	go h.meet(visit, func() (io.ReadWriteCloser, error) { return startReader(visit) })
+}
+
+// meet starts nothing until the visitor has come, and then joins it to what open gives.
+func (h *Host) meet(visit *wire.Visit, open func() (io.ReadWriteCloser, error)) {
+	visitor, err := tether.Host(context.Background(), h.Boards(visit.Token))
+	if err != nil {
+		return
+	}
+	defer visitor.Close()
+	defer h.count(visit.Owner, -1)
+	var inside io.ReadWriteCloser
+	if h.count(visit.Owner, 1) > mostVisits {
+		err = fmt.Errorf("%s has %d visits to that machine already, which is the limit", visit.Owner, mostVisits)
+	} else {
+		inside, err = open()
+	}
+	link := step.NewLink(visitor, visitor)
+	if err != nil {
+		link.Send(&wire.Reception{Trouble: strings.ToValidUTF8(err.Error(), "?")})
+		return
+	}
+	link.Send(&wire.Reception{})
+	step.Splice(visitor, visitor, inside)
+}
+
+func (h *Host) count(owner string, change int) int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.counts == nil {
+		h.counts = map[string]int{}
+	}
+	h.counts[owner] += change
+	return h.counts[owner]
+}
+
+var errNotRunning = errors.New("the job is not running there now")
+
+// enter has the watchdog with this mark start a supervisor, and returns the way to that.
+func enter(mark string) (net.Conn, error) {
+	conn, err := step.DialEntrance(mark)
+	if err != nil {
+		return nil, errNotRunning
+	}
+	_ = conn.SetDeadline(time.Now().Add(tether.Patience)) // It fails only once reading does.
+	if _, err := conn.Read(make([]byte, 1)); err != nil {
+		conn.Close()
+		return nil, errNotRunning
+	}
+	return conn, conn.SetDeadline(time.Time{})
+}
