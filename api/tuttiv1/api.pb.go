@@ -748,6 +748,16 @@ type Piece struct {
 	Alternative int32 `protobuf:"varint,83,opt,name=alternative,proto3" json:"alternative,omitempty"`
 	// Name stands for the piece's index in commands, variables and files. An alternative has its piece's.
 	Name string `protobuf:"bytes,200,opt,name=name,proto3" json:"name,omitempty"`
+	// Service has the piece stopped, as a success, once those that are no services have ended.
+	Service bool `protobuf:"varint,201,opt,name=service,proto3" json:"service,omitempty"`
+	// Needs names the pieces that must be ready before this one's script begins. It has its nodes meanwhile.
+	Needs []string `protobuf:"bytes,202,rep,name=needs,proto3" json:"needs,omitempty"`
+	// ReadyLimit is how long after its script has begun the piece must be ready, by default ten minutes.
+	ReadyLimit float64 `protobuf:"fixed64,203,opt,name=ready_limit,json=readyLimit,proto3" json:"ready_limit,omitempty"`
+	// ReadyAfter is how long that takes a piece without a script.
+	ReadyAfter float64 `protobuf:"fixed64,204,opt,name=ready_after,json=readyAfter,proto3" json:"ready_after,omitempty"`
+	// World has srun's tasks form one MPI world with those of the other pieces that set it.
+	World bool `protobuf:"varint,205,opt,name=world,proto3" json:"world,omitempty"`
 	// PrepareLimit is how long its script's prepare command may take, by default a minute.
 	PrepareLimit  float64 `protobuf:"fixed64,240,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -896,6 +906,41 @@ func (x *Piece) GetName() string {
 	return ""
 }
 
+func (x *Piece) GetService() bool {
+	if x != nil {
+		return x.Service
+	}
+	return false
+}
+
+func (x *Piece) GetNeeds() []string {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *Piece) GetReadyLimit() float64 {
+	if x != nil {
+		return x.ReadyLimit
+	}
+	return 0
+}
+
+func (x *Piece) GetReadyAfter() float64 {
+	if x != nil {
+		return x.ReadyAfter
+	}
+	return 0
+}
+
+func (x *Piece) GetWorld() bool {
+	if x != nil {
+		return x.World
+	}
+	return false
+}
+
 func (x *Piece) GetPrepareLimit() float64 {
 	if x != nil {
 		return x.PrepareLimit
@@ -937,7 +982,10 @@ type Script struct {
 	// Warning is sent once in each run, as the limit nears.
 	Warning *Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
 	// Prepare is a script that must succeed before any piece starts. It runs as the text would.
-	Prepare       string `protobuf:"bytes,240,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	Prepare string `protobuf:"bytes,240,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// Ready is a script that runs beside the text, again and again, until it exits with 0. The piece is
+	// then ready. Without one, that is as soon as the text has begun.
+	Ready         string `protobuf:"bytes,200,opt,name=ready,proto3" json:"ready,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1087,6 +1135,13 @@ func (x *Script) GetWarning() *Warning {
 func (x *Script) GetPrepare() string {
 	if x != nil {
 		return x.Prepare
+	}
+	return ""
+}
+
+func (x *Script) GetReady() string {
+	if x != nil {
+		return x.Ready
 	}
 	return ""
 }
@@ -1969,7 +2024,16 @@ type PieceRun struct {
 	// Cpus counts those that its nodes had. It is zero for older jobs, and on a cluster that keeps its own Slurm.
 	Cpus int64 `protobuf:"varint,100,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Gpus counts theirs in the same way.
-	Gpus          int64 `protobuf:"varint,160,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	Gpus int64 `protobuf:"varint,160,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// Waiting says that its script has not begun, because a piece that it needs has not been ready.
+	Waiting bool `protobuf:"varint,200,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// Ready is set once a piece that has a ready command, or that another needs, has been ready.
+	Ready bool `protobuf:"varint,201,opt,name=ready,proto3" json:"ready,omitempty"`
+	// Dismissed is STATE_COMPLETED for a service that was stopped since the others had ended, and
+	// STATE_CANCELLED for a piece that was cancelled by itself.
+	Dismissed State `protobuf:"varint,202,opt,name=dismissed,proto3,enum=tutti.v1.State" json:"dismissed,omitempty"`
+	// LastWords are those of a ready command that never passed. Only the owner and admins see them.
+	LastWords     string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2065,6 +2129,34 @@ func (x *PieceRun) GetGpus() int64 {
 		return x.Gpus
 	}
 	return 0
+}
+
+func (x *PieceRun) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *PieceRun) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *PieceRun) GetDismissed() State {
+	if x != nil {
+		return x.Dismissed
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+func (x *PieceRun) GetLastWords() string {
+	if x != nil {
+		return x.LastWords
+	}
+	return ""
 }
 
 // Event is one entry of a job's history.
@@ -3047,7 +3139,10 @@ type CancelRequest struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// OnlyQueued has the call refused, as failed_precondition, if the job's start is under way or past.
 	// The id must not be an array's.
-	OnlyQueued    bool `protobuf:"varint,2,opt,name=only_queued,json=onlyQueued,proto3" json:"only_queued,omitempty"`
+	OnlyQueued bool `protobuf:"varint,2,opt,name=only_queued,json=onlyQueued,proto3" json:"only_queued,omitempty"`
+	// Piece cancels only that one of a running workflow, for this run. The rest goes on. If nothing
+	// but services would be left running, it cancels the job.
+	Piece         *int32 `protobuf:"varint,200,opt,name=piece,proto3,oneof" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3094,6 +3189,13 @@ func (x *CancelRequest) GetOnlyQueued() bool {
 		return x.OnlyQueued
 	}
 	return false
+}
+
+func (x *CancelRequest) GetPiece() int32 {
+	if x != nil && x.Piece != nil {
+		return *x.Piece
+	}
+	return 0
 }
 
 type CancelResponse struct {
@@ -3499,7 +3601,9 @@ type SignalRequest struct {
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Signal *Signal                `protobuf:"bytes,2,opt,name=signal,proto3" json:"signal,omitempty"`
 	// Key is like that of an UpdateRequest.
-	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Piece keeps the signal to that one of a workflow.
+	Piece         *int32 `protobuf:"varint,200,opt,name=piece,proto3,oneof" json:"piece,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3553,6 +3657,13 @@ func (x *SignalRequest) GetKey() string {
 		return x.Key
 	}
 	return ""
+}
+
+func (x *SignalRequest) GetPiece() int32 {
+	if x != nil && x.Piece != nil {
+		return *x.Piece
+	}
+	return 0
 }
 
 type SignalResponse struct {
@@ -5089,7 +5200,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
 	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
-	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xdd\x03\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xea\x04\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -5107,8 +5218,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\tmax_nodes\x18Q \x01(\x05R\bmaxNodes\x12\x14\n" +
 	"\x05limit\x18R \x01(\x01R\x05limit\x12 \n" +
 	"\valternative\x18S \x01(\x05R\valternative\x12\x13\n" +
-	"\x04name\x18\xc8\x01 \x01(\tR\x04name\x12$\n" +
-	"\rprepare_limit\x18\xf0\x01 \x01(\x01R\fprepareLimit\"\xcb\x03\n" +
+	"\x04name\x18\xc8\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\aservice\x18\xc9\x01 \x01(\bR\aservice\x12\x15\n" +
+	"\x05needs\x18\xca\x01 \x03(\tR\x05needs\x12 \n" +
+	"\vready_limit\x18\xcb\x01 \x01(\x01R\n" +
+	"readyLimit\x12 \n" +
+	"\vready_after\x18\xcc\x01 \x01(\x01R\n" +
+	"readyAfter\x12\x15\n" +
+	"\x05world\x18\xcd\x01 \x01(\bR\x05world\x12$\n" +
+	"\rprepare_limit\x18\xf0\x01 \x01(\x01R\fprepareLimit\"\xe2\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -5127,7 +5245,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05login\x18\x17 \x01(\bR\x05login\x12\x12\n" +
 	"\x04file\x18\x18 \x01(\tR\x04file\x12+\n" +
 	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12\x19\n" +
-	"\aprepare\x18\xf0\x01 \x01(\tR\aprepareB\b\n" +
+	"\aprepare\x18\xf0\x01 \x01(\tR\aprepare\x12\x15\n" +
+	"\x05ready\x18\xc8\x01 \x01(\tR\x05readyB\b\n" +
 	"\x06_umaskB\x06\n" +
 	"\x04_gid\"\x90\x01\n" +
 	"\x06Signal\x12\x16\n" +
@@ -5205,7 +5324,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
 	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
-	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xfd\x01\n" +
+	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xff\x02\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -5215,7 +5334,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12&\n" +
 	"\fnode_seconds\x18\a \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x12\n" +
 	"\x04cpus\x18d \x01(\x03R\x04cpus\x12\x13\n" +
-	"\x04gpus\x18\xa0\x01 \x01(\x03R\x04gpusB\x0f\n" +
+	"\x04gpus\x18\xa0\x01 \x01(\x03R\x04gpus\x12\x19\n" +
+	"\awaiting\x18\xc8\x01 \x01(\bR\awaiting\x12\x15\n" +
+	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12.\n" +
+	"\tdismissed\x18\xca\x01 \x01(\x0e2\x0f.tutti.v1.StateR\tdismissed\x12\x1e\n" +
+	"\n" +
+	"last_words\x18\xcb\x01 \x01(\tR\tlastWordsB\x0f\n" +
 	"\r_node_seconds\"\xad\x01\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +
@@ -5291,11 +5415,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\tR\x05error\x12\x14\n" +
 	"\x05input\x18\x06 \x01(\tR\x05input\x12\x1a\n" +
 	"\bpatterns\x18\b \x01(\bR\bpatterns\x12\x12\n" +
-	"\x04file\x18\x18 \x01(\tR\x04file\"@\n" +
+	"\x04file\x18\x18 \x01(\tR\x04file\"f\n" +
 	"\rCancelRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
 	"\vonly_queued\x18\x02 \x01(\bR\n" +
-	"onlyQueued\"5\n" +
+	"onlyQueued\x12\x1a\n" +
+	"\x05piece\x18\xc8\x01 \x01(\x05H\x00R\x05piece\x88\x01\x01B\b\n" +
+	"\x06_piece\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x9d\x02\n" +
 	"\rUpdateRequest\x12\x0e\n" +
@@ -5341,11 +5467,13 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\aRefusal\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\tR\x04code\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\"[\n" +
+	"\x05error\x18\x03 \x01(\tR\x05error\"\x81\x01\n" +
 	"\rSignalRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x06signal\x18\x02 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\"5\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x1a\n" +
+	"\x05piece\x18\xc8\x01 \x01(\x05H\x00R\x05piece\x88\x01\x01B\b\n" +
+	"\x06_piece\"5\n" +
 	"\x0eSignalResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xbb\x01\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
@@ -5603,79 +5731,80 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	21, // 20: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
 	22, // 21: tutti.v1.Job.history:type_name -> tutti.v1.Event
 	9,  // 22: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	5,  // 23: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	15, // 24: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	5,  // 25: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	63, // 26: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	5,  // 27: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 28: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	18, // 29: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	20, // 30: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	15, // 31: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	35, // 32: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	9,  // 33: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	36, // 34: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	7,  // 35: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	8,  // 36: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	15, // 37: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	0,  // 38: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	15, // 39: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	4,  // 40: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	15, // 41: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	64, // 42: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	11, // 43: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	15, // 44: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	15, // 45: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	49, // 46: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	52, // 47: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	49, // 48: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	65, // 49: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	9,  // 50: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	52, // 51: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	57, // 52: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	9,  // 53: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	60, // 54: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	15, // 55: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	6,  // 56: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	23, // 57: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	25, // 58: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	27, // 59: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	29, // 60: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	31, // 61: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	33, // 62: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	37, // 63: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	55, // 64: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	58, // 65: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	39, // 66: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	41, // 67: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	43, // 68: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	61, // 69: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	45, // 70: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	47, // 71: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	50, // 72: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	53, // 73: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	24, // 74: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	26, // 75: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	28, // 76: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	30, // 77: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	32, // 78: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	34, // 79: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	38, // 80: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	56, // 81: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	59, // 82: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	40, // 83: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	42, // 84: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	44, // 85: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	62, // 86: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	46, // 87: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	48, // 88: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	51, // 89: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	54, // 90: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	74, // [74:91] is the sub-list for method output_type
-	57, // [57:74] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	0,  // 23: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	5,  // 24: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	15, // 25: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	5,  // 26: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	63, // 27: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	5,  // 28: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	1,  // 29: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	18, // 30: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	20, // 31: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	15, // 32: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	35, // 33: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	9,  // 34: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	36, // 35: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	7,  // 36: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	8,  // 37: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	15, // 38: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	0,  // 39: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	15, // 40: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	4,  // 41: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	15, // 42: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	64, // 43: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	11, // 44: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	15, // 45: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	15, // 46: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	49, // 47: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	52, // 48: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	49, // 49: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	65, // 50: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	9,  // 51: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	52, // 52: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	57, // 53: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	9,  // 54: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	60, // 55: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	15, // 56: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	6,  // 57: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	23, // 58: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	25, // 59: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	27, // 60: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	29, // 61: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	31, // 62: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	33, // 63: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	37, // 64: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	55, // 65: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	58, // 66: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	39, // 67: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	41, // 68: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	43, // 69: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	61, // 70: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	45, // 71: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	47, // 72: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	50, // 73: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	53, // 74: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	24, // 75: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	26, // 76: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	28, // 77: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	30, // 78: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	32, // 79: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	34, // 80: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	38, // 81: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	56, // 82: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	59, // 83: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	40, // 84: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	42, // 85: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	44, // 86: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	62, // 87: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	46, // 88: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	48, // 89: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	51, // 90: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	54, // 91: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	75, // [75:92] is the sub-list for method output_type
+	58, // [58:75] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -5686,8 +5815,10 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[32].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

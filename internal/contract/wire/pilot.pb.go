@@ -167,7 +167,9 @@ type PilotCall struct {
 	Alerted  bool      `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
 	Findings *Findings `protobuf:"bytes,14,opt,name=findings,proto3" json:"findings,omitempty"`
 	// Visit, if set, stands for all the rest. It is the token of one, and the connection is then its tether's.
-	Visit         string `protobuf:"bytes,240,opt,name=visit,proto3" json:"visit,omitempty"`
+	Visit string `protobuf:"bytes,240,opt,name=visit,proto3" json:"visit,omitempty"`
+	// Cued is set once it has had the order to begin.
+	Cued          bool `protobuf:"varint,200,opt,name=cued,proto3" json:"cued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *PilotCall) GetVisit() string {
 	return ""
 }
 
+func (x *PilotCall) GetCued() bool {
+	if x != nil {
+		return x.Cued
+	}
+	return false
+}
+
 // Findings is what a pilot has learnt of its share's end, beyond its own node.
 type Findings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -396,7 +405,9 @@ type PilotOrders struct {
 	// Receipt has a dismissed pilot leave one all the same. Slurm says why it ended a job only once the pilot has gone.
 	Receipt bool `protobuf:"varint,7,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// Visits are sent once.
-	Visits        []*Visit `protobuf:"bytes,240,rep,name=visits,proto3" json:"visits,omitempty"`
+	Visits []*Visit `protobuf:"bytes,240,rep,name=visits,proto3" json:"visits,omitempty"`
+	// Begin is as in a CueShare.
+	Begin         bool `protobuf:"varint,200,opt,name=begin,proto3" json:"begin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +496,13 @@ func (x *PilotOrders) GetVisits() []*Visit {
 		return x.Visits
 	}
 	return nil
+}
+
+func (x *PilotOrders) GetBegin() bool {
+	if x != nil {
+		return x.Begin
+	}
+	return false
 }
 
 // PilotReceipt says how a piece ended, to a bridge that did not answer then. Slurm soon
@@ -577,7 +595,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xac\x03\n" +
+	" \x01(\x05R\x04gpus\"\xc1\x03\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -593,13 +611,14 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	" \x01(\rR\asignals\x12\x18\n" +
 	"\aalerted\x18\v \x01(\bR\aalerted\x120\n" +
 	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindings\x12\x15\n" +
-	"\x05visit\x18\xf0\x01 \x01(\tR\x05visitJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\x05visit\x18\xf0\x01 \x01(\tR\x05visit\x12\x13\n" +
+	"\x04cued\x18\xc8\x01 \x01(\bR\x04cuedJ\x04\b\x05\x10\x06\"\xad\x01\n" +
 	"\bFindings\x12\x1c\n" +
 	"\texplained\x18\x01 \x01(\bR\texplained\x12'\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
 	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
-	"\alingers\x18\x05 \x01(\x03R\alingers\"\xa3\x02\n" +
+	"\alingers\x18\x05 \x01(\x03R\alingers\"\xba\x02\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
@@ -608,7 +627,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\asignals\x18\x05 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x12\x14\n" +
 	"\x05alert\x18\x06 \x01(\bR\x05alert\x12\x18\n" +
 	"\areceipt\x18\a \x01(\bR\areceipt\x12*\n" +
-	"\x06visits\x18\xf0\x01 \x03(\v2\x11.tutti.wire.VisitR\x06visits\"\x96\x01\n" +
+	"\x06visits\x18\xf0\x01 \x03(\v2\x11.tutti.wire.VisitR\x06visits\x12\x15\n" +
+	"\x05begin\x18\xc8\x01 \x01(\bR\x05begin\"\x96\x01\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +

@@ -68,7 +68,7 @@ func (x WireUp_Protocol) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WireUp_Protocol.Descriptor instead.
 func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // Errand is the first message to an endpoint. Unless it is for tasks, a Reception
@@ -238,7 +238,9 @@ type Layout struct {
 	Order  *StartShare `protobuf:"bytes,2,opt,name=order,proto3" json:"order,omitempty"`
 	Roster *Roster     `protobuf:"bytes,3,opt,name=roster,proto3" json:"roster,omitempty"`
 	// Version is that of this protocol, as the watchdog speaks it.
-	Version       int32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version int32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Cancelled is as in the last CueShare.
+	Cancelled     []int32 `protobuf:"varint,200,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +301,13 @@ func (x *Layout) GetVersion() int32 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Layout) GetCancelled() []int32 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
 }
 
 // Claim asks the watchdog for CPUs and GPUs, until the connection closes. Nodes are
@@ -1016,6 +1025,130 @@ func (x *World) GetPrograms() []int32 {
 	return nil
 }
 
+// Joining is what one piece's step brings to a world of several pieces.
+type Joining struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Piece int32                  `protobuf:"varint,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	// Nodes and hosts have an entry for each of its nodes, and node_of a position in them for each of its tasks.
+	Nodes         []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Hosts         []string `protobuf:"bytes,3,rep,name=hosts,proto3" json:"hosts,omitempty"`
+	NodeOf        []int32  `protobuf:"varint,4,rep,packed,name=node_of,json=nodeOf,proto3" json:"node_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Joining) Reset() {
+	*x = Joining{}
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Joining) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Joining) ProtoMessage() {}
+
+func (x *Joining) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Joining.ProtoReflect.Descriptor instead.
+func (*Joining) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Joining) GetPiece() int32 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *Joining) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Joining) GetHosts() []string {
+	if x != nil {
+		return x.Hosts
+	}
+	return nil
+}
+
+func (x *Joining) GetNodeOf() []int32 {
+	if x != nil {
+		return x.NodeOf
+	}
+	return nil
+}
+
+// Joined answers a Joining, once every piece has sent one. FromTasks then pass both ways.
+type Joined struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Pieces are in order of rank, and key is their World's.
+	Pieces        []*Joining `protobuf:"bytes,1,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Key           string     `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Joined) Reset() {
+	*x = Joined{}
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Joined) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Joined) ProtoMessage() {}
+
+func (x *Joined) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Joined.ProtoReflect.Descriptor instead.
+func (*Joined) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Joined) GetPieces() []*Joining {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *Joined) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 // WireUp is what ranks need of each other to become one world. A step's caller
 // is the hub. The same messages pass between a supervisor and its PMIx servers.
 type WireUp struct {
@@ -1037,7 +1170,7 @@ type WireUp struct {
 
 func (x *WireUp) Reset() {
 	*x = WireUp{}
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1182,7 @@ func (x *WireUp) String() string {
 func (*WireUp) ProtoMessage() {}
 
 func (x *WireUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1195,7 @@ func (x *WireUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp.ProtoReflect.Descriptor instead.
 func (*WireUp) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WireUp) GetRank() int32 {
@@ -1189,7 +1322,7 @@ type PmixOrder struct {
 
 func (x *PmixOrder) Reset() {
 	*x = PmixOrder{}
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +1334,7 @@ func (x *PmixOrder) String() string {
 func (*PmixOrder) ProtoMessage() {}
 
 func (x *PmixOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +1347,7 @@ func (x *PmixOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixOrder.ProtoReflect.Descriptor instead.
 func (*PmixOrder) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PmixOrder) GetWorld() *World {
@@ -1260,7 +1393,7 @@ type PmixReady struct {
 
 func (x *PmixReady) Reset() {
 	*x = PmixReady{}
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1405,7 @@ func (x *PmixReady) String() string {
 func (*PmixReady) ProtoMessage() {}
 
 func (x *PmixReady) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1418,7 @@ func (x *PmixReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixReady.ProtoReflect.Descriptor instead.
 func (*PmixReady) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PmixReady) GetTrouble() string {
@@ -1336,7 +1469,7 @@ type FromTasks struct {
 
 func (x *FromTasks) Reset() {
 	*x = FromTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1481,7 @@ func (x *FromTasks) String() string {
 func (*FromTasks) ProtoMessage() {}
 
 func (x *FromTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1494,7 @@ func (x *FromTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromTasks.ProtoReflect.Descriptor instead.
 func (*FromTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FromTasks) GetRank() int32 {
@@ -1501,7 +1634,7 @@ type Devices_Gpu struct {
 
 func (x *Devices_Gpu) Reset() {
 	*x = Devices_Gpu{}
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1646,7 @@ func (x *Devices_Gpu) String() string {
 func (*Devices_Gpu) ProtoMessage() {}
 
 func (x *Devices_Gpu) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1688,7 @@ type Launch_Member struct {
 
 func (x *Launch_Member) Reset() {
 	*x = Launch_Member{}
-	mi := &file_tutti_wire_step_proto_msgTypes[17]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1567,7 +1700,7 @@ func (x *Launch_Member) String() string {
 func (*Launch_Member) ProtoMessage() {}
 
 func (x *Launch_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[17]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1748,7 @@ type WireUp_Abort struct {
 
 func (x *WireUp_Abort) Reset() {
 	*x = WireUp_Abort{}
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1760,7 @@ func (x *WireUp_Abort) String() string {
 func (*WireUp_Abort) ProtoMessage() {}
 
 func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1773,7 @@ func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Abort.ProtoReflect.Descriptor instead.
 func (*WireUp_Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *WireUp_Abort) GetCode() int32 {
@@ -1672,7 +1805,7 @@ type WireUp_Barrier struct {
 
 func (x *WireUp_Barrier) Reset() {
 	*x = WireUp_Barrier{}
-	mi := &file_tutti_wire_step_proto_msgTypes[20]
+	mi := &file_tutti_wire_step_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1817,7 @@ func (x *WireUp_Barrier) String() string {
 func (*WireUp_Barrier) ProtoMessage() {}
 
 func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[20]
+	mi := &file_tutti_wire_step_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1830,7 @@ func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Barrier.ProtoReflect.Descriptor instead.
 func (*WireUp_Barrier) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 1}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 1}
 }
 
 func (x *WireUp_Barrier) GetRanks() []int32 {
@@ -1734,7 +1867,7 @@ type WireUp_Fetch struct {
 
 func (x *WireUp_Fetch) Reset() {
 	*x = WireUp_Fetch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[21]
+	mi := &file_tutti_wire_step_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1879,7 @@ func (x *WireUp_Fetch) String() string {
 func (*WireUp_Fetch) ProtoMessage() {}
 
 func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[21]
+	mi := &file_tutti_wire_step_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1892,7 @@ func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Fetch.ProtoReflect.Descriptor instead.
 func (*WireUp_Fetch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12, 2}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 2}
 }
 
 func (x *WireUp_Fetch) GetOwner() int32 {
@@ -1803,12 +1936,13 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\tReception\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
-	"\x03env\x18\x02 \x01(\fR\x03env\"\x96\x01\n" +
+	"\x03env\x18\x02 \x01(\fR\x03env\"\xb5\x01\n" +
 	"\x06Layout\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
 	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x05R\aversion\"\xb9\x01\n" +
+	"\aversion\x18\x04 \x01(\x05R\aversion\x12\x1d\n" +
+	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\"\xb9\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04cpus\x18\x01 \x03(\x05R\x04cpus\x12\x1e\n" +
 	"\n" +
@@ -1872,7 +2006,15 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x17\n" +
 	"\anode_of\x18\x03 \x03(\x05R\x06nodeOf\x12\x1a\n" +
-	"\bprograms\x18\x04 \x03(\x05R\bprograms\"\xf1\x04\n" +
+	"\bprograms\x18\x04 \x03(\x05R\bprograms\"d\n" +
+	"\aJoining\x12\x14\n" +
+	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x14\n" +
+	"\x05hosts\x18\x03 \x03(\tR\x05hosts\x12\x17\n" +
+	"\anode_of\x18\x04 \x03(\x05R\x06nodeOf\"G\n" +
+	"\x06Joined\x12+\n" +
+	"\x06pieces\x18\x01 \x03(\v2\x13.tutti.wire.JoiningR\x06pieces\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xf1\x04\n" +
 	"\x06WireUp\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x125\n" +
 	"\x06joined\x18\x02 \x01(\x0e2\x1b.tutti.wire.WireUp.ProtocolH\x00R\x06joined\x12\x14\n" +
@@ -1933,7 +2075,7 @@ func file_tutti_wire_step_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tutti_wire_step_proto_goTypes = []any{
 	(WireUp_Protocol)(0),   // 0: tutti.wire.WireUp.Protocol
 	(*Errand)(nil),         // 1: tutti.wire.Errand
@@ -1948,47 +2090,50 @@ var file_tutti_wire_step_proto_goTypes = []any{
 	(*Terminal)(nil),       // 10: tutti.wire.Terminal
 	(*Launch)(nil),         // 11: tutti.wire.Launch
 	(*World)(nil),          // 12: tutti.wire.World
-	(*WireUp)(nil),         // 13: tutti.wire.WireUp
-	(*PmixOrder)(nil),      // 14: tutti.wire.PmixOrder
-	(*PmixReady)(nil),      // 15: tutti.wire.PmixReady
-	(*FromTasks)(nil),      // 16: tutti.wire.FromTasks
-	(*Devices_Gpu)(nil),    // 17: tutti.wire.Devices.Gpu
-	(*Launch_Member)(nil),  // 18: tutti.wire.Launch.Member
-	nil,                    // 19: tutti.wire.Launch.LimitsEntry
-	(*WireUp_Abort)(nil),   // 20: tutti.wire.WireUp.Abort
-	(*WireUp_Barrier)(nil), // 21: tutti.wire.WireUp.Barrier
-	(*WireUp_Fetch)(nil),   // 22: tutti.wire.WireUp.Fetch
-	(*Endpoint)(nil),       // 23: tutti.wire.Endpoint
-	(*StartShare)(nil),     // 24: tutti.wire.StartShare
-	(*Roster)(nil),         // 25: tutti.wire.Roster
+	(*Joining)(nil),        // 13: tutti.wire.Joining
+	(*Joined)(nil),         // 14: tutti.wire.Joined
+	(*WireUp)(nil),         // 15: tutti.wire.WireUp
+	(*PmixOrder)(nil),      // 16: tutti.wire.PmixOrder
+	(*PmixReady)(nil),      // 17: tutti.wire.PmixReady
+	(*FromTasks)(nil),      // 18: tutti.wire.FromTasks
+	(*Devices_Gpu)(nil),    // 19: tutti.wire.Devices.Gpu
+	(*Launch_Member)(nil),  // 20: tutti.wire.Launch.Member
+	nil,                    // 21: tutti.wire.Launch.LimitsEntry
+	(*WireUp_Abort)(nil),   // 22: tutti.wire.WireUp.Abort
+	(*WireUp_Barrier)(nil), // 23: tutti.wire.WireUp.Barrier
+	(*WireUp_Fetch)(nil),   // 24: tutti.wire.WireUp.Fetch
+	(*Endpoint)(nil),       // 25: tutti.wire.Endpoint
+	(*StartShare)(nil),     // 26: tutti.wire.StartShare
+	(*Roster)(nil),         // 27: tutti.wire.Roster
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
-	23, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
-	24, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
-	25, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
+	25, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
+	26, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
+	27, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
 	5,  // 3: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
 	5,  // 4: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
-	17, // 5: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	19, // 5: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
 	11, // 6: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	13, // 7: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	15, // 7: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
 	10, // 8: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
-	18, // 9: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	19, // 10: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	20, // 9: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	21, // 10: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
 	12, // 11: tutti.wire.Launch.world:type_name -> tutti.wire.World
 	8,  // 12: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
 	10, // 13: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
-	0,  // 14: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	20, // 15: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	21, // 16: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	22, // 17: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	22, // 18: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	12, // 19: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	13, // 20: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 14: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
+	0,  // 15: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	22, // 16: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	23, // 17: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	24, // 18: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	24, // 19: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	12, // 20: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	15, // 21: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -2010,7 +2155,7 @@ func file_tutti_wire_step_proto_init() {
 		(*ToTasks_WireUp)(nil),
 		(*ToTasks_Resize)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[12].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[14].OneofWrappers = []any{
 		(*WireUp_Joined)(nil),
 		(*WireUp_Left)(nil),
 		(*WireUp_Abort_)(nil),
@@ -2018,7 +2163,7 @@ func file_tutti_wire_step_proto_init() {
 		(*WireUp_Fetch_)(nil),
 		(*WireUp_Answer)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[15].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[17].OneofWrappers = []any{
 		(*FromTasks_Output)(nil),
 		(*FromTasks_Error)(nil),
 		(*FromTasks_ExitCode)(nil),
@@ -2033,7 +2178,7 @@ func file_tutti_wire_step_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_step_proto_rawDesc), len(file_tutti_wire_step_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
