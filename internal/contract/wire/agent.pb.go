@@ -73,7 +73,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -92,6 +92,7 @@ type ToAgent struct {
 	//	*ToAgent_Check
 	//	*ToAgent_Signal
 	//	*ToAgent_Knock
+	//	*ToAgent_TroublesSaved
 	//	*ToAgent_Visit
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -234,6 +235,15 @@ func (x *ToAgent) GetKnock() *Knock {
 	return nil
 }
 
+func (x *ToAgent) GetTroublesSaved() *TroublesSaved {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_TroublesSaved); ok {
+			return x.TroublesSaved
+		}
+	}
+	return nil
+}
+
 func (x *ToAgent) GetVisit() *Visit {
 	if x != nil {
 		if x, ok := x.Body.(*ToAgent_Visit); ok {
@@ -291,6 +301,10 @@ type ToAgent_Knock struct {
 	Knock *Knock `protobuf:"bytes,95,opt,name=knock,proto3,oneof"`
 }
 
+type ToAgent_TroublesSaved struct {
+	TroublesSaved *TroublesSaved `protobuf:"bytes,250,opt,name=troubles_saved,json=troublesSaved,proto3,oneof"`
+}
+
 type ToAgent_Visit struct {
 	Visit *Visit `protobuf:"bytes,240,opt,name=visit,proto3,oneof"`
 }
@@ -316,6 +330,8 @@ func (*ToAgent_Check) isToAgent_Body() {}
 func (*ToAgent_Signal) isToAgent_Body() {}
 
 func (*ToAgent_Knock) isToAgent_Body() {}
+
+func (*ToAgent_TroublesSaved) isToAgent_Body() {}
 
 func (*ToAgent_Visit) isToAgent_Body() {}
 
@@ -1215,6 +1231,7 @@ type FromAgent struct {
 	Shares        []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	Checked       *Checked      `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
 	Opened        *Knock        `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
+	Troubles      []*Trouble    `protobuf:"bytes,250,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1298,6 +1315,119 @@ func (x *FromAgent) GetOpened() *Knock {
 	return nil
 }
 
+func (x *FromAgent) GetTroubles() []*Trouble {
+	if x != nil {
+		return x.Troubles
+	}
+	return nil
+}
+
+// Trouble says that one of the admin's programs has failed on some nodes.
+type Trouble struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Nodes  []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Number is set unless it was a health check. Each inventory repeats it until TroublesSaved has that.
+	Number        uint64 `protobuf:"fixed64,3,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trouble) Reset() {
+	*x = Trouble{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trouble) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trouble) ProtoMessage() {}
+
+func (x *Trouble) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
+func (*Trouble) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Trouble) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Trouble) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Trouble) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+type TroublesSaved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       []uint64               `protobuf:"fixed64,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TroublesSaved) Reset() {
+	*x = TroublesSaved{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TroublesSaved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TroublesSaved) ProtoMessage() {}
+
+func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
+func (*TroublesSaved) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TroublesSaved) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 // CheckMachine asks whether the agent's machine can launch scripts.
 type CheckMachine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1309,7 +1439,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1451,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1464,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -1361,7 +1491,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1373,7 +1503,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1386,7 +1516,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -1432,7 +1562,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1574,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1587,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -1499,7 +1629,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1641,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1654,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -1559,7 +1689,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1701,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1714,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -1687,7 +1817,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1829,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1842,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -1944,7 +2074,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xd2\x04\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x97\x05\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -1957,7 +2087,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x120\n" +
 	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
-	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x12*\n" +
+	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x12C\n" +
+	"\x0etroubles_saved\x18\xfa\x01 \x01(\v2\x19.tutti.wire.TroublesSavedH\x00R\rtroublesSaved\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visitB\x06\n" +
 	"\x04body\"\xa2\x01\n" +
 	"\bArmShare\x12\x14\n" +
@@ -2025,7 +2156,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\x87\x02\n" +
+	"\tReadClock\"\xb9\x02\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
@@ -2033,7 +2164,14 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x02up\x18\x04 \x03(\x05R\x02up\x12.\n" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12-\n" +
 	"\achecked\x18G \x01(\v2\x13.tutti.wire.CheckedR\achecked\x12)\n" +
-	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06openedJ\x04\bF\x10G\">\n" +
+	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\x120\n" +
+	"\btroubles\x18\xfa\x01 \x03(\v2\x13.tutti.wire.TroubleR\btroublesJ\x04\bF\x10G\"O\n" +
+	"\aTrouble\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
+	"\x06number\x18\x03 \x01(\x06R\x06number\")\n" +
+	"\rTroublesSaved\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x06R\anumbers\">\n" +
 	"\fCheckMachine\x12.\n" +
 	"\x06launch\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x06launch\"v\n" +
 	"\aChecked\x12\x19\n" +
@@ -2111,7 +2249,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -2128,19 +2266,21 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*ForgetShares)(nil),  // 12: tutti.wire.ForgetShares
 	(*ReadClock)(nil),     // 13: tutti.wire.ReadClock
 	(*FromAgent)(nil),     // 14: tutti.wire.FromAgent
-	(*CheckMachine)(nil),  // 15: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 16: tutti.wire.Checked
-	(*Knock)(nil),         // 17: tutti.wire.Knock
-	(*SignalShare)(nil),   // 18: tutti.wire.SignalShare
-	(*Greeting)(nil),      // 19: tutti.wire.Greeting
-	(*ShareState)(nil),    // 20: tutti.wire.ShareState
-	(*Visit)(nil),         // 21: tutti.wire.Visit
-	(*Task)(nil),          // 22: tutti.wire.Task
-	(*Meeting)(nil),       // 23: tutti.wire.Meeting
-	(*NodeList)(nil),      // 24: tutti.wire.NodeList
-	(Outcome)(0),          // 25: tutti.wire.Outcome
-	(*Signals)(nil),       // 26: tutti.wire.Signals
-	(*End)(nil),           // 27: tutti.wire.End
+	(*Trouble)(nil),       // 15: tutti.wire.Trouble
+	(*TroublesSaved)(nil), // 16: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),  // 17: tutti.wire.CheckMachine
+	(*Checked)(nil),       // 18: tutti.wire.Checked
+	(*Knock)(nil),         // 19: tutti.wire.Knock
+	(*SignalShare)(nil),   // 20: tutti.wire.SignalShare
+	(*Greeting)(nil),      // 21: tutti.wire.Greeting
+	(*ShareState)(nil),    // 22: tutti.wire.ShareState
+	(*Visit)(nil),         // 23: tutti.wire.Visit
+	(*Task)(nil),          // 24: tutti.wire.Task
+	(*Meeting)(nil),       // 25: tutti.wire.Meeting
+	(*NodeList)(nil),      // 26: tutti.wire.NodeList
+	(Outcome)(0),          // 27: tutti.wire.Outcome
+	(*Signals)(nil),       // 28: tutti.wire.Signals
+	(*End)(nil),           // 29: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -2151,34 +2291,36 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	13, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
 	7,  // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
 	9,  // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	15, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	18, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	17, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	21, // 11: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	22, // 12: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 13: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 14: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	23, // 15: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 16: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	24, // 17: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	10, // 18: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	25, // 19: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	19, // 20: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	20, // 21: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	16, // 22: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	17, // 23: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	4,  // 24: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	6,  // 25: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	26, // 26: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 27: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	25, // 28: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 29: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	27, // 30: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	20, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	19, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	16, // 11: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	23, // 12: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	24, // 13: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 14: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 15: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	25, // 16: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	6,  // 17: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	26, // 18: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	10, // 19: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	27, // 20: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	21, // 21: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	22, // 22: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	18, // 23: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	19, // 24: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	15, // 25: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	4,  // 26: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	6,  // 27: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	28, // 28: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 29: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	27, // 30: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 31: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	29, // 32: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -2200,16 +2342,17 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Check)(nil),
 		(*ToAgent_Signal)(nil),
 		(*ToAgent_Knock)(nil),
+		(*ToAgent_TroublesSaved)(nil),
 		(*ToAgent_Visit)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[15].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,7 @@ type Agent struct {
 	shares map[uint64]*share
 	timers timers.Queue
 	retest retest
+	health health
 
 	// What the next report must mention.
 	changedShares []*share
@@ -59,6 +60,7 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 		scheduler: core.Peer{Group: cluster.Group},
 		greeting:  &wire.Greeting{Incarnation: env.Random(), Layout: Layout(cluster, number)},
 		scripts:   scripts,
+		health:    newHealth(cluster),
 		nodes:     map[int32]*node{},
 		named:     map[string]*node{},
 		shares:    map[uint64]*share{},
@@ -96,7 +98,7 @@ func Layout(cluster *site.Cluster, number int) uint64 {
 func (a *Agent) Connected(core.Peer) {
 	a.catchUp()
 	a.takeReport()
-	inventory := &wire.FromAgent{Greeting: a.greeting}
+	inventory := &wire.FromAgent{Greeting: a.greeting, Troubles: slices.Clone(a.health.unsaved)}
 	for _, i := range slices.Sorted(maps.Keys(a.nodes)) {
 		if a.nodes[i].down {
 			inventory.Down = append(inventory.Down, i)
@@ -144,6 +146,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.knock(order.Knock)
 	case *wire.ToAgent_Check:
 		a.checkMachine(order.Check.Launch)
+	case *wire.ToAgent_TroublesSaved:
+		a.health.confirm(order.TroublesSaved)
 	case *wire.ToAgent_ReadClock:
 		a.clockWanted = true
 	}
@@ -152,7 +156,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 // Advance does what is due, and reports all changes in one message.
 func (a *Agent) Advance() core.Time {
 	a.catchUp()
-	if a.clockWanted || len(a.changedShares) > 0 || len(a.changedNodes) > 0 {
+	if a.clockWanted || len(a.changedShares) > 0 || len(a.changedNodes) > 0 || len(a.health.untold) > 0 {
 		a.send(a.takeReport())
 	}
 	return a.timers.Next()
@@ -196,7 +200,8 @@ func (a *Agent) mention(s *share) {
 }
 
 func (a *Agent) takeReport() *wire.FromAgent {
-	report := &wire.FromAgent{}
+	report := &wire.FromAgent{Troubles: a.health.untold}
+	a.health.untold = nil
 	for _, n := range a.changedNodes {
 		if n.down {
 			report.Down = append(report.Down, n.index)

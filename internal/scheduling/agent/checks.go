@@ -40,6 +40,9 @@ func (a *Agent) checkMachine(launch *wire.StartShare) {
 		} else if answer.Share == nil && found.Mounts != 0 && found.Mounts != a.retest.mounts {
 			answer.Trouble = "" // The mount is back, and the owner has removed the folder meanwhile.
 		}
+		if answer.Share == nil {
+			a.addUnhealthy(answer)
+		}
 		a.send(&wire.FromAgent{Checked: answer})
 	}
 	switch answer.Nodes = a.sickAmong(tried); {
@@ -60,9 +63,13 @@ func (a *Agent) SetSick(nodeNames []string, sick bool) {
 	for _, name := range nodeNames {
 		if n := a.named[name]; n != nil {
 			n.sick = sick
+			a.checkHealthInTime()
 		}
 	}
 }
+
+// isSick reports whether a simulated node fails its health check.
+func (n *node) isSick() bool { return n.sick }
 
 func (a *Agent) sickAmong(nodes []int32) (sick []int32) {
 	for _, i := range nodes {

@@ -13,6 +13,13 @@ import (
 // suspicionLasts is how long one user's failure on a machine waits for another's.
 const suspicionLasts = 10 * time.Minute
 
+// notHere is in the reason of a drain for what one job needs.
+const notHere = " can start elsewhere, but not here "
+
+func isUsersLaunch(reason string) bool {
+	return strings.HasPrefix(reason, unfitReason) && strings.Contains(reason, notHere)
+}
+
 // A suspicion is the last failure on a machine that its user may have caused.
 type suspicion struct {
 	user  string
@@ -29,7 +36,7 @@ func (f *Fleet) drainIfToBlame(s *share, answer *wire.Checked) bool {
 		if !f.machineIsToBlame(s, answer) || !f.mayDrainFor(whose, s.agent) {
 			return false
 		}
-		answer = &wire.Checked{Nodes: answer.Nodes, Trouble: fmt.Sprintf("%s%d can start elsewhere, but not here (%s)", whose, r.ID.Job, answer.Trouble)}
+		answer = &wire.Checked{Nodes: answer.Nodes, Trouble: fmt.Sprintf("%s%d%s(%s)", whose, r.ID.Job, notHere, answer.Trouble)}
 	}
 	f.drainUnfit(s.agent, answer)
 	return true
@@ -48,12 +55,11 @@ func (f *Fleet) machineIsToBlame(s *share, answer *wire.Checked) bool {
 // mayDrainFor bounds the machines that one user's jobs keep out of service,
 // since no other user may need the mount, program or account that they lack.
 func (f *Fleet) mayDrainFor(whose string, p *peer) bool {
-	const always, oneIn = 4, 10
 	out := map[int]bool{p.number: true}
 	for _, n := range f.drained {
 		if strings.HasPrefix(f.pool.nodes[n].drained, unfitReason+whose) {
 			out[f.agentOf(n)] = true
 		}
 	}
-	return len(out) <= min(len(f.agents)/2, max(always, len(f.agents)/oneIn))
+	return len(out) <= aFewOf(len(f.agents))
 }

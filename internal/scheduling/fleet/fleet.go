@@ -83,7 +83,9 @@ type Fleet struct {
 	// welcomedAt is when an agent's inventory last came.
 	welcomedAt core.Time
 
-	unfitTimer timers.Timer
+	unfit unfitness
+	// unsaved has the reasons whose drains have changed in this batch.
+	unsaved map[string][]int32
 	// misfires has the latest, oldest first.
 	misfires []misfire
 
@@ -107,6 +109,7 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		agents:  make([]peer, len(cluster.Agents)),
 		runs:    map[RunID]*Run{},
 		shelved: map[int32]string{},
+		unsaved: map[string][]int32{},
 		strayOn: map[uint64][]*peer{},
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
@@ -163,6 +166,7 @@ func (f *Fleet) Advance() core.Time {
 	f.splitBundles()
 	f.advanceFanouts()
 	f.CatchUp()
+	f.saveDrains()
 	f.effort = effort{}
 	if len(f.bundled) > 0 {
 		return f.env.Now()

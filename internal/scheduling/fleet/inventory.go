@@ -39,6 +39,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 		f.pool.update(int32(n))
 	}
 	f.markDown(p, inventory.Down, true)
+	f.hearTroubles(p, inventory.Troubles)
 	if len(f.nodesOf(p, IsUnfit)) > 0 { // The last session or leader may have taken a check with it.
 		f.sendCheck(p, nil)
 	}

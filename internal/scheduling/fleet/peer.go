@@ -61,6 +61,7 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 	case p.state == present:
 		f.markDown(p, report.GetDown(), true)
 		f.markDown(p, report.GetUp(), false)
+		f.hearTroubles(p, report.GetTroubles())
 		if answer := report.GetChecked(); answer != nil {
 			f.hearChecked(p, answer)
 		}

@@ -6,17 +6,28 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 )
 
-// A machine that can launch no script would otherwise take the whole queue, a job at a time.
-// Its agent says so after a test that uses nothing of any job's, or an inquiry finds it out.
-// Its nodes are drained only for as long as the test fails.
+// A node that can start no job would otherwise take the whole queue, a job at a time. So one that fails
+// a launch, a prolog, an epilog or a health check, or is switched off, is drained as unfit. It returns
+// once it has had the rest that offences.go gives it, and has passed its agent's check.
 const (
-	// unfitReason begins the reason of such a drain.
+	// unfitReason begins the reason of a drain for a launch.
 	unfitReason = "it cannot launch jobs: "
-	// unfitCheck is how often the test is repeated.
+	// unfitCheck is how often the check is asked for.
 	unfitCheck = time.Minute
 )
+
+var unfitReasons = []string{unfitReason, agent.PrologFailed, agent.EpilogFailed, agent.HealthFailed}
+
+// IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.
+func IsUnfit(reason string) bool {
+	return slices.ContainsFunc(unfitReasons, func(start string) bool { return strings.HasPrefix(reason, start) })
+}
+
+// isInService reports whether a node with this reason, or none, has been left alone by admins.
+func isInService(reason string) bool { return reason == "" || IsUnfit(reason) }
 
 // hearUnfit takes what the end of a share says of its machine, before its nodes are freed.
 func (f *Fleet) hearUnfit(s *share, end *wire.ShareState) {
@@ -25,11 +36,40 @@ func (f *Fleet) hearUnfit(s *share, end *wire.ShareState) {
 	}
 }
 
-// drainUnfit takes the nodes that have failed a check out of service. An earlier drain stays.
+// drainUnfit takes the nodes that have failed a check of their launches out of service.
 func (f *Fleet) drainUnfit(p *peer, answer *wire.Checked) {
 	nodes := f.nodesOf(p, func(reason string) bool { return reason == "" })
-	f.drain(slices.DeleteFunc(nodes, func(n int32) bool { return !fails(answer, n) }), unfitReason+answer.Trouble)
-	f.checkUnfitSoon()
+	f.takeOut(slices.DeleteFunc(nodes, func(n int32) bool { return !fails(answer, n) }), unfitReason+answer.Trouble)
+}
+
+// hearTroubles comes before the same report's shares, so that no node of theirs is free in between.
+func (f *Fleet) hearTroubles(p *peer, troubles []*wire.Trouble) {
+	saved := &wire.TroublesSaved{}
+	for _, t := range troubles {
+		var fresh, reworded []int32
+		for _, n := range t.Nodes {
+			switch {
+			case !f.hosts(p.number, n) || !IsUnfit(t.Reason):
+			case f.pool.nodes[n].drained == "":
+				fresh = append(fresh, n)
+			case isOutdated(f.pool.nodes[n].drained, t.Reason):
+				reworded = append(reworded, n)
+			}
+		}
+		f.takeOut(fresh, t.Reason)
+		f.drain(reworded, t.Reason)
+		if t.Number != 0 {
+			saved.Numbers = append(saved.Numbers, t.Number)
+		}
+	}
+	if saved.Numbers != nil {
+		f.send(p, &wire.ToAgent{Body: &wire.ToAgent_TroublesSaved{TroublesSaved: saved}})
+	}
+}
+
+// isOutdated reports whether a reason has the words of an earlier health check than the latest.
+func isOutdated(reason, latest string) bool {
+	return reason != latest && strings.HasPrefix(reason, agent.HealthFailed) && !strings.Contains(reason, staysOut)
 }
 
 func fails(answer *wire.Checked, node int32) bool {
@@ -40,17 +80,15 @@ func fails(answer *wire.Checked, node int32) bool {
 func (f *Fleet) hearChecked(p *peer, answer *wire.Checked) {
 	if answer.Share != nil {
 		f.hearRehearsal(p, answer)
-	} else if mended := slices.DeleteFunc(f.nodesOf(p, IsUnfit), func(n int32) bool { return fails(answer, n) }); len(mended) > 0 {
-		f.drain(mended, "")
+		return
 	}
+	mended := slices.DeleteFunc(f.nodesOf(p, IsUnfit), func(n int32) bool { return fails(answer, n) })
+	f.drain(slices.DeleteFunc(mended, f.rests), "")
 }
 
 func (f *Fleet) sendCheck(p *peer, launch *wire.StartShare) {
 	f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Check{Check: &wire.CheckMachine{Launch: launch}}})
 }
-
-// IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.
-func IsUnfit(reason string) bool { return strings.HasPrefix(reason, unfitReason) }
 
 // nodesOf returns an agent's nodes whose reason for being drained, or lack of one, passes a test.
 func (f *Fleet) nodesOf(p *peer, test func(reason string) bool) (nodes []int32) {
@@ -62,24 +100,20 @@ func (f *Fleet) nodesOf(p *peer, test func(reason string) bool) (nodes []int32) 
 	return nodes
 }
 
-// unfit lists the nodes that are drained because they cannot launch jobs.
-func (f *Fleet) unfit() []int32 {
-	return slices.DeleteFunc(slices.Sorted(slices.Values(f.drained)), func(n int32) bool { return !IsUnfit(f.pool.nodes[n].drained) })
-}
-
 func (f *Fleet) checkUnfitSoon() {
-	if !f.unfitTimer.Pending() && len(f.unfit()) > 0 {
-		f.timers.Set(&f.unfitTimer, f.env.Now().Add(unfitCheck), f.checkUnfit)
+	if !f.unfit.timer.Pending() && f.unfit.nodes > 0 {
+		f.timers.Set(&f.unfit.timer, f.env.Now().Add(unfitCheck), f.checkUnfit)
 	}
 }
 
 func (f *Fleet) checkUnfit() {
-	asked := map[int]bool{}
-	for _, n := range f.unfit() {
-		if number := f.cluster.Nodes[n].Agent; !asked[number] {
-			asked[number] = true
-			f.sendCheck(&f.agents[number-1], nil)
+	var asked []int32
+	for _, n := range f.drained {
+		if IsUnfit(f.pool.nodes[n].drained) {
+			asked = append(asked, int32(f.agentOf(n)))
 		}
 	}
+	asked = slices.Compact(slices.Sorted(slices.Values(asked)))
+	f.fanOut(brisk, &fanout{count: len(asked), step: func(i int) { f.sendCheck(&f.agents[asked[i]-1], nil) }})
 	f.checkUnfitSoon()
 }

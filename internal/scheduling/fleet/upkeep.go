@@ -43,6 +43,7 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 // Drain gives nodes to no further run or, if the reason is empty, resumes them.
 // A drained node leaves its run's Take, since the plan must not expect it back.
 func (f *Fleet) Drain(nodes []int32, reason string) {
+	f.pardon(nodes)
 	f.drain(nodes, reason)
 	if IsUnfit(reason) { // It has followed its nodes from another cluster.
 		f.checkUnfitSoon()
@@ -51,16 +52,28 @@ func (f *Fleet) Drain(nodes []int32, reason string) {
 }
 
 func (f *Fleet) drain(nodes []int32, reason string) {
-	changed := map[string][]int32{reason: nil}
+	if len(nodes) == 0 {
+		return
+	}
+	f.unsaved[reason] = nil
 	for _, i := range nodes {
 		n := &f.pool.nodes[i]
-		changed[cmp.Or(f.shelved[i], n.drained)] = nil
+		f.unsaved[cmp.Or(f.shelved[i], n.drained)] = nil
 		if n.drained == "" {
 			n.drainedAt = f.env.Now()
 		}
 	}
-	delete(changed, "")
 	f.setDrained(nodes, reason)
+}
+
+// saveDrains ends a batch. A fault of every node's comes in a report from each, and a row has all the nodes with one reason.
+func (f *Fleet) saveDrains() {
+	changed := f.unsaved
+	if len(changed) == 0 {
+		return
+	}
+	f.unsaved = map[string][]int32{}
+	delete(changed, "")
 	f.drained = f.inOrder(f.drained)
 	for _, i := range f.drained {
 		if list, ok := changed[f.pool.nodes[i].drained]; ok {
@@ -102,8 +115,14 @@ func (f *Fleet) setDrained(nodes []int32, reason string) {
 		}
 	}
 	for _, i := range nodes {
-		if f.pool.nodes[i].drained == "" {
+		if f.pool.nodes[i].drained == "" && reason != "" {
 			f.drained = append(f.drained, i)
+		}
+		if IsUnfit(f.pool.nodes[i].drained) {
+			f.unfit.nodes--
+		}
+		if IsUnfit(reason) {
+			f.unfit.nodes++
 		}
 		f.pool.nodes[i].drained = reason
 		f.pool.update(i)
@@ -111,7 +130,9 @@ func (f *Fleet) setDrained(nodes []int32, reason string) {
 	for _, s := range counted {
 		f.count(s, true)
 	}
-	f.drained = slices.DeleteFunc(f.drained, func(i int32) bool { return f.pool.nodes[i].drained == "" })
+	if reason == "" {
+		f.drained = slices.DeleteFunc(f.drained, func(i int32) bool { return f.pool.nodes[i].drained == "" })
+	}
 }
 
 // AnyDrained reports whether any node is drained, as a removed one is.
@@ -179,7 +200,7 @@ func (f *Fleet) Divide(lotOf []int32, count int, lots plan.Lots) {
 func (f *Fleet) InService() []int32 {
 	counts := make([]int32, len(f.pool.free))
 	for _, n := range f.pool.nodes {
-		if n.drained == "" || IsUnfit(n.drained) {
+		if isInService(n.drained) {
 			counts[n.bin.lot]++
 		}
 	}

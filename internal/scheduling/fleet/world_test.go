@@ -45,6 +45,15 @@ type diskEnv struct {
 func (e *diskEnv) Put(key core.Key, row proto.Message) { e.Rows[key] = row }
 func (e *diskEnv) Delete(key core.Key)                 { e.Rows[key] = nil }
 
+func (e *diskEnv) Get(key core.Key, row proto.Message) bool {
+	data, saved := e.disk[key]
+	if put, changed := e.Rows[key]; changed {
+		data, _ = proto.Marshal(put)
+		saved = put != nil
+	}
+	return saved && proto.Unmarshal(data, row) == nil
+}
+
 func (e *diskEnv) commit() {
 	for key, row := range e.Rows {
 		if row == nil {
@@ -238,6 +247,9 @@ func (w *world) failOver() {
 	w.fleet = New(w.env, w.cluster, nodeTimeout, w)
 	w.fleet.slice = w.slice
 	for _, key := range slices.Sorted(maps.Keys(w.env.disk)) {
+		if !key.Live() {
+			continue
+		}
 		if err := w.fleet.Load(key, w.env.disk[key]); err != nil || !Owns(key) {
 			w.Fatalf("loading %q: %v", key, err)
 		}
