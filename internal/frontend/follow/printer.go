@@ -212,7 +212,7 @@ func isTerminal(w io.Writer) bool {
 
 // trouble says what could not be printed.
 func (p *printer) trouble() error {
-	switch unread := slices.DeleteFunc(p.files, func(f *file) bool { return f.err == nil }); {
+	switch unread := slices.DeleteFunc(slices.Clone(p.files), func(f *file) bool { return f.err == nil }); {
 	case len(unread) > 1:
 		return fmt.Errorf("%w; nor could %d more files be read", unread[0].err, len(unread)-1)
 	case len(unread) == 1:
