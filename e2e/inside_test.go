@@ -17,6 +17,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/lab/trace"
+	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -43,10 +44,11 @@ func TestACommandRunsInsideItsOwnersJob(t *testing.T) {
 	s := newSite(t)
 	spec := s.spec(2, time.Hour, untilEnd, untilEnd)
 	spec.Pieces[1].Name, spec.Pieces[1].Script.Env = "ocean", append(spec.Pieces[1].Script.Env, "DEPTH=deep")
-	id := s.running(spec).Summary.Id
+	job := s.running(spec)
+	id, air, sea := job.Summary.Id, must(hostlist.Expand(job.Runs[0].Nodes))(t), must(hostlist.Expand(job.Runs[1].Nodes))(t)
 	s.wantFrom(s.visitor("exec", id, "--piece", "ocean", "--", "sh", "-c", "echo $TUTTI_JOB_ID $TUTTI_CLUSTER $DEPTH $PWD >&2; exit 7"),
 		7, fmt.Sprintln(id, "birch deep", s.work))
-	s.wantFrom(s.visitor("exec", id, "--node", "ash2", "--", "printenv", "TUTTI_NODE"), 0, "ash2\n")
+	s.wantFrom(s.visitor("exec", id, "--node", air[1], "--", "printenv", "TUTTI_NODE"), 0, air[1]+"\n")
 	s.wantFrom(s.visitor("exec", id, "--node", "birch1", "--", "true"), 2, "not one of the piece's nodes")
 	s.wantFrom(s.visitor("exec", id, "--", "no-such-program"), 127, "not found")
 	s.wantFrom(s.visitor("exec", id, "--credential", must(s.IssueUser("stranger", false))(t), "--", "true"), 3, "only its owner or an admin")
@@ -58,7 +60,7 @@ func TestACommandRunsInsideItsOwnersJob(t *testing.T) {
 		t.Errorf("the input arrived as %s", out)
 	}
 	out, code := s.slurmShell()(fmt.Sprintf("MINE=own srun --jobid=%d+1 --overlap -N2 sh -c 'echo $SLURMD_NODENAME $MINE' | sort", id))
-	if out != "birch1 own\nbirch2 own\n" || code != 0 {
+	if out != strings.Join(sea, " own\n")+" own\n" || code != 0 {
 		t.Errorf("srun exited with %d and said %q", code, out)
 	}
 	s.touch("end")

@@ -14,8 +14,10 @@ import (
 const Protocol = "tutti-visit/1"
 
 const (
-	// FirstPatience is how long an end waits for the first meeting, and Patience for each later one.
-	FirstPatience, Patience = 6 * time.Second, 30 * time.Second
+	// FirstPatience is how long an end waits for the first meeting.
+	FirstPatience = 6 * time.Second
+	// Patience is how long it waits for each later one.
+	Patience = 30 * time.Second
 	// turn is how long a visitor waits at one replica, and pause comes between two calls that failed.
 	turn, pause = 1500 * time.Millisecond, 50 * time.Millisecond
 	// TokenLength is that of crypto/rand's Text.

@@ -159,7 +159,7 @@ func (p *printer) copy(f *file) error {
 	for end := int64(math.MaxInt64); f.offset < end; {
 		read, size, err := p.read(f, p.buffer[:], f.offset-int64(len(f.tail)))
 		if f.err = err; err != nil {
-			return nil
+			break
 		}
 		data, same := bytes.CutPrefix(read, f.tail)
 		if !same {
