@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,7 +9,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/contract/knownbug"
 )
 
 func (s *site) heldAfterRestore(ids ...uint64) {
@@ -136,25 +134,30 @@ func TestReleasingAllThatARestoreHoldsFailsNoBookingThatMayHaveCompleted(t *test
 	s.finish(dependent, tuttiv1.State_STATE_COMPLETED)
 }
 
-func TestKnownAScriptThatBeganAfterTheBackupHasNoFence(t *testing.T) {
+func TestAScriptThatBeganAfterTheBackupWaitsForItsFenceOnOtherMachines(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
-	spec := s.spec(4, time.Hour, "flock -n lock sh -c 'echo yes >began; sleep 600' || echo >twice")
-	spec.Held = true
-	id := fmt.Sprint(s.submit(spec).Id)
+	const script = "flock -n lock$TUTTI_JOB_ID$TUTTI_PIECE sh -c 'echo yes >began$TUTTI_JOB_ID; sleep 600' || echo >twice"
+	array := s.spec(1, time.Hour, script)
+	array.Array = &tuttiv1.Array{Indices: "1"}
+	var ids []string
+	for _, spec := range []*tuttiv1.JobSpec{s.spec(1, time.Hour, script), s.spec(1, time.Hour, script, "sleep 600"), array} {
+		spec.Held = true
+		ids = append(ids, fmt.Sprint(s.submit(spec).Id))
+	}
 	sh.run(0, "backup", "site.zip")
-	sh.run(0, "release", id)
-	s.read("began")
-	// The site is restored onto other machines, and the script is missed.
+	sh.run(0, append([]string{"release"}, ids...)...)
+	s.read("began" + ids[0])
+	s.read("began" + ids[1])
+	// The site is restored onto other machines, and the scripts are missed.
 	sh.run(0, "restore", "site.zip", "--dir", "moved")
 	t.Cleanup(func() { sh.run(0, "down", "--dir", "moved") })
 	sh.run(0, "up", "--dir", "moved")
-	sh.run(0, "release", id, "--dir", "moved")
-	var wrong error
-	s.eventually("a fence or a second run", func() bool {
-		if _, err := os.Stat(s.work + "/twice"); err == nil {
-			wrong = errors.New("it ran beside its first attempt")
-		}
-		return wrong != nil || strings.Contains(sh.run(0, "show", id, "--dir", "moved"), "may be running")
-	})
-	knownbug.Expect(t, "a script that began after the backup", wrong)
+	sh.run(0, append([]string{"release", "--dir", "moved"}, ids...)...)
+	time.Sleep(4 * time.Second) // A workflow would have started by then.
+	if queue := sh.run(0, "queue", "--json", "--dir", "moved"); strings.Count(queue, "may be running") < len(ids) {
+		t.Errorf("they do not all wait for their fences:\n%s", queue)
+	}
+	if _, err := os.Stat(s.work + "/twice"); err == nil {
+		t.Error("one ran beside its first attempt")
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/pki"
 )
 
@@ -60,7 +59,7 @@ func TestABusyNodeCannotBeRenamed(t *testing.T) {
 	sh.run(0, "grow", "--site", renamed)
 }
 
-func TestKnownAJobThatStartsDuringARenameSharesItsMachine(t *testing.T) {
+func TestAJobThatStartsDuringARenameHasItsMachineToItself(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	spec := s.spec(4, time.Hour, "sleep 600")
 	spec.Held = true
@@ -76,11 +75,28 @@ func TestKnownAJobThatStartsDuringARenameSharesItsMachine(t *testing.T) {
 		}
 	}
 	check(t, restart.Wait())
-	var wrong error
-	if must(s.client.Get(s.ctx, first))(t).Summary.State == tuttiv1.State_STATE_RUNNING {
-		wrong = fmt.Errorf("job %d runs beside it", s.running(s.spec(4, time.Hour, "sleep 600")).Summary.Id)
+	s.wantNoJobBeside(sh, first)
+}
+
+func TestANodeThatIsRenamedInTwoEditsGetsNoSecondJob(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	first := s.running(s.spec(4, time.Hour, "sleep 600")).Summary.Id
+	for _, nodes := range []string{"ash[1-3]", "ash[1-3],oak4"} {
+		sh.run(0, "restart", "--site", writeFile(t, "edited.toml", strings.Replace(smallSite, "ash[1-4]", nodes, 1)))
 	}
-	knownbug.Expect(t, "renaming a node", wrong)
+	s.wantNoJobBeside(sh, first)
+}
+
+// wantNoJobBeside is for a job that runs on removed nodes, whose machine is back under a new name.
+func (s *site) wantNoJobBeside(sh *shell, first uint64) {
+	s.await(first, "its start", inState(tuttiv1.State_STATE_RUNNING))
+	s.submit(s.spec(1, time.Hour, "echo >second"))
+	s.eventually("the new node's drain", func() bool {
+		if _, err := os.Stat(s.work + "/second"); err == nil {
+			s.Fatal("a second job ran beside it")
+		}
+		return strings.Contains(sh.run(0, "nodes"), fmt.Sprint("still running job ", first))
+	})
 }
 
 func TestADrainFollowsANodeThatIsMovedByHandIntoANewCluster(t *testing.T) {

@@ -30,8 +30,8 @@ Later runs had six to eight cores each, on a quieter machine. `both` 3 was not r
 - **The drained node** was Slurm's doing. Its controller was killed, forgot its last job, and gave that id out again. The rule now asks Slurm's log.
 - **One promise** yielded to a job that had slipped, by a rule that [has been undone](undecided-room.md#slips).
 - **Two** were taken by a booking that a drain had left short, as the manual says. Their history blamed an admin's priority, which was a bug.
-- **The window is open.** Its answer now waits until nothing is starting on its nodes. That took 7.5 s, with one of their agents cut off. The window lasted 6 s, so it was
-  over by then, and the answer named no job that had run through it. The list should be made from the request, and not from the windows that are left. No Go test shows this yet.
+- **The window** was a bug. Its answer now waits until nothing is starting on its nodes. That took 7.5 s, with one of their agents cut off. The window lasted 6 s, so it was
+  over by then, and the answer named no job that had run through it. The list is now made from the request, which `TestAnAnswerThatComesAfterItsWindowNamesTheJobsThatRanIntoIt` shows.
 
 ## What was slow
 

@@ -44,3 +44,18 @@ We guessed that agents, which keep their folders, would bring it back. A test sh
 
 With no old disk, new ids rest on the date. The restore is then refused unless the kernel or an admin [vouches for the clock](vouching-for-clocks.md), or the backup is from this boot, and the uptime shows that the clock has lost nothing.
 A restore into an empty folder is not refused. It makes another site, which may run beside the first and can never keep its ids apart from that one's.
+
+## One fence for all of a backup's scripts
+
+The rule that was left open above is now built. A restore saves one row in each scheduler. While it stands, the backup's scripts keep their places and do not start, as during a sweep.
+A cluster lifts it when a digest of its agents' machines equals the one that it saved for the backup, and the parent when every cluster has. Failing that, it goes after a fence, counted from the start of the leader's term, so it needs no wall clock.
+
+| Option | Verdict |
+| --- | --- |
+| A fence in each job's row, dated by the restore | Rests on two machines' wall clocks, and lifting a million needs slices. Not built |
+| Have `restore` look for running scripts | Sees only its own machine. Not built |
+| A list of machines in place of a digest | Could name the missing one, at 2 MB for 250,000 agents. The wait is the same |
+
+The price is 12 minutes after a restore onto other machines, with a node down, or from a backup of formats 1 to 5, unless the admin gives `--machines-are-off`. Jobs with no script do not wait.
+
+A site that is restored into an empty folder cannot fence one that still runs: the two share no authority, and the old one goes on renewing its fences. Such a copy looks the same whether the other is alive or not.

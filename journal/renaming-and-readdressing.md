@@ -11,3 +11,18 @@ goes wherever the new site file does, so it carries the drain, with the number o
 
 **A replica's new address** was to be given to all the others first, with a restart. Each then waited for the one that was missing, and the site stopped. That wait protects acknowledged jobs, so the steps changed and the
 code did not: the new machine starts first. A test follows them for the replica that dials and for the one that is dialled.
+
+## A rule at the machine
+
+No edit shows that two names are one machine, but the removed node's script is running there. A new agent of a site with removed nodes now looks for such a script before its first launch, by its watchdog and the credential beside its record.
+If there is one, the launch fails as on any [node that cannot launch](nodes-that-cannot-launch.md): the job goes elsewhere at no cost, and the node is drained with the reason until the check passes. That covers a start during the restart, and two edits.
+
+| When to look | Verdict |
+| --- | --- |
+| As the agent starts | Too early: `restart` starts it before the leader has the removal. It would also make `restart` wait for a job. Not built |
+| In every agent, at every launch | On one machine, the agents that stay would be drained by a neighbour's removal. Not built |
+| At a new agent's first launch | Chosen. A leader that gives it work has the removal |
+
+**A wrong guess.** The first version found no removed node, since an agent keeps only its own nodes of the site. Both new tests showed that.
+
+On a site of one machine, new nodes now wait for the scripts of removed ones. They are the same machine.

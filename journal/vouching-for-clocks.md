@@ -50,3 +50,11 @@ the old value is on no disk, and the site looks just like one that was never edi
 
 Dropping those holds needs no wall clock, but it does need a scheduler that runs and saves rows with no site time. We left it unbuilt, since it would help nobody. No job waits for the holds meanwhile, and those
 whose start has passed go as the scheduler starts. The rest are promises that can still be kept, and would be lost whenever a time server was 25 s late.
+
+## Dropping holds with no clock
+
+That was wrong: the promise says 30 s, seven explorer seeds broke it, and the partners have given theirs up after 25 s of silence anyway. It needs no running scheduler. A leader with no site time now loads its rows, and is told how long its group has had a leader.
+At 25 s a child ends its holds in those rows. If the clock comes sooner, the wait counts against the link's lease, or two waits of 24 s would add up. The seven seeds pass.
+Two of them passed before the fix did anything, because the simulator's wrapper hid the new method and the timing had changed. The scenario showed that.
+
+A bridge still keeps its reservations in Slurm while it waits, and is documented to need right clocks.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -79,20 +78,18 @@ func TestOneGroupThatBootsWithNoTimeServerTakesTheOthersTime(t *testing.T) {
 	}
 }
 
-func TestKnownAClusterThatBootsAloneWithNoTimeServerKeepsItsHolds(t *testing.T) {
+func TestAClusterThatBootsAloneWithNoTimeServerDropsItsHolds(t *testing.T) {
 	s := newStage(t, 8, noTimeServer)
 	s.book(15, 5, 8)
 	s.blackout(parent, 2*minute, 0, 0)
 	s.blackout("a", 5, 0, 0)
 	s.RunUntil(3 * minute)
 	played, _ := s.Finish()
-	var wrong error
 	for _, hold := range played.Holds {
 		if hold.Cluster == "a" && hold.Placed < 5 && *hold.Released > 15+30 {
-			wrong = fmt.Errorf("a hold for 15 s was kept until %.0f s", *hold.Released)
+			t.Errorf("a hold for 15 s was kept until %.0f s", *hold.Released)
 		}
 	}
-	knownbug.Expect(t, "a cluster that boots alone with no time server", wrong)
 }
 
 func TestClocksThatHaveDriftedApartStillBringASiteBack(t *testing.T) {

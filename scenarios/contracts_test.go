@@ -50,12 +50,10 @@ func (s *stage) wantDependents(end tuttiv1.State) {
 
 func TestAJobThatMayNotBeRequeuedGetsNoVerdictUntilItsMachineIsHeard(t *testing.T) {
 	for how, end := range map[string]tuttiv1.State{trace.Isolate: completed, trace.Die: tuttiv1.State_STATE_FAILED} {
-		withOnce(t, how, 4*minute, func(s *stage, queued tuttiv1.State) {
+		withOnce(t, how, 4*minute, func(s *stage, _ tuttiv1.State) {
 			s.silence(how, s.nodeOf("j", 0), 13*minute)
 			s.send(6*minute, fault(trace.Kill, groups[core.GroupOf(s.Number("j"))], trace.Leader, 5))
-			if reason := s.wantAt(16*minute-5, "j", queued).Reason; !strings.Contains(reason, "tutti settle") {
-				s.t.Errorf("the reason is %q", reason)
-			}
+			s.wantAt(16*minute-5, "j", unknown)
 			s.wantAt(s.Now(), "ok", pending)
 			s.wantAt(s.Now(), "notok", pending)
 			s.wantDependents(end)

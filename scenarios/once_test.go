@@ -6,7 +6,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
@@ -24,26 +23,53 @@ func TestAJobThatMayNotBeRequeuedRunsOnThroughTenMinutesOfSilence(t *testing.T) 
 	}
 }
 
-func TestAJobThatMayNotBeRequeuedIsGivenUpAtItsFence(t *testing.T) {
-	withOnce(t, "dead", hour, func(s *stage, queued tuttiv1.State) {
+func TestAJobThatMayNotBeRequeuedGivesItsOtherNodesBackAtItsLimit(t *testing.T) {
+	withOnce(t, "dead", 3*hour, func(s *stage, queued tuttiv1.State) {
 		s.silence(trace.Die, s.nodeOf("j", 0), 0)
 		s.send(4*minute, job("next", "bob", 1, on("a", 3)))
-		s.wantAt(16*minute, "j", queued)
-		s.wantAt(s.Now(), "next", completed)
-		s.finish(20 * minute)
+		s.wantAt(2*hour-minute, "j", unknown)
+		s.wantAt(2*hour+2*minute, "next", completed)
+		s.wantAt(s.Now(), "j", queued)
+		s.finish(2*hour + 5*minute)
 	})
 }
 
-func TestKnownAJobThatMayNotBeRequeuedIsKilledIfItReturnsFrozen(t *testing.T) {
+func TestAJobThatMayNotBeRequeuedIsThawedIfItReturnsFrozen(t *testing.T) {
 	withOnce(t, "cut off", 20*minute, func(s *stage, _ tuttiv1.State) {
 		s.silence(trace.Isolate, s.nodeOf("j", 0), 14*minute)
-		s.RunUntil(30 * minute)
-		var wrong error
-		if j := s.summaryOf(groups[core.GroupOf(s.Number("j"))], s.Number("j")); j.State != completed {
-			wrong = fmt.Errorf("it is %v: %s", j.State, j.Reason)
-		}
-		knownbug.Expect(s.t, "a no_requeue job whose machine is silent past its fence", wrong)
+		s.send(16*minute, fault(trace.Kill, "a", trace.Leader, 5))
+		s.wantAt(30*minute, "j", completed)
+		s.finish(31 * minute)
 	})
+}
+
+func TestAJobThatMayNotBeRequeuedAndIsCutOffWholeIsThawedEvenAfterItsLimit(t *testing.T) {
+	s := machines(t)
+	j := job("j", "ann", 20*minute, on("a", 2))
+	j.NoRequeue, j.Limit = true, 25*minute
+	s.send(0, j)
+	s.RunUntil(3 * minute)
+	first, second := s.nodeOf("j", 0), s.nodeOf("j", 1)
+	s.silence(trace.Isolate, first, 40*minute)
+	s.silence(trace.Isolate, second, 40*minute+20)
+	s.wantAt(42*minute, "j", unknown)
+	s.wantAt(55*minute, "j", completed)
+	s.finish(56 * minute)
+}
+
+func TestAJobThatMayNotBeRequeuedCanBeSettledWhileItWaitsForItsMachine(t *testing.T) {
+	for word, end := range map[string]tuttiv1.State{record.Completed: completed, record.Failed: tuttiv1.State_STATE_FAILED} {
+		for how, length := range map[string]float64{trace.Die: 0, trace.Isolate: 5 * minute} {
+			withOnce(t, word+"/"+how, hour, func(s *stage, _ tuttiv1.State) {
+				s.silence(how, s.nodeOf("j", 0), length)
+				s.send(6*minute, &trace.Line{Update: "j", Settle: word})
+				s.send(6*minute+1, fault(trace.Kill, groups[core.GroupOf(s.Number("j"))], trace.Leader, 5))
+				s.wantAt(7*minute, "ok", pending)
+				s.wantAt(s.Now(), "notok", pending)
+				s.wantDependents(end)
+			})
+		}
+	}
 }
 
 func TestAPlainReleaseGivesNoSecondRunToAJobThatMayNotBeRequeued(t *testing.T) {

@@ -28,7 +28,7 @@ aside. In an empty folder, it makes a new site, which needs new credentials.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addDirFlag(cmd)
-	off := cmd.Flags().Bool("machines-are-off", false, "no job that was running in the backup still is, so none need wait for its fence")
+	off := cmd.Flags().Bool("machines-are-off", false, "none of the backup's jobs is running anywhere, so none need wait for its fence")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		b, err := backup.Open(args[0])
 		if err != nil {
@@ -90,9 +90,9 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 		return "", err
 	}
 	dir.ClaimPorts()
-	note = "This is a new site: every user needs a new credential. Stop the old one before you release its jobs here.\n"
+	note = "This is a new site: every user needs a new credential. Stop the old one before you start it.\n"
 	if !b.MachinesAreOff {
-		note += "Scripts that were running also wait for their fences. If they have surely stopped, restore again with --machines-are-off.\n"
+		note += "Its scripts also wait for the old machines' fences, of 12 minutes. If those have surely stopped, restore again with --machines-are-off.\n"
 	}
 	return note, ports.Close()
 }

@@ -26,3 +26,9 @@ The package's units delegate a control group, which has no such gap.
 **Cost.** `ulimit -R` shows a large number in place of `unlimited`. The looks take up to 1% of a core, unless one takes over 0.15 s.
 
 **Later.** `tutti clusters` now names the nodes that have no control group, and `TestNoDaemonOutlivesItsWatchdogInAControlGroup` covers the others.
+
+**Later still.** Such a process cannot be told from a stranger's, so it cannot be killed. But it cannot shed its age, its adoption as an orphan, or without a privilege its control group and network namespace.
+After a watchdog's death, any such process that is not Tutti's own makes the machine unfit, and its nodes are drained until none is left. A stranger's daemon that began during the job does that too, and `tutti resume` ends it.
+We weighed making the agent a subreaper. That is exact only until the agent restarts, and would adopt the daemons of the admin's programs.
+The process can still run beside its own job's next attempt elsewhere, as one that was started by ssh can. If the script's record is lost too, nothing says when the job began, and nothing is drained.
+`TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft` replaces the expected failure.

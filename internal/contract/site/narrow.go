@@ -12,6 +12,8 @@ type excerpt struct {
 	own    Agent
 	// names are those of own.Nodes.
 	names []string
+	// removed has the names of the cluster's removed nodes, by number.
+	removed map[int]string
 }
 
 // ForAgent returns a copy of the site without its clusters' Nodes and Agents, which on a large site
@@ -21,7 +23,7 @@ func (s *Site) ForAgent(agent core.Peer) *Site {
 	narrow.Clusters = nil
 	for _, whole := range s.Clusters {
 		c := *whole
-		c.Nodes, c.Agents, c.excerpt = nil, nil, &excerpt{agents: len(whole.Agents)}
+		c.Nodes, c.Agents, c.excerpt = nil, nil, &excerpt{agents: len(whole.Agents), removed: whole.RemovedNodes()}
 		if c.Group == agent.Group {
 			c.excerpt.own = whole.Agents[agent.Agent-1]
 			for _, name := range whole.NodesOf(agent.Agent) {
@@ -39,6 +41,20 @@ func (c *Cluster) AgentCount() int {
 		return c.excerpt.agents
 	}
 	return len(c.Agents)
+}
+
+// RemovedNodes returns the names of the nodes that have been removed, by number. It works for an agent too.
+func (c *Cluster) RemovedNodes() map[int]string {
+	if c.excerpt != nil {
+		return c.excerpt.removed
+	}
+	removed := map[int]string{}
+	for i, node := range c.Nodes {
+		if node.Removed {
+			removed[i] = node.Name
+		}
+	}
+	return removed
 }
 
 // HostOf returns an agent's Host.

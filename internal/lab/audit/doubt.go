@@ -46,18 +46,32 @@ func checkOnce(v *Verdict, j *job) {
 	}
 }
 
-// checkDoubts checks that only a job that was held is settled. A scheduler lifts its own hold only
-// from a job that is not to be requeued, and has turned out not to have run.
-func checkDoubts(v *Verdict, j *job) {
+// checkDoubts checks that a job is settled only if it was held, or is not to be requeued and was out of touch.
+// A scheduler lifts its own hold only from a job that is not to be requeued, and has turned out not to have run.
+func (h *history) checkDoubts(v *Verdict, j *job) {
 	for _, u := range j.updates {
 		ran := func(a *attempt) bool { return a.firstStart < u.Replied-blur && !j.waived(a, u.Replied) }
 		switch {
-		case u.Settle != "" && u.Answer == record.OK && !u.WholeArray && !j.haltedIn(-never, u.Replied):
+		case u.Settle != "" && u.Answer == record.OK && !u.WholeArray && !j.haltedIn(-never, u.Replied) && !h.outOfTouch(j, u):
 			v.blame(j, "was settled at %v, though its scheduler had not held it", moment(u.Replied))
 		case u.Halt && !*u.Held && (!j.submit.NoRequeue || slices.ContainsFunc(j.attempts, ran)):
 			v.blame(j, "was released by its scheduler at %v, though it had run", moment(u.Replied))
 		}
 	}
+}
+
+// outOfTouch reports whether a job that is not to be requeued may have been unknown for the node timeout as an update came.
+func (h *history) outOfTouch(j *job, u *record.Update) bool {
+	return j.submit.NoRequeue && slices.ContainsFunc(j.attempts, func(a *attempt) bool {
+		return a.firstStart <= u.Replied && h.faults.on(a.runs...).lasted(h.nodeTimeout, u.Sent-lag, u.Replied, silent|down, j.groups())
+	})
+}
+
+// settledUnheard reports whether such a job may have been settled, and so stopped, by some time.
+func (h *history) settledUnheard(j *job, by float64) bool {
+	return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+		return u.Settle != "" && u.Sent < by && (u.Answer == record.OK || u.Answer == record.Unknown) && h.outOfTouch(j, u)
+	})
 }
 
 // guessed says why nobody can have known by some time that a job which is not to be requeued had failed, or returns "".

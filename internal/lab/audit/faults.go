@@ -306,13 +306,12 @@ func (o *outage) hides(run *record.Run, by float64) bool {
 	return o.strikes(run) && (endOf(run) > by || !slices.ContainsFunc(expand(run.Nodes), spared))
 }
 
-// waitedFor is an outage's until, for a job of which there is no other bad news. One that is not to be requeued has until its fence.
+// waitedFor is an outage's until, for a job of which there is no other bad news. One that is not to be requeued waits for its machine.
 func (h *history) waitedFor(j *job, o outage) float64 {
-	const fenceBeyond = 180
 	if o.harm&mute == 0 || j.submit == nil || !j.submit.NoRequeue {
 		return o.until
 	}
-	return max(o.until, min(o.back, o.from+max(longOutage, h.nodeTimeout)+fenceBeyond))
+	return max(o.until, o.back)
 }
 
 // groups returns the groups that a job depends on, or nil if any might be one.

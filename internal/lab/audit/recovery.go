@@ -14,7 +14,7 @@ func (h *history) checkRecovery(v *Verdict) {
 		if j.uncoupled || j.submit == nil {
 			continue
 		}
-		checkDoubts(v, j)
+		h.checkDoubts(v, j)
 		for i, a := range j.attempts {
 			if !j.workflow {
 				h.checkPartners(v, j, a)
@@ -47,7 +47,7 @@ func (a *attempt) firstBroken() (first *record.Run) {
 }
 
 // checkPartners checks that the rest of an attempt stops once a part of it has broken,
-// or has been silent for the node timeout. One that is not to be requeued has until its fence.
+// or has been silent for the node timeout. One that is not to be requeued has until its limit.
 func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
 	if len(a.runs) < 2 {
 		return
@@ -82,10 +82,14 @@ func (h *history) mayBeGivenUp(j *job, a *attempt, by float64) bool {
 }
 
 // leftAlone reports whether no silence can have cost an attempt by some time: it is not to be
-// requeued, its start was confirmed, and its fence has not come.
+// requeued, its start was confirmed, and either its fence has not come, or it has no lease and its limit has not.
 func (h *history) leftAlone(j *job, a *attempt, by float64) bool {
 	own, groups := h.faults.on(a.runs...), j.groups()
-	return j.submit.NoRequeue && !own.during(a.firstStart-lag, a.lastStart+lag, down|silent, groups) && !own.lasted(longOutage, a.firstStart, by, down|silent, groups)
+	if !j.submit.NoRequeue || own.during(a.firstStart-lag, a.lastStart+lag, down|silent, groups) {
+		return false
+	}
+	limit, _ := j.limits(a.runs[0])
+	return !j.workflow && by < a.firstStart+limit-lag || !own.lasted(longOutage, a.firstStart, by, down|silent, groups)
 }
 
 func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
@@ -96,7 +100,7 @@ func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
 	end := *first.End + record.MergeWithin.Seconds()
 	own, groups := h.faults.on(a.runs...), j.groups()
 	switch {
-	case j.cancelSent() < end, j.holdSent(a.firstStart-tooLate) < a.firstStart:
+	case j.cancelSent() < end, h.settledUnheard(j, end), j.holdSent(a.firstStart-tooLate) < a.firstStart:
 	case own.during(a.firstStart-lag, end, nodeLost, groups), h.mayBeGivenUp(j, a, end) && !h.leftAlone(j, a, end):
 	case j.cutShort(first):
 	case j.workflow && own.during(a.firstStart-lag, min(end, a.firstStart+young), down|cut|silent, groups):

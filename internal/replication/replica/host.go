@@ -45,6 +45,8 @@ type host struct {
 	enrolled bool
 	// renumbered is set once the scheduler has been told of the parent's job numbers.
 	renumbered bool
+	// waited is set if its term began with no site time.
+	waited bool
 
 	writes   writes
 	commits  commits
@@ -66,6 +68,9 @@ func (h *host) advance() core.Time {
 	}
 	if !h.catchUp() {
 		return core.Never
+	}
+	if h.awaitClock() {
+		return r.config.World.Mono().Add(waitPoll)
 	}
 	stall := time.Duration(h.rest.rows) * startPerRow
 	if follower, ok := h.scheduler.(core.Follower); ok {

@@ -40,6 +40,8 @@ type Replica struct {
 	outdated bool
 	// clockLogged is set once the log says that nothing vouches for the clocks.
 	clockLogged bool
+	// firstLed is when this process first knew of a leader.
+	firstLed core.Time
 }
 
 // Open starts a replica. If its folder is empty or missing, it waits for the
@@ -150,6 +152,9 @@ func (r *Replica) Advance() (core.Time, error) {
 	}
 	due := r.node.Advance()
 	r.clock.SetLeader(r.node.Leader())
+	if r.firstLed == 0 && r.node.Leader() != 0 {
+		r.firstLed = r.config.World.Mono()
+	}
 	due = min(due, r.clock.Advance())
 	if checkpoint := r.clock.Checkpoint(); checkpoint != nil {
 		r.store.SetClock(checkpoint)
@@ -165,12 +170,12 @@ func (r *Replica) Advance() (core.Time, error) {
 	} else if r.host == nil && !r.node.Superseded() {
 		r.standBy()
 	}
-	switch {
-	case r.host != nil:
+	if r.host != nil {
 		due = min(due, r.host.advance())
-	case !r.node.Leads():
+	} else if !r.node.Leads() {
 		r.dismiss(r.node.Leader())
-	case r.clock.Unchecked():
+	}
+	if r.node.Leads() && r.clock.Unchecked() {
 		r.refuseForClock()
 	}
 	if h := cmp.Or(r.host, r.standby); h != nil && h.lags() {
@@ -192,7 +197,7 @@ func (r *Replica) standBy() {
 		}
 	}
 	r.standby.follow()
-	if term := r.node.LeaderTerm(); term != 0 && r.clock.Ready() {
+	if term := r.node.LeaderTerm(); term != 0 && (r.clock.Ready() || r.clock.Unchecked()) {
 		r.host, r.standby = r.standby, nil
 		r.host.term = term
 		r.node.SaveRows()

@@ -128,7 +128,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 		row.Fence, row.Unheard = status.Fence, status.Unheard
 	}
 	switch v := jobspec.Decide(j.spec.NoRequeue, j.attempt(j.ending(status))); {
-	case row.State == tuttiv1.State_STATE_CANCELLED:
+	case jobspec.Finished(row.State):
 	case v.Fate == jobspec.Stands:
 		c.finish(row, jobspec.StateOf(status.Outcome), status.Ended, status.Detail)
 	case v.Fate == jobspec.Fails && !row.Restored:
@@ -195,8 +195,8 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	}
 }
 
-// cancelJob is final at once, though the nodes may take a moment to come free.
-func (c *Child) cancelJob(j *job, reason string) {
+// stopJob is final at once, though the nodes may take a moment to come free.
+func (c *Child) stopJob(j *job, state tuttiv1.State, reason string) {
 	if jobspec.Finished(j.row.State) {
 		return
 	}
@@ -208,7 +208,7 @@ func (c *Child) cancelJob(j *job, reason string) {
 			j.row.Run.Started = 0 // The row has only when it was sent out. The run's end will say if it started.
 		}
 	}
-	c.finish(j.row, tuttiv1.State_STATE_CANCELLED, int64(c.env.Now()), reason)
+	c.finish(j.row, state, int64(c.env.Now()), reason)
 	if j.row.Until != 0 {
 		c.dropStandIn(j)
 		// It has left the listing, so the history must have it already.
@@ -258,3 +258,5 @@ func (c *Child) findJob(id uint64) *rows.ChildJob {
 	}
 	return nil
 }
+
+func (c *Child) cancelJob(j *job, reason string) { c.stopJob(j, tuttiv1.State_STATE_CANCELLED, reason) }

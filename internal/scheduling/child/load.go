@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -41,6 +42,8 @@ type loadedRows struct {
 	windows  []window
 	// lastSubmitted is the latest of any job that has been loaded.
 	lastSubmitted core.Time
+	// waited is for how long the group had a leader and no site time.
+	waited time.Duration
 }
 
 // Load implements core.Scheduler.
@@ -160,7 +163,8 @@ func (c *Child) Start() {
 	c.planner.RestoreParts(c.loaded.parts, c.state.UnsavedFrom)
 	c.restoreHolds(savedLots)
 	c.lobby.Start()
-	c.loaded = loadedRows{}
+	c.awaitMachines()
+	now, c.loaded = now.Add(-c.loaded.waited), loadedRows{}
 	c.planner.Start()
 	c.forecaster.start()
 	if c.state.Absences != nil {

@@ -175,12 +175,17 @@ func (c *Child) serveMaintain(call *core.Call, request *tuttiv1.MaintainRequest)
 	if err := c.asAdmin(call, request.Key, func() error { return c.maintain(request) }); err != nil {
 		return err
 	}
-	if i := c.windowNamed(request.Window.GetName()); i >= 0 && !request.Remove {
-		w := c.windows[i]
-		c.acknowledgeClosing(call, w.nodes, core.Time(w.from()), &tuttiv1.MaintainResponse{Overlapping: c.overlapping(w)})
-	} else {
+	if request.Remove {
 		c.env.Reply(call, &tuttiv1.MaintainResponse{}, nil)
+		return nil
 	}
+	// A repeat may come after the window's end or its removal.
+	w, _ := c.newWindow(request.Window) // Booking it has found the nodes.
+	var closed []int32
+	if c.windowNamed(w.Name) >= 0 {
+		closed = w.nodes
+	}
+	c.acknowledgeClosing(call, closed, core.Time(w.from()), &tuttiv1.MaintainResponse{Overlapping: c.overlapping(w)})
 	return nil
 }
 
@@ -225,7 +230,11 @@ func (c *Child) bookWindow(w window) error {
 // So does a job that is being stopped, which has its grace, or may be out of reach.
 func (c *Child) overlapping(w window) (jobs []uint64) {
 	for _, node := range w.nodes {
-		if run := c.fleet.RunOn(node); run != nil && run.Status.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED && int64(c.occupancy.runs[run.ID].until) > w.from() {
+		run := c.fleet.RunOn(node)
+		if run == nil || run.Status.GetOutcome() == wire.Outcome_OUTCOME_NOT_STARTED || int64(run.Start()) >= w.until() {
+			continue
+		}
+		if o := c.occupancy.runs[run.ID]; o != nil && int64(o.until) > w.from() {
 			jobs = append(jobs, run.ID.Job)
 		}
 	}

@@ -1,10 +1,13 @@
 package child
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
@@ -12,6 +15,9 @@ import (
 
 // CounterKey names the row that numbers a cluster's jobs.
 const CounterKey = core.Key(tableState)
+
+// machinesPoll is how often a restored cluster looks whether its machines are back.
+const machinesPoll = 100 * time.Millisecond
 
 // Restore returns what a row of a backup becomes, and whether it is kept. Any unfinished job may
 // have run since, so it is held, and an attempt is counted for that.
@@ -76,7 +82,24 @@ func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
 }
 
 // Checkpoint implements core.Checkpointer.
-func (c *Child) Checkpoint() { c.fleet.Checkpoint() }
+func (c *Child) Checkpoint() {
+	c.fleet.Checkpoint()
+	if c.state.Machines = c.fleet.Machines(); c.lobby.HasFence() {
+		c.state.Machines = 0 // Those of an earlier backup may still be running its jobs.
+	}
+	c.env.Put(CounterKey, c.state)
+}
+
+// awaitMachines lifts a restore's fence once every agent is in touch, from where it ran when the backup was taken.
+func (c *Child) awaitMachines() {
+	switch {
+	case !c.lobby.HasFence() || c.state.Machines == 0:
+	case c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines:
+		c.lobby.LiftFence()
+	default:
+		c.after(&timers.Timer{}, machinesPoll, c.awaitMachines)
+	}
+}
 
 // Renumber implements core.Renumberer. If the site has been restored and this cluster has not, an
 // earlier one in its place may have given out any number that is below the parent's.

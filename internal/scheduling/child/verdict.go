@@ -86,5 +86,9 @@ func (c *Child) finishAs(j *job, late *rows.ChildLateEnd, state tuttiv1.State, r
 // Settle implements lobby.Host.
 func (c host) Settle(id uint64, state tuttiv1.State, reason string) {
 	j := c.jobs.get(id)
-	c.finishAs(j, j.late(j.row.Ticket.Doubted), state, reason)
+	if j.row.Until != 0 {
+		c.stopJob(j, state, reason)
+	} else {
+		c.finishAs(j, j.late(j.row.Ticket.Doubted), state, reason)
+	}
 }

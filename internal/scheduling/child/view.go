@@ -58,6 +58,8 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := viewOfRow(row)
 	if row.Fence != 0 && row.State == tuttiv1.State_STATE_PENDING {
 		v.fenced = jobspec.Fenced(row.Unheard, core.Time(row.Fence))
+	} else if row.State == tuttiv1.State_STATE_PENDING {
+		v.fenced = c.lobby.BehindFence(row.Id)
 	}
 	switch {
 	case row.State == tuttiv1.State_STATE_RUNNING:

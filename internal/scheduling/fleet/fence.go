@@ -33,10 +33,20 @@ const (
 )
 
 // fence returns how far a renewal reaches.
-func (f *Fleet) fence() time.Duration { return max(usualFence, f.nodeTimeout+oldestRenewal) }
+func (f *Fleet) fence() time.Duration { return fenceFor(f.nodeTimeout) }
 
-// surelyStopped returns when a share that hears no more will have ended, or be frozen.
-func (f *Fleet) surelyStopped(s *share) core.Time {
+func fenceFor(nodeTimeout time.Duration) time.Duration {
+	return max(usualFence, nodeTimeout+oldestRenewal)
+}
+
+// LongestUnheard returns for how long any script can go on once its scheduler has stopped.
+func LongestUnheard(nodeTimeout time.Duration) time.Duration {
+	fence := fenceFor(nodeTimeout)
+	return core.ArmAhead + fence + slackFor(fence)
+}
+
+// surelyEnded returns when a share that hears no more will have ended, unless it is frozen first.
+func (f *Fleet) surelyEnded(s *share) core.Time {
 	r := s.run
 	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
 	if s.mayStandBy() && life+r.Overtime() >= time.Duration(r.row.Fence)-oldestRenewal {
@@ -45,8 +55,13 @@ func (f *Fleet) surelyStopped(s *share) core.Time {
 	if lease := time.Duration(r.lease); r.leased() && (lease < life || r.Status.Started == 0) {
 		life = lease
 	}
-	start := core.Time(r.row.Start)
-	dead := f.surelyAfter(start, life+r.Overtime()).Add(core.KillGrace)
+	return f.surelyAfter(core.Time(r.row.Start), life+r.Overtime()).Add(core.KillGrace)
+}
+
+// surelyStopped returns when it will have ended, or be frozen.
+func (f *Fleet) surelyStopped(s *share) core.Time {
+	r := s.run
+	start, dead := core.Time(r.row.Start), f.surelyEnded(s)
 	switch {
 	case r.row.Fence == 0:
 		return dead

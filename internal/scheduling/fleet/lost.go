@@ -221,6 +221,7 @@ func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
 			return
 		}
 	case state.Phase == wire.ShareState_PHASE_ENDED:
+		f.hearUnfit(s, state)
 		f.chargeEnd(s, state, ranFor(state))
 		f.noteEnd(s, state)
 		f.dropLost(s)

@@ -66,6 +66,9 @@ type Run struct {
 	asking bool
 	// renamed is set while the run is in the fleet's list, and releasing while its kept shares are being retired.
 	renamed, releasing bool
+	// cutOff is set while all of its shares are silent, and reached is when that last ended.
+	cutOff  bool
+	reached core.Time
 	// reviews counts those that have begun.
 	reviews int
 	// toldEnd is the last status that the listener was given, once that had an end.

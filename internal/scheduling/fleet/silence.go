@@ -46,6 +46,7 @@ func (f *Fleet) review(r *Run) {
 	r.reviews++
 	next, this := f.reviewArming(r), r.reviews
 	var troubled []*share
+	f.noteCutOff(r)
 	for _, s := range r.shares {
 		if s.agent.state == silent || s.unconfirmed() {
 			troubled = append(troubled, s)
@@ -113,8 +114,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		// A leader that could not hear until now gives the agent time to say what was used.
 		due = min(due, max(stopped, f.hearing.heardBy))
 	case r.row.Task.NoRequeue && !r.decided():
-		// Nothing will run in its place, so it is left alone for as long as it may be running.
-		due = max(due, stopped)
+		due = max(due, f.leftAloneUntil(s))
 	}
 	if now >= due {
 		f.giveUp(s, stopped, s.failure("the agent of "+f.hostList(s.row.Nodes)+" fell silent"))

@@ -4,6 +4,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -72,19 +73,26 @@ func (l *Lobby) checkSettle(c *rows.Change, named uint64, ids []uint64) error {
 		return connect.NewError(connect.CodeInvalidArgument, "settling a job goes with no other change")
 	}
 	for _, id := range ids {
-		if job, _ := l.host.Live(id); job.inDoubt() {
+		if job, _ := l.host.Live(id); l.inDoubt(id, job) {
 			return nil
 		}
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition, "job %d is not held for an end that nobody knows, so there is nothing to settle", named)
 }
 
-func (j Job) inDoubt() bool { return untold(j.Ticket) && !j.Begun }
+// inDoubt reports whether a job is held for an end that nobody knows, or may not be requeued and has been unknown for the node timeout.
+func (l *Lobby) inDoubt(id uint64, job Job) bool {
+	if !job.Begun {
+		return untold(job.Ticket)
+	}
+	silence := l.host.Silence(id)
+	return job.NoRequeue && !jobspec.Finished(job.State) && silence != nil && l.env.Now().Sub(core.TimeOf(silence.Since)) >= l.site.Policy.NodeTimeout
+}
 
 // takeWord applies what a person's change says in place of a machine that has not been heard.
 func (l *Lobby) takeWord(id uint64, c *rows.Change) {
 	switch job, _ := l.host.Live(id); {
-	case c.Settle != 0 && job.inDoubt():
+	case c.Settle != 0 && l.inDoubt(id, job):
 		l.host.Settle(id, c.Settle, "settled by "+c.By)
 	case c.FreeTurn && job.Ticket.GetOutside() == heldInSeat:
 		job.Fenced = false

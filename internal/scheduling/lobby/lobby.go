@@ -31,6 +31,7 @@ import (
 // The lobby's tables, which the parent and the children leave to it.
 const (
 	arrayTable    = 'a'
+	fenceTable    = 'e'
 	sweepTable    = 'x'
 	receiptTable  = 'X'
 	finishedTable = 'A'
@@ -68,7 +69,7 @@ type Host interface {
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
-	// Settle ends one that is held because nobody knows how it ended.
+	// Settle ends one of which nobody knows how it ended. If it has begun, what is left of it is stopped.
 	Settle(id uint64, state tuttiv1.State, reason string)
 	// Resume follows the end of a sweep, when jobs may have ceased to stay.
 	Resume()
@@ -88,6 +89,8 @@ type Job struct {
 	State  tuttiv1.State
 	// NoRequeue is its spec's.
 	NoRequeue bool
+	// Scripted is set if it has a script of its own.
+	Scripted bool
 	// Begun is set once it is too late to keep the job from starting.
 	Begun bool
 	// Due is the earliest that it can start, once it has begun. Started is set when it is known to have.
@@ -122,6 +125,7 @@ type Lobby struct {
 	// long is nil where ids count from 1.
 	long *longIDs
 
+	fence  restoreFence
 	barred barredKeys
 	census census
 	arrays map[uint64]*array
@@ -156,12 +160,17 @@ func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, ho
 }
 
 // Owns reports whether a live row is the lobby's.
-func Owns(key core.Key) bool { return key.Table() == arrayTable || key.Table() == sweepTable }
+func Owns(key core.Key) bool {
+	return key.Table() == arrayTable || key.Table() == sweepTable || key.Table() == fenceTable
+}
 
 // Load restores one of the lobby's rows.
 func (l *Lobby) Load(key core.Key, value []byte) error {
-	if key.Table() == sweepTable {
+	switch key.Table() {
+	case sweepTable:
 		return l.sweeps.load(key, value)
+	case fenceTable:
+		return l.fence.load(value)
 	}
 	a := &array{row: &rows.LobbyArray{}}
 	l.arrays[key.Number()] = a
@@ -188,6 +197,7 @@ func (l *Lobby) Start() {
 	}
 	l.census = census{}
 	l.resumeSweeps()
+	l.startFence()
 }
 
 // Requeued is called when an attempt that had begun is over, and the job is back in

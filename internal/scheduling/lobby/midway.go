@@ -18,9 +18,12 @@ func (l *Lobby) Midway() bool {
 
 func (s *sweep) hasChanged() bool { return s.done > len(s.refused) }
 
-// Stays reports whether a sweep that is not complete names a job, or its array. The job keeps its
-// place and any promise, and must get no new start.
+// Stays reports whether a sweep that is not complete names a job or its array, or it is behind a restore's
+// fence. The job keeps its place and any promise, and must get no new start.
 func (l *Lobby) Stays(id uint64) bool {
+	if l.BehindFence(id) != "" {
+		return true
+	}
 	if len(l.sweeps.all) == 0 {
 		return false
 	}

@@ -87,6 +87,7 @@ func (l *Lobby) Connected(neighbour int) {
 	if len(awaits) > 0 {
 		l.host.Tell(neighbour, &wire.JobNews{Awaits: awaits})
 	}
+	l.askOfFence(neighbour)
 }
 
 // Receive takes a neighbour's news.
@@ -101,6 +102,9 @@ func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
 	}
 	if news.Midway != nil {
 		l.heedParent(*news.Midway)
+	}
+	if news.Fenced != nil {
+		l.hearOfFence(neighbour, *news.Fenced)
 	}
 	if news.Probe != nil {
 		l.probed(news.Probe)

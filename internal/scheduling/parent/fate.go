@@ -102,7 +102,9 @@ func (r *runner) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.Stat
 // Settle implements lobby.Host.
 func (p host) Settle(id uint64, state tuttiv1.State, reason string) {
 	w := p.live[id]
-	if loss := p.running.lossOf(id, w.row.Ticket.Doubted); loss != nil {
+	if w.begun() {
+		p.running.finishAt(w, p.env.Now(), state, reason, 0)
+	} else if loss := p.running.lossOf(id, w.row.Ticket.Doubted); loss != nil {
 		p.running.finishAs(w, loss, state, reason, 0)
 	} else {
 		p.running.finish(w, state, reason, 0)

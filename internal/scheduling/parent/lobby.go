@@ -71,7 +71,7 @@ func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []
 func (p host) Live(id uint64) (lobby.Job, bool) {
 	if w := p.live[id]; w != nil {
 		job := w.forLobby()
-		job.Fenced = p.fencedLoss(id) != nil
+		job.Fenced, job.Scripted = p.fencedLoss(id) != nil, lobby.HasScript(w.asked)
 		return job, true
 	}
 	if d := p.running.dying[id]; d != nil {

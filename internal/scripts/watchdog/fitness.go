@@ -31,7 +31,7 @@ func (s *Scripts) Check(launch *wire.StartShare, done func(*wire.Checked)) {
 		if launch != nil {
 			found = s.rehearse(launch)
 		} else {
-			found = finding(s.check())
+			found = finding(cmp.Or(s.check(), s.checkEmpty()))
 		}
 	}, func() { done(found) })
 }
@@ -65,7 +65,7 @@ func (s *Scripts) blameMachine(end *wire.ShareState) {
 // Callers share a check that is under way, so that a hung disk holds up only one.
 func (s *Scripts) check() error {
 	done := s.checks.DoChan("", func() (any, error) {
-		return nil, cmp.Or(checkFolder(s.tmp), checkShared(s.tmp), checkFolder(s.dir), s.checkStart())
+		return nil, cmp.Or(s.Occupied(), checkFolder(s.tmp), checkShared(s.tmp), checkFolder(s.dir), s.checkStart())
 	})
 	select {
 	case result := <-done:

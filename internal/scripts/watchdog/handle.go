@@ -76,6 +76,9 @@ func setback(detail string) *wire.ShareState {
 func (w *handle) spawn(endpoint, claim *os.File) error {
 	defer endpoint.Close()
 	defer claim.Close()
+	if err := w.scripts.Occupied(); err != nil {
+		return err
+	}
 	if err := w.folder.create(w.spec); err != nil {
 		return err
 	}
@@ -253,6 +256,7 @@ func (w *handle) conclude() {
 		// Its script may have missed it at any time since its last sign of life.
 		died := int64(cmp.Or(w.folder.lastHeartbeat(), Now().Add(-heartbeatEvery)))
 		killOrphans(w.folder, w.spec, report)
+		state.Unfit = w.scripts.doubtEmpty(w.spec, report)
 		removeScratch(w.spec)
 		if w.spec.Boot == w.scripts.boot {
 			setEnd(state, w.folder.diedAt())

@@ -1,13 +1,13 @@
 package watchdog
 
 import (
-	"errors"
+	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"syscall"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -70,14 +70,6 @@ func TestADaemonThatShedsEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) {
 	}
 }
 
-func TestADaemonThatHasJustShedEveryMarkDoesNotOutliveItsWatchdog(t *testing.T) {
-	var wrong error
-	if startDaemon(t, shedAll, "").outlivesWatchdog() {
-		wrong = errors.New("it is still there")
-	}
-	knownbug.Expect(t, "a process that sheds every mark outlives a killed watchdog", wrong)
-}
-
 func TestNoDaemonOutlivesItsWatchdogInAControlGroup(t *testing.T) {
 	if startDaemon(t, shedAll, ownCgroup(t)).outlivesWatchdog() {
 		t.Error("it is still there")
@@ -136,4 +128,21 @@ func TestAProcessOfTheOwnersThatTheScriptDidNotMakeIsSpared(t *testing.T) {
 	if r.awaitEnd(wire.Outcome_OUTCOME_NODE_FAILURE); !alive(login.Process.Pid) {
 		t.Error("it was killed")
 	}
+}
+
+func TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft(t *testing.T) {
+	r := startDaemon(t, shedAll, "")
+	r.send(syscall.SIGSTOP, r.watchdogPid())
+	r.write("end", "")
+	daemon := r.pids(1)[0]
+	r.send(syscall.SIGKILL, r.watchdogPid())
+	end := r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_ENDED })
+	named := func() bool { return strings.Contains(fmt.Sprint(r.scripts.checkEmpty()), "may be left") }
+	r.scripts.Close()
+	r.open()
+	if !alive(daemon) || !strings.Contains(end.Unfit, "may be left") || !named() {
+		t.Errorf("the end is %v, and the next agent finds %v", end, r.scripts.checkEmpty())
+	}
+	r.send(syscall.SIGKILL, daemon)
+	r.eventually("the machine is fit again", func() bool { return !named() })
 }

@@ -39,6 +39,11 @@ type Scripts struct {
 	Links string
 	// Host must have its boards before the first Visit.
 	Host Host
+	// Occupied, if set by then too, says why the machine may launch nothing. It is called on any goroutine.
+	Occupied func() error
+
+	// surroundings is set if this is an agent with no control group.
+	surroundings string
 
 	dir, boot  string
 	tmp        string // where owners keep their copies of scripts
@@ -86,7 +91,7 @@ func openReadable(dir string, background func(work, done func())) (*Scripts, err
 		return nil, err
 	}
 	s := &Scripts{
-		dir: dir, tmp: os.TempDir(), boot: string(boot), background: background, reserved: map[uint64]*reservation{},
+		dir: dir, tmp: os.TempDir(), boot: string(boot), Occupied: func() error { return nil }, background: background, reserved: map[uint64]*reservation{},
 		handles: map[uint64]*handle{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	if err := s.adoptAll(); err != nil {
@@ -199,7 +204,7 @@ func (s *Scripts) Start(order *wire.StartShare) {
 func (s *Scripts) newSpec(order *wire.StartShare) *rows.WatchdogSpec {
 	name := "tutti-script-" + rand.Text()
 	return &rows.WatchdogSpec{
-		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links, Tag: s.brood().tag(),
+		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links, Tag: s.brood().tag(), Surroundings: s.surroundings,
 		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(s.brood().groupName())),
 	}
 }

@@ -85,6 +85,16 @@ func Running(dir string) (orders []*wire.StartShare) {
 	return orders
 }
 
+// Homes returns the folders in which the scripts on this machine are recorded.
+func Homes() (dirs []string) {
+	anyWatchdog(func(f folder) bool {
+		dirs = append(dirs, filepath.Dir(string(f)))
+		return false
+	})
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
+}
+
 // Recorded returns the names of the scripts that are recorded in dir.
 func Recorded(dir string) (names []string) {
 	entries, _ := os.ReadDir(dir) // An agent that has never run has no folder.

@@ -37,10 +37,14 @@ func (f brood) groupName() string { return fmt.Sprintf("%s%016x", f.groupPrefix(
 func (f brood) groupPrefix() string { return fmt.Sprintf("tutti-%x-", uint64(f)) }
 
 // tagsOf returns those of a process's tags that are the brood's.
-func (f brood) tagsOf(pid int) (tags []uint64) {
+func (f brood) tagsOf(pid int) []uint64 {
+	return slices.DeleteFunc(tagsOf(pid), func(tag uint64) bool { return brood(tag>>scriptBits) != f })
+}
+
+func tagsOf(pid int) (tags []uint64) {
 	limits, _ := readProc(fmt.Sprint(pid, "/limits")) // One that has ended has none.
 	for word := range strings.FieldsFuncSeq(string(limits), func(r rune) bool { return r < '0' || r > '9' }) {
-		if tag, err := strconv.ParseUint(word, 10, 64); err == nil && brood(tag>>scriptBits) == f {
+		if tag, err := strconv.ParseUint(word, 10, 64); err == nil && tag/tagged == 1 {
 			tags = append(tags, tag)
 		}
 	}
@@ -65,7 +69,9 @@ func (s *Scripts) killUnrecorded() {
 // takeCgroup puts later scripts below a group, which other agents may share. It returns
 // once none of the brood's groups is left there without a record.
 func (s *Scripts) takeCgroup(above cgroup) {
-	s.cgroup = above
+	if s.cgroup = above; above == "" {
+		s.surroundings = surroundings(os.Getpid())
+	}
 	known := map[cgroup]bool{}
 	for _, w := range s.handles {
 		known[cgroup(w.spec.Cgroup)] = true

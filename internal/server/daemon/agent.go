@@ -19,12 +19,16 @@ func (d *daemon) runAgent(ctx context.Context) error {
 	if d.guest {
 		return d.driveAgent(ctx, w, nil, false)
 	}
+	if err := d.noteNewcomer(); err != nil {
+		return err
+	}
 	scripts, err := watchdog.Open(d.home.Data(), w.Background)
 	if err != nil {
 		return err
 	}
 	defer scripts.Close()
 	scripts.Host.Boards = d.boards
+	scripts.Occupied = d.checkPredecessors
 	above := scripts.UseCgroups()
 	if above != "" {
 		d.log.Info("scripts get control groups", "below", above)

@@ -10,8 +10,11 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/replica"
@@ -34,7 +37,9 @@ type Backup struct {
 	underway map[uint64]bool
 	// ended is a lobby.Restoration's.
 	ended map[uint64]bool
-	// MachinesAreOff is an admin's word that nothing which was running in the backup still is.
+	// nodeTimeout is that of the site as it was, once Site has read it.
+	nodeTimeout time.Duration
+	// MachinesAreOff is an admin's word that none of the backup's jobs is running.
 	MachinesAreOff bool
 }
 
@@ -139,6 +144,7 @@ func (b *Backup) Site() (*site.Site, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	b.nodeTimeout = max(b.nodeTimeout, s.Policy.NodeTimeout)
 	return s, []byte(b.SiteFile), s.Follow(b.Roster)
 }
 
@@ -186,6 +192,22 @@ func (b *Backup) Seed(config replica.Config) error {
 		if err := take([]*wire.RowChange{{Key: []byte(counter)}}); err != nil || group > len(b.Roster.Clusters) {
 			return err
 		}
-		return b.read(group, take)
+		if err := b.read(group, take); err != nil {
+			return err
+		}
+		return b.fence(config.Site, group, save)
 	})
+}
+
+// fence saves the row by which a scheduler's scripts wait for machines that may be running them.
+func (b *Backup) fence(s *site.Site, group int, save func([]*wire.RowChange) error) error {
+	if b.MachinesAreOff || group != core.ParentGroup && s.Group(group).Slurm != nil {
+		return nil
+	}
+	span := fleet.LongestUnheard(max(s.Policy.NodeTimeout, b.nodeTimeout))
+	value, err := proto.Marshal(&rows.RestoreFence{Last: b.last[group], Span: int64(span)})
+	if err != nil {
+		return err
+	}
+	return save([]*wire.RowChange{{Key: []byte(lobby.FenceKey), Value: value}})
 }
