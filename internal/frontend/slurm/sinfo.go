@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/term"
 )
 
@@ -42,7 +43,7 @@ func (c *command) sinfo(ctx context.Context) error {
 		}
 		all := nodeFields(c.ClusterNames(), limits)
 		format, sort := usualNodeFormat(style.long, *summary, *apart, *reasons)
-		l, err := queueLayout(c, style, all, format)
+		l, err := queueLayout(c, style, all, withRoomForLastWords(format, nodes))
 		if err != nil {
 			return err
 		}
@@ -85,6 +86,14 @@ func usualNodeFormat(long, summary, apart, reasons bool) (format, sort string) {
 		return "%#P %.5a %.10l %.10s %.4r %.8h %.10g %.6D %.11T %N", "P,t"
 	}
 	return "%#P %.5a %.10l %.6D %.6t %N", "P,t"
+}
+
+// withRoomForLastWords widens a list of reasons if Tutti wrote any, since the first 20 letters of those say too little.
+func withRoomForLastWords(format string, nodes []node) string {
+	if rest, ok := strings.CutPrefix(format, "%20E"); ok && slices.ContainsFunc(nodes, func(n node) bool { return jobspec.IsUnfit(n.Reason) }) {
+		return "%#E" + rest
+	}
+	return format
 }
 
 // nodeFilter also takes "mixed", which no node is, since jobs have whole ones.

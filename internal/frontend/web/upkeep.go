@@ -7,14 +7,18 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/text/term"
+	"tutti/internal/text/units"
 )
 
 // upkeep is what operators have taken out of use on a cluster.
 type upkeep struct {
 	Drained int32     `json:"drained"`
 	Closed  []closure `json:"closed"`
+	// Unfit says why Tutti itself has drained nodes.
+	Unfit []string `json:"unfit"`
 }
 
 // A closure is a time in which the same maintenance windows are open. It counts a node once,
@@ -38,8 +42,27 @@ func fetchUpkeep(ctx context.Context, c *client.Client, cluster string) (u upkee
 			u.Drained += set.Count
 		}
 	}
+	u.Unfit = unfitLines(nodes.Sets)
 	u.Closed, err = closures(nodes.Windows, all)
 	return u, err
+}
+
+// unfitLines gives the largest sets of unfit nodes a line each.
+func unfitLines(sets []*tuttiv1.NodeSet) (lines []string) {
+	const most, longestList = 5, 60
+	sets = slices.DeleteFunc(slices.Clone(sets), func(set *tuttiv1.NodeSet) bool { return !jobspec.IsUnfit(set.Reason) })
+	slices.SortStableFunc(sets, func(a, b *tuttiv1.NodeSet) int { return int(b.Count - a.Count) })
+	for _, set := range sets[:min(most, len(sets))] {
+		names := set.Names
+		if len(names) > longestList {
+			names = units.Count(int(set.Count), "node")
+		}
+		lines = append(lines, term.Escape(names+": "+set.Reason))
+	}
+	if len(sets) > most {
+		lines = append(lines, "More are out of service: see tutti nodes")
+	}
+	return lines
 }
 
 // closures cuts the windows of a cluster with all so many nodes at each other's edges.

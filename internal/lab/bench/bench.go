@@ -65,7 +65,7 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, tidy(dir, o)) }()
-	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Test: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess})
+	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Test: true, Simulated: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess})
 	if err != nil {
 		return nil, cmp.Or(cutShort(ctx), err)
 	}

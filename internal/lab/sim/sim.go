@@ -60,6 +60,8 @@ type Options struct {
 	Log io.Writer
 	// Slurms has, by group, the Slurm of each cluster that keeps one.
 	Slurms map[int]bridge.Slurm
+	// Switching, if set, is asked each time that a cluster with the key power_off is to switch a host list off.
+	Switching func(nodes string) Switching
 	// Witness, if set, is shown each witness.
 	Witness func(*wire.Witness)
 	// Progress is told the share of the trace that Play has played.
@@ -177,7 +179,7 @@ func (s *Sim) newScheduler(env core.SchedulerEnv, group int) core.Scheduler {
 	if slurm := s.options.Slurms[group]; slurm != nil {
 		return bridge.New(env, s.site, group, slurm)
 	}
-	return child.New(env, s.site, group)
+	return child.New(env, s.site, group).WithPowerSwitch(s.powerSwitch(env, group))
 }
 
 func (s *Sim) witness(w *wire.Witness) {

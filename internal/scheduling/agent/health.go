@@ -9,13 +9,14 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // These begin the reason of a node on which one of the admin's programs has failed. Its last words follow.
 const (
-	PrologFailed = "its prolog failed: "
-	EpilogFailed = "its epilog failed: "
-	HealthFailed = "its health check failed: "
+	PrologFailed = jobspec.PrologFailed
+	EpilogFailed = jobspec.EpilogFailed
+	HealthFailed = jobspec.HealthFailed
 )
 
 // A HealthCheck runs the admin's on some nodes. It calls done as part of a later batch, with

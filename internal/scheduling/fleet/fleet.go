@@ -84,6 +84,7 @@ type Fleet struct {
 	welcomedAt core.Time
 
 	unfit unfitness
+	power power
 	// unsaved has the reasons whose drains have changed in this batch.
 	unsaved map[string][]int32
 	// misfires has the latest, oldest first.
@@ -145,6 +146,7 @@ func (f *Fleet) Start() {
 	}
 	f.loaded = nil
 	f.checkUnfitSoon()
+	f.switchOffSoon()
 	f.timers.Set(&f.settleTimer, now.Add(settleTime), func() { f.settle(now.Add(longestSettling)) })
 	if !f.env.Faultless() {
 		f.refreshClocks()
@@ -251,6 +253,9 @@ func (f *Fleet) tell(r *Run) {
 	was := r.toldEnd
 	if r.Status.Ended != 0 {
 		r.toldEnd = r.Status
+	}
+	if r.Status.Fence != 0 {
+		f.switchOffSoon()
 	}
 	f.listener.RunChanged(r)
 	if was != nil {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A node that can start no job would otherwise take the whole queue, a job at a time. So one that fails
@@ -14,17 +14,13 @@ import (
 // once it has had the rest that offences.go gives it, and has passed its agent's check.
 const (
 	// unfitReason begins the reason of a drain for a launch.
-	unfitReason = "it cannot launch jobs: "
+	unfitReason = jobspec.LaunchFailed
 	// unfitCheck is how often the check is asked for.
 	unfitCheck = time.Minute
 )
 
-var unfitReasons = []string{unfitReason, agent.PrologFailed, agent.EpilogFailed, agent.HealthFailed}
-
-// IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.
-func IsUnfit(reason string) bool {
-	return slices.ContainsFunc(unfitReasons, func(start string) bool { return strings.HasPrefix(reason, start) })
-}
+// IsUnfit is [jobspec.IsUnfit].
+func IsUnfit(reason string) bool { return jobspec.IsUnfit(reason) }
 
 // isInService reports whether a node with this reason, or none, has been left alone by admins.
 func isInService(reason string) bool { return reason == "" || IsUnfit(reason) }
@@ -69,7 +65,7 @@ func (f *Fleet) hearTroubles(p *peer, troubles []*wire.Trouble) {
 
 // isOutdated reports whether a reason has the words of an earlier health check than the latest.
 func isOutdated(reason, latest string) bool {
-	return reason != latest && strings.HasPrefix(reason, agent.HealthFailed) && !strings.Contains(reason, staysOut)
+	return reason != latest && strings.HasPrefix(reason, jobspec.HealthFailed) && !strings.Contains(reason, staysOut)
 }
 
 func fails(answer *wire.Checked, node int32) bool {

@@ -40,6 +40,8 @@ func Main(args []string) error {
 		return tend(func(*wire.Launch) {})
 	case readerWord:
 		return readFiles()
+	case keepWord:
+		return keep(folder(args[len(args)-1]))
 	case pmix.ServerWord:
 		return pmix.Main()
 	}

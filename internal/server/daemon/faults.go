@@ -23,6 +23,8 @@ type Faults struct {
 	Islands [][]core.Addr
 	// Down names an agent's failed nodes.
 	Down []string
+	// Simulated has the process run none of the admin's programs. It must be there from the start.
+	Simulated bool
 	// Paused stops the loop of an agent that shares its process, and so cannot be sent a signal.
 	Paused bool
 }

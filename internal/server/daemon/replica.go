@@ -128,7 +128,7 @@ func (d *daemon) ofItsKind(env core.SchedulerEnv) core.Scheduler {
 		b.OnFileVisit((&watchdog.Host{Boards: d.boards}).ServeFiles)
 		return b
 	}
-	return child.New(env, d.Site, d.Addr.Group)
+	return child.New(env, d.Site, d.Addr.Group).WithPowerSwitch(d.powerSwitch(env))
 }
 
 // A servingReplica ends each batch with clients' calls, after the peers' envelopes.

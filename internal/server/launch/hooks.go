@@ -27,6 +27,7 @@ func (h hookedFaults) faults() daemon.Faults {
 	for _, f := range h {
 		sum.Skew += f.Skew
 		sum.Boots += f.Boots
+		sum.Simulated = sum.Simulated || f.Simulated
 		sum.Islands = append(sum.Islands, f.Islands...)
 		for _, node := range f.Down {
 			down[node] = true

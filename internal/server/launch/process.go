@@ -54,7 +54,7 @@ type life struct {
 }
 
 func newProcess(s *Site, addr core.Addr) *process {
-	return &process{site: s, addr: addr, host: s.hostOf(addr), folder: s.Folder.Process(s.Config, addr), hooked: hookedFaults{{Skew: s.options.WallOffset}}}
+	return &process{site: s, addr: addr, host: s.hostOf(addr), folder: s.Folder.Process(s.Config, addr), hooked: hookedFaults{{Skew: s.options.WallOffset, Simulated: s.options.Simulated}}}
 }
 
 func (p *process) locked(act func(*process) error) error {

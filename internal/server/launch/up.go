@@ -34,6 +34,8 @@ type Options struct {
 	Attached bool
 	// Test implies Attached, and turns on fault hooks and witness files.
 	Test bool
+	// Simulated has a test's site run none of the admin's programs.
+	Simulated bool
 	// Disposable means that the site will never be resumed, so it leaves no claim on its ports.
 	Disposable bool
 	// AgentsPerProcess, if it is over 1, has that many of a test's agents share each process.

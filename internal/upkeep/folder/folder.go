@@ -106,6 +106,9 @@ func (p Process) Arriving() string { return filepath.Join(string(p), "arriving")
 // Data returns the folder of a replica's store, or of an agent's scripts.
 func (p Process) Data() string { return filepath.Join(string(p), "data") }
 
+// Programs returns the folder in which runs of the admin's programs are recorded.
+func (p Process) Programs() string { return filepath.Join(string(p), "programs") }
+
 // Name returns a process's name, such as basalt-replica-2 or corvid-agent-1.
 func Name(s *site.Site, a core.Addr) string {
 	if a.Agent != 0 {

@@ -14,6 +14,11 @@ function clockOf({ offset, round_trip }) {
 }
 
 /** @param {Scheduler} scheduler */
+function warningsOf({ told }) {
+  return [...(told.health.warnings ?? []), ...(told.upkeep.unfit ?? [])];
+}
+
+/** @param {Scheduler} scheduler */
 function rowsOf(scheduler) {
   const { name, health, heard } = scheduler.told;
   /** @param {string} className @param {string} text @param {number} colSpan */
@@ -23,7 +28,7 @@ function rowsOf(scheduler) {
     const failed = heard.error && !site.lost;
     return [el("tr", "", el("th", `dot ${failed ? "down" : "stale"}`, name), wide(failed ? "bad" : "", (failed ? "unreachable" : "unknown") + since, 3))];
   }
-  const warnings = health.warnings ?? [];
+  const warnings = warningsOf(scheduler);
   const cells = [`replica ${health.leader}`, `${health.term}`, clockOf(health)];
   return [
     el("tr", "", el("th", `dot ${warnings.length ? "ailing" : "well"}`, name), ...cells.map((text) => el("td", "", text))),
@@ -60,7 +65,7 @@ export function renderHealth() {
   const [mark, words] = site.lost ? ["down", "Not live"]
     : current && current === site.schedulers.length ? ["well", "Live"]
     : site.schedulers.some((each) => each.fault) ? ["down", current ? "Partly live" : "Not live"] : ["stale", "Updating"];
-  const warnings = site.schedulers.flatMap((each) => (each.heard && each.told.health.warnings) || []).length;
+  const warnings = site.schedulers.flatMap((each) => (each.heard ? warningsOf(each) : [])).length;
   fill(byId("pulse"), el("span", "warn", warnings ? format.count(warnings, "warning") : ""), el("span", "", site.user), el("span", `dot ${mark}`, words));
   document.title = mark === "down" ? `Tutti (${words.toLowerCase()})` : "Tutti";
 }

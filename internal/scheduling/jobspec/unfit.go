@@ -1,0 +1,22 @@
+package jobspec
+
+import (
+	"slices"
+	"strings"
+)
+
+// These begin the reasons of the drains that Tutti makes itself.
+const (
+	LaunchFailed = "it cannot launch jobs: "
+	PrologFailed = "its prolog failed: "
+	EpilogFailed = "its epilog failed: "
+	HealthFailed = "its health check failed: "
+	FellSilent   = "it fell silent, and "
+)
+
+var unfitReasons = []string{LaunchFailed, PrologFailed, EpilogFailed, HealthFailed, FellSilent}
+
+// IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.
+func IsUnfit(reason string) bool {
+	return slices.ContainsFunc(unfitReasons, func(start string) bool { return strings.HasPrefix(reason, start) })
+}

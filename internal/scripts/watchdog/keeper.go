@@ -1,0 +1,194 @@
+package watchdog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/text/units"
+)
+
+// A keeper is the process above one run of an admin's program. Like a watchdog it needs no agent: it kills
+// the program at its limit, with all that it has made, and records how it ended.
+type keeper struct {
+	folder folder
+	spec   *rows.ProgramSpec
+	tree   tree
+}
+
+const (
+	// keepWord makes the watchdog verb the keeper of the program in a folder.
+	keepWord = "keep"
+	// keeperNap is how often a keeper looks whether its program is to stop.
+	keeperNap = 100 * time.Millisecond
+	// outputKept is how much of the end of a program's output is kept.
+	outputKept = 4 << 10
+)
+
+func keep(f folder) error {
+	k := &keeper{folder: f, spec: &rows.ProgramSpec{}}
+	self, err := statOf(os.Getpid())
+	boot, bootErr := bootID()
+	report := &rows.ProgramReport{Boot: boot, Pid: int32(self.pid), PidStart: self.start}
+	if err := errors.Join(err, bootErr, becomeSubreaper(), f.read(specFile, k.spec), f.write(reportFile, report, false)); err != nil {
+		return err
+	}
+	output, failure := k.run()
+	if report.Ended = true; failure != nil {
+		report.Words, report.Output = lastWords(output, failure), output
+	}
+	return f.write(reportFile, report, false)
+}
+
+func (k *keeper) run() (output []byte, _ error) {
+	told := make(chan os.Signal, 1)
+	signal.Notify(told, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	if err := checkProgram(k.spec.Path); err != nil {
+		return nil, err
+	}
+	said, say, err := os.Pipe()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(k.spec.Path, k.spec.Args...)
+	cmd.Env, cmd.Dir, cmd.Stdout, cmd.Stderr = k.spec.Env, "/", say, say
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	syscall.Umask(0o022)
+	if err := errors.Join(cmd.Start(), say.Close()); err != nil {
+		return nil, cannotStart(k.spec.Path, err)
+	}
+	tail := make(chan []byte)
+	go func() { tail <- readTail(said) }()
+	err = k.await(cmd.Process.Pid, told)
+	_ = said.SetReadDeadline(time.Now().Add(keeperNap)) // A daemon that it has started may keep the pipe open.
+	return <-tail, err
+}
+
+// await returns once the program has ended. As in Slurm, its process group ends with it,
+// and a daemon that it has started in a group of its own goes on.
+func (k *keeper) await(program int, told <-chan os.Signal) error {
+	exits, limit := make(chan exit), time.Duration(k.spec.Limit)
+	go reapAll(exits)
+	for deadline, naps := Now().Add(limit), time.Tick(keeperNap); ; {
+		select {
+		case ended := <-exits:
+			if ended.pid != program {
+				continue
+			}
+			_ = syscall.Kill(-program, syscall.SIGKILL) // It is most often empty.
+			if code := exitCode(ended.status); code != 0 {
+				return fmt.Errorf("exit code %d", code)
+			}
+			return nil
+		case <-told:
+			return k.stop(exits, errors.New("stopped by a signal"))
+		case <-naps:
+		}
+		if Now() >= deadline {
+			return k.stop(exits, errors.New("killed at its limit of "+units.FormatDuration(limit)))
+		}
+		if !k.folder.has(specFile) || k.folder.has(stoppedFile) {
+			return k.stop(exits, errStopped)
+		}
+	}
+}
+
+// stop returns the cause once no process is left. One that sleeps in the kernel is not waited for without end.
+func (k *keeper) stop(exits <-chan exit, cause error) error {
+	k.tree.signal(syscall.SIGTERM)
+	for killAt, retries := Now().Add(core.KillGrace), time.Tick(killRetry); ; {
+		select {
+		case _, more := <-exits:
+			if !more {
+				return cause
+			}
+		case <-retries:
+			if Now() >= killAt.Add(orphanPatience) {
+				return fmt.Errorf("%w, and some of its processes have outlived SIGKILL", cause)
+			}
+			if Now() >= killAt {
+				k.tree.kill()
+			}
+		}
+	}
+}
+
+func (f folder) has(name string) bool {
+	_, err := os.Lstat(f.path(name))
+	return err == nil
+}
+
+func readTail(r io.Reader) (tail []byte) {
+	for chunk := make([]byte, 64<<10); ; {
+		n, err := r.Read(chunk)
+		tail = append(tail, chunk[:n]...)
+		if tail = tail[max(0, len(tail)-outputKept):]; err != nil {
+			return tail
+		}
+	}
+}
+
+// checkProgram refuses a program that another user could change, or put another in the place of.
+func checkProgram(path string) error {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return fmt.Errorf("cannot find %s: %w", path, rootCause(err))
+	}
+	for _, name := range []string{target, filepath.Clean(path)} {
+		for below := ""; name != below; name, below = filepath.Dir(name), name {
+			if err := checkWriters(name); err != nil {
+				return fmt.Errorf("%s was not run, since %w", path, err)
+			}
+		}
+	}
+	return nil
+}
+
+func checkWriters(name string) error {
+	var file syscall.Stat_t
+	if err := syscall.Lstat(name, &file); err != nil {
+		return &os.PathError{Op: "lstat", Path: name, Err: err}
+	}
+	kind := file.Mode & syscall.S_IFMT
+	switch {
+	case file.Uid != 0 && int(file.Uid) != os.Geteuid():
+		return fmt.Errorf("%s belongs to user %d", name, file.Uid)
+	case kind == syscall.S_IFLNK, kind == syscall.S_IFDIR && file.Mode&syscall.S_ISVTX != 0:
+		return nil // Nobody can replace what is ours in a sticky folder.
+	case file.Mode&syscall.S_IWOTH != 0:
+		return fmt.Errorf("anyone may write %s", name)
+	case file.Mode&syscall.S_IWGRP != 0 && file.Gid != 0 && int(file.Gid) != os.Getegid():
+		return fmt.Errorf("group %d may write %s", file.Gid, name)
+	}
+	return nil
+}
+
+// cannotStart names the causes that the kernel's own words hide.
+func cannotStart(path string, err error) error {
+	var head [256]byte
+	if file, err := os.Open(path); err == nil {
+		_, _ = file.Read(head[:]) // Without it, the kernel's words must do.
+		file.Close()
+	}
+	first, _, _ := bytes.Cut(head[:], []byte("\n"))
+	switch err = rootCause(err); {
+	case bytes.HasPrefix(first, []byte("\ufeff")):
+		err = errors.New("it begins with a byte order mark")
+	case bytes.HasSuffix(first, []byte("\r")):
+		err = errors.New("its lines end in CRLF")
+	case errors.Is(err, syscall.ENOEXEC):
+		err = errors.New("it has no #! line")
+	case errors.Is(err, syscall.ENOENT):
+		err = errors.New("its interpreter is missing")
+	}
+	return fmt.Errorf("cannot start %s: %w", path, err)
+}
