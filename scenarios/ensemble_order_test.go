@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -66,11 +65,11 @@ func letInTogether(t *testing.T, room int) error {
 }
 
 func TestWorkflowsWithAlternativesThatAreLetInTogetherStartInOrder(t *testing.T) {
-	if err := letInTogether(t, 1000); err != nil {
-		t.Error(err)
+	for _, room := range []int{850, 900, 950, 1000, 1050, 2000} {
+		t.Run(fmt.Sprint(room), func(t *testing.T) {
+			if err := letInTogether(t, room); err != nil {
+				t.Error(err)
+			}
+		})
 	}
-}
-
-func TestKnownThousandsOfWorkflowsChokeANarrowLink(t *testing.T) {
-	knownbug.Expect(t, "a narrow link between schedulers", letInTogether(t, 2000))
 }

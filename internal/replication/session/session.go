@@ -77,7 +77,7 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 		s.roundTrip = max(sample, s.roundTrip-s.roundTrip/8)
 		s.proof, s.retries = echo, 0
 	}
-	s.out.acknowledge(segment.Ack, now)
+	s.out.acknowledge(segment.Ack, s.proof, now)
 	if !l.relayed {
 		l.table.expiries.Set(&l.expiry, s.expiresAt(), l.onExpiry)
 	}
@@ -103,14 +103,15 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 // flush sends what is due, and returns a later time at which more will be.
 func (s *Session) flush(now core.Time) core.Time {
 	retry := s.retry()
-	if s.out.retryAt(retry) <= now {
+	overdue := s.out.retryAt(retry) <= now
+	if overdue && (s.link.relayed || s.out.mayBeLost(s.proof)) {
 		s.out.timeOut(now)
-		s.retries++
+		s.retries, overdue = s.retries+1, false
 	}
 	for c := s.out.next(now); c != nil; c = s.out.next(now) {
-		s.send(&wire.Segment{Number: c.number, Messages: c.messages, Fragment: c.fragment, More: c.more}, now)
+		s.send(&wire.Segment{Number: c.number, Messages: c.messages, Fragment: c.fragment, More: c.more, Probe: s.out.window.fills(s.out.bytes)}, now)
 	}
-	if s.nextProbe() <= now {
+	if s.nextProbe() <= now || overdue && s.probeAt <= now {
 		s.send(&wire.Segment{Probe: true}, now)
 		s.probeAt = now.Add(retry)
 		s.retries++
@@ -118,7 +119,11 @@ func (s *Session) flush(now core.Time) core.Time {
 	if s.answerAt <= now {
 		s.send(&wire.Segment{}, now)
 	}
-	return max(now+1, min(s.answerAt, s.nextProbe(), s.out.retryAt(s.retry())))
+	retryAt := s.out.retryAt(s.retry())
+	if overdue {
+		retryAt = s.probeAt // Its answer will tell.
+	}
+	return max(now+1, min(s.answerAt, s.nextProbe(), retryAt))
 }
 
 func (s *Session) expiresAt() core.Time {

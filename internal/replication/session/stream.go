@@ -12,9 +12,10 @@ import (
 const (
 	// SegmentBytes bounds the messages in one segment. A larger one is split.
 	SegmentBytes = 256 << 10
-	// The window bounds what has been sent but not acknowledged.
-	windowBytes    = 4 << 20
+	// windowSegments bounds those that have been sent but not acknowledged.
 	windowSegments = 256
+	// A chunk of over cheapBytes may only be slow to cross, so it is not repeated on a guess.
+	cheapBytes = 4 << 10
 )
 
 // A chunk is what one numbered segment carries.
@@ -36,6 +37,7 @@ type outbox struct {
 	flight []*chunk
 	acked  uint64
 	bytes  int
+	window window
 	// movedAt is when flight last gained a first chunk.
 	movedAt core.Time
 	// The chunks from resend up to resendEnd are to be sent again.
@@ -44,22 +46,28 @@ type outbox struct {
 	suspect uint64
 }
 
-func (o *outbox) acknowledge(ack uint64, now core.Time) {
+func (o *outbox) acknowledge(ack uint64, proof, now core.Time) {
 	if ack <= o.acked || ack-o.acked > uint64(len(o.flight)) {
 		return
 	}
-	done := o.flight[:ack-o.acked]
+	done, inFlight := o.flight[:ack-o.acked], o.bytes
 	for _, c := range done {
+		o.window.follow(c, now.Sub(c.sentAt), inFlight)
 		o.bytes -= c.bytes
 	}
 	clear(done)
 	o.flight, o.acked, o.movedAt = o.flight[len(done):], ack, now
 	// The path works again. If only the first chunk had been lost, the rest
 	// would have been acknowledged with it.
-	if ack < o.suspect {
+	if ack < o.suspect && proof > o.flight[0].sentAt {
 		o.resend, o.resendEnd = ack+1, o.suspect+1
 	}
 	o.suspect = 0
+}
+
+// mayBeLost reports whether the first chunk is worth repeating, given when the latest segment that has arrived was sent.
+func (o *outbox) mayBeLost(proof core.Time) bool {
+	return o.flight[0].bytes <= cheapBytes || proof > o.flight[0].sentAt
 }
 
 // timeOut repeats only the first chunk, because the peer may merely be busy.
@@ -105,7 +113,7 @@ func (o *outbox) next(now core.Time) *chunk {
 		c.sentAt = now
 		return c
 	}
-	if len(o.queue)+len(o.rest) == 0 || o.bytes >= windowBytes || len(o.flight) >= windowSegments {
+	if len(o.queue)+len(o.rest) == 0 || o.bytes >= o.window.bytes() || len(o.flight) >= windowSegments {
 		return nil
 	}
 	if len(o.flight) == 0 {
@@ -120,12 +128,12 @@ func (o *outbox) next(now core.Time) *chunk {
 
 // cut takes a segment's worth from the front of what is unsent.
 func (o *outbox) cut() *chunk {
-	c := &chunk{}
+	c, most := &chunk{}, min(SegmentBytes, o.window.bytes()/2)
 	if len(o.rest) == 0 {
 		n := 0
 		for ; n < len(o.queue); n++ {
 			size := proto.Size(o.queue[n])
-			if c.bytes+size > SegmentBytes {
+			if c.bytes+size > most {
 				break
 			}
 			c.bytes += size
@@ -142,7 +150,7 @@ func (o *outbox) cut() *chunk {
 		o.rest, _ = proto.Marshal(o.queue[0])
 		o.queue = o.queue[1:]
 	}
-	c.bytes = min(len(o.rest), SegmentBytes)
+	c.bytes = min(len(o.rest), most)
 	c.fragment, o.rest = o.rest[:c.bytes], o.rest[c.bytes:]
 	c.more = len(o.rest) > 0
 	if !c.more {

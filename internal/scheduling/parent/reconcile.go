@@ -15,6 +15,9 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	l.open, l.expected, l.settled = true, 0, p.env.Now().Add(settlingTime)
 	p.timers.Set(&timers.Timer{}, l.settled, p.unpark)
 	l.session, l.strayedAt = l.session+1, 0
+	if slices.Contains(p.sweeping.brackets, l) {
+		p.tellMidway(true, l)
+	}
 	current := map[uint64]*wire.Report{}
 	for _, report := range inventory.Reports {
 		switch w, _ := p.find(l, report.Job); {
