@@ -1017,15 +1017,17 @@ func (*Watched) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
-// Survey says when some waiting parts could start. A child sends each part's openings
-// again some time after any change. Until it has, a Quote's estimate stands for them.
+// Survey says when some waiting parts could start. A child sends a part's openings some time
+// after each Watch, and whenever they change. Until it has, a Quote's estimate stands for them.
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Parts []*Openings            `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	// Front has the first waiting workflows, in order of rank. Only a survey's first message has it.
+	// Front has the first waiting workflows, in order of rank. It is empty if that is no news.
 	Front []uint64 `protobuf:"varint,2,rep,packed,name=front,proto3" json:"front,omitempty"`
 	// Heard ends a survey of the whole queue. It numbers the last Aims that were planned in it.
-	Heard         uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
+	Heard uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
+	// Number, unless it is zero, asks for an Aims that says when this message has been read.
+	Number        uint64 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1081,6 +1083,13 @@ func (x *Survey) GetHeard() uint64 {
 	return 0
 }
 
+func (x *Survey) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Openings are the starts that a part could have at its rank, whatever its Aim.
 type Openings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1094,8 +1103,10 @@ type Openings struct {
 	Held bool `protobuf:"varint,110,opt,name=held,proto3" json:"held,omitempty"`
 	// Tier grows with the work that ranks ahead of the part, in coarse steps. It is zero from a child that takes no Aims.
 	Tier int64 `protobuf:"varint,5,opt,name=tier,proto3" json:"tier,omitempty"`
-	// Unreached says that only the tier is news. The part is planned behind one that the survey did not come to.
-	Unreached     bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// Unreached says that only the tier is news.
+	Unreached bool `protobuf:"varint,6,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// Distant says that no start on this cluster depends on where the part is reserved. The openings may be out of date while that lasts.
+	Distant       bool `protobuf:"varint,7,opt,name=distant,proto3" json:"distant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,14 +1183,23 @@ func (x *Openings) GetUnreached() bool {
 	return false
 }
 
+func (x *Openings) GetDistant() bool {
+	if x != nil {
+		return x.Distant
+	}
+	return false
+}
+
 // Aims tells waiting parts their workflows' joint starts. A child may ignore it.
 type Aims struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Parts []*Aim                 `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
-	// Number rises with each that has parts.
+	// Number rises with each that calls for a survey.
 	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Settled says that every child has surveyed with all its recent aims, and that no joint start has changed since.
-	Settled       bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	Settled bool `protobuf:"varint,3,opt,name=settled,proto3" json:"settled,omitempty"`
+	// Read is the number of the last Survey that these answer, or zero.
+	Read          uint64 `protobuf:"varint,4,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1235,6 +1255,13 @@ func (x *Aims) GetSettled() bool {
 	return false
 }
 
+func (x *Aims) GetRead() uint64 {
+	if x != nil {
+		return x.Read
+	}
+	return 0
+}
+
 // Aim has a part reserved at its earliest start from this one on. It stands until the next.
 type Aim struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1247,7 +1274,9 @@ type Aim struct {
 	// SlipsUntil is the latest of the parts'. The start may slip that far, so the part keeps room for it.
 	SlipsUntil int64 `protobuf:"varint,4,opt,name=slips_until,json=slipsUntil,proto3" json:"slips_until,omitempty"`
 	// Reach asks that the part have its turn once Start is within this time, though that is past the site's horizon.
-	Reach         int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	Reach int64 `protobuf:"varint,5,opt,name=reach,proto3" json:"reach,omitempty"`
+	// Distant says that all the parts' openings are.
+	Distant       bool `protobuf:"varint,7,opt,name=distant,proto3" json:"distant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1344,13 @@ func (x *Aim) GetReach() int64 {
 		return x.Reach
 	}
 	return 0
+}
+
+func (x *Aim) GetDistant() bool {
+	if x != nil {
+		return x.Distant
+	}
+	return false
 }
 
 // Withdraw takes a part that has no hold out of the queue.
@@ -1527,7 +1563,9 @@ type Ask struct {
 	// Dry asks about a workflow that is not submitted. The child keeps nothing.
 	Dry bool `protobuf:"varint,4,opt,name=dry,proto3" json:"dry,omitempty"`
 	// Precise asks for the estimate of a full plan, which takes longer.
-	Precise       bool `protobuf:"varint,5,opt,name=precise,proto3" json:"precise,omitempty"`
+	Precise bool `protobuf:"varint,5,opt,name=precise,proto3" json:"precise,omitempty"`
+	// Unsurveyed says that the parent lacks the part's openings, whatever it has been sent.
+	Unsurveyed    bool `protobuf:"varint,7,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1593,6 +1631,13 @@ func (x *Ask) GetDry() bool {
 func (x *Ask) GetPrecise() bool {
 	if x != nil {
 		return x.Precise
+	}
+	return false
+}
+
+func (x *Ask) GetUnsurveyed() bool {
+	if x != nil {
+		return x.Unsurveyed
 	}
 	return false
 }
@@ -3488,11 +3533,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03had\x18o \x03(\x05R\x03had\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
-	"\aWatched\"`\n" +
+	"\aWatched\"x\n" +
 	"\x06Survey\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.tutti.wire.OpeningsR\x05parts\x12\x14\n" +
 	"\x05front\x18\x02 \x03(\x04R\x05front\x12\x14\n" +
-	"\x05heard\x18\x03 \x01(\x04R\x05heard\"\xab\x01\n" +
+	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\"\xc5\x01\n" +
 	"\bOpenings\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05edges\x18\x02 \x03(\x03R\x05edges\x12\x1f\n" +
@@ -3500,18 +3546,21 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"slipsUntil\x12\x12\n" +
 	"\x04held\x18n \x01(\bR\x04held\x12\x12\n" +
 	"\x04tier\x18\x05 \x01(\x03R\x04tier\x12\x1c\n" +
-	"\tunreached\x18\x06 \x01(\bR\tunreachedJ\x04\b\x03\x10\x04J\x04\bo\x10pJ\x04\bp\x10q\"_\n" +
+	"\tunreached\x18\x06 \x01(\bR\tunreached\x12\x18\n" +
+	"\adistant\x18\a \x01(\bR\adistantJ\x04\b\x03\x10\x04J\x04\bo\x10pJ\x04\bp\x10q\"s\n" +
 	"\x04Aims\x12%\n" +
 	"\x05parts\x18\x01 \x03(\v2\x0f.tutti.wire.AimR\x05parts\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x18\n" +
-	"\asettled\x18\x03 \x01(\bR\asettled\"~\n" +
+	"\asettled\x18\x03 \x01(\bR\asettled\x12\x12\n" +
+	"\x04read\x18\x04 \x01(\x04R\x04read\"\x98\x01\n" +
 	"\x03Aim\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
 	"\x04tier\x18\x06 \x01(\x03R\x04tier\x12\x1f\n" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\x12\x14\n" +
-	"\x05reach\x18\x05 \x01(\x03R\x05reachJ\x04\b\x03\x10\x04\"\x1c\n" +
+	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
+	"\adistant\x18\a \x01(\bR\adistantJ\x04\b\x03\x10\x04\"\x1c\n" +
 	"\bWithdraw\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"N\n" +
 	"\x04Rank\x12\x10\n" +
@@ -3537,13 +3586,16 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05about\x18\a \x03(\x04R\x05about\x12+\n" +
 	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\aB\t\n" +
 	"\a_midwayB\t\n" +
-	"\a_fenced\"\x81\x01\n" +
+	"\a_fenced\"\xa1\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
 	"\x04firm\x18\x03 \x01(\bR\x04firm\x12\x10\n" +
 	"\x03dry\x18\x04 \x01(\bR\x03dry\x12\x18\n" +
-	"\aprecise\x18\x05 \x01(\bR\apreciseJ\x04\b\x06\x10\a\"\x9e\x03\n" +
+	"\aprecise\x18\x05 \x01(\bR\aprecise\x12\x1e\n" +
+	"\n" +
+	"unsurveyed\x18\a \x01(\bR\n" +
+	"unsurveyedJ\x04\b\x06\x10\a\"\x9e\x03\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +

@@ -225,6 +225,9 @@ func (s *stage) endBatch(values map[core.Key][]byte, sent []coretest.Sent) {
 		for _, o := range news.GetSurvey().GetParts() {
 			s.openings[o.Job] = o.Edges
 		}
+		if number := news.GetSurvey().GetNumber(); number != 0 {
+			s.planner.Aims(&wire.Aims{Read: number})
+		}
 		for _, r := range append(news.GetInventory().GetReports(), news.GetReport()) {
 			if r != nil {
 				s.hear(r)

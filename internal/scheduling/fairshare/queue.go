@@ -17,8 +17,11 @@ type Item[T any] struct {
 	// From belongs to the caller. A detached walk has it as it was.
 	From int64
 	// Length and Kind let a walk skip the item: see Walk.Keep.
-	Length   int64
-	Kind     int32
+	Length int64
+	Kind   int32
+	// Tier and Quiet belong to the caller, like From.
+	Tier     int16
+	Quiet    bool
 	Priority int64
 	// Held says that it has its nodes, which does not change its rank. Deferred says that it will not start for a long time.
 	Held, Deferred bool
@@ -47,6 +50,14 @@ func (item *Item[T]) SetKind(kind int32) {
 // SetFrom changes the From of a queued item.
 func (item *Item[T]) SetFrom(from int64) {
 	item.From, item.queuedCopy().From = from, from
+}
+
+// SetPlace changes the Tier and Quiet of a queued item. It is safe during a walk.
+func (item *Item[T]) SetPlace(tier int16, quiet bool) {
+	if item.Tier != tier || item.Quiet != quiet {
+		queued := item.queuedCopy()
+		item.Tier, item.Quiet, queued.Tier, queued.Quiet = tier, quiet, tier, quiet
+	}
 }
 
 // SetDeferred changes whether a queued item is deferred. It is not safe during a walk that is not detached.

@@ -2,40 +2,40 @@ package parent
 
 import "tutti/internal/contract/wire"
 
-// A deep survey has every waiting part of a cluster, and all clusters may send one at once. A batch
-// takes surveySlice of their parts, and more only to keep under mostInbound.
-const (
-	surveySlice = 128
-	mostInbound = 1 << 17
-)
+// All clusters may send a survey at once. A batch takes surveySlice of their parts. Each waits to hear
+// that its last message has been read, which bounds the rest.
+const surveySlice = 128
 
 // inbound has the surveys that have come and have not been read, oldest first. They are of
 // snapshots, and so were never in order with a child's other messages.
-type inbound struct {
-	line  []unread
-	count int
-}
+type inbound struct{ line []unread }
 
 type unread struct {
-	link  *link
-	parts []*wire.Openings
+	link            *link
+	session, number uint64
+	parts           []*wire.Openings
 }
 
-func (in *inbound) add(l *link, parts []*wire.Openings) {
-	if len(parts) > 0 {
-		in.line, in.count = append(in.line, unread{l, parts}), in.count+len(parts)
+func (in *inbound) add(l *link, m *wire.Survey) {
+	if len(m.Parts) > 0 {
+		in.line = append(in.line, unread{l, l.session, m.Number, m.Parts})
 	}
 }
 
+func (in *inbound) empty() bool { return len(in.line) == 0 }
+
 // take gives read one batch's parts.
 func (in *inbound) take(read func(*link, []*wire.Openings)) {
-	for left := max(surveySlice, in.count-mostInbound); left > 0 && in.count > 0; {
+	for left := surveySlice; left > 0 && !in.empty(); {
 		first := &in.line[0]
 		n := min(left, len(first.parts))
 		read(first.link, first.parts[:n])
-		first.parts, in.count, left = first.parts[n:], in.count-n, left-n
-		if len(first.parts) == 0 {
-			in.line[0], in.line = unread{}, in.line[1:]
+		if first.parts, left = first.parts[n:], left-n; len(first.parts) > 0 {
+			return
 		}
+		if first.session == first.link.session {
+			first.link.aims.read = first.number
+		}
+		in.line[0], in.line = unread{}, in.line[1:]
 	}
 }

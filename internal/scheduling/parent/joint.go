@@ -1,7 +1,6 @@
 package parent
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -24,7 +23,8 @@ type openings struct {
 	expires    core.Time
 	slipsUntil int64
 	// tier is zero until a survey has told of it.
-	tier int64
+	tier    int64
+	distant bool
 }
 
 // An aim is what a child is told of a waiting workflow.
@@ -33,6 +33,7 @@ type aim struct {
 	tier       int64
 	slipsUntil int64
 	reach      time.Duration
+	distant    bool
 }
 
 // imminent is how near a joint start must be to count as now. Telling the children of each
@@ -41,7 +42,7 @@ const imminent = core.ArmAhead + core.Slack + 3*time.Second
 
 func (a aim) differs(told aim, now core.Time) bool {
 	moved := a.start != told.start && (told.start == 0 || max(a.start, told.start) > now.Add(imminent))
-	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || a.tier != told.tier
+	return moved || a.slipsUntil != told.slipsUntil || a.reach != told.reach || a.tier != told.tier || a.distant != told.distant
 }
 
 // surveyed takes a child's openings.
@@ -61,7 +62,7 @@ func (n *negotiator) surveyed(l *link, parts []*wire.Openings) {
 		if !w.committed() || pt.candidate.GetJob() == o.Job {
 			n.order.stale = n.order.stale || !pt.ranked()
 			if !o.Unreached {
-				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil}
+				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil, distant: o.Distant}
 			}
 			pt.openings.tier, told = o.Tier, append(told, w)
 		}
@@ -106,15 +107,19 @@ func (n *negotiator) aim(w *workflow) {
 	if !known || w.ordinary() || w.committed() || !w.eligible() || n.live[w.id] != w {
 		return
 	}
-	a := aim{start: start, tier: n.tierOf(w), reach: n.reachOf(w)}
+	a := aim{start: start, tier: n.tierOf(w), reach: n.reachOf(w), distant: start != core.Never}
 	for _, pt := range w.parts {
-		a.slipsUntil = max(a.slipsUntil, pt.openings.slipsUntil)
+		a.slipsUntil, a.distant = max(a.slipsUntil, pt.openings.slipsUntil), a.distant && pt.openings.distant
+	}
+	if start == core.Never {
+		n.inStep(w) // If a clock is to blame, no survey will tell of its return.
 	}
 	for _, pt := range w.parts {
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, n.env.Now()) {
-			pt.aim = a
-			pt.link.aims.unsent = append(pt.link.aims.unsent, &wire.Aim{
-				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach),
+			aims := &pt.link.aims
+			pt.aim, aims.pressing = a, aims.pressing || !a.distant || a.tier != pt.aim.tier
+			aims.unsent = append(aims.unsent, &wire.Aim{
+				Job: w.id, Start: int64(a.start), Tier: a.tier, SlipsUntil: a.slipsUntil, Reach: int64(a.reach), Distant: a.distant,
 			})
 		}
 	}
@@ -178,7 +183,10 @@ func (n *negotiator) longOutOfStep(l *link) bool {
 		l.strayedAt = 0
 		return false
 	}
-	l.strayedAt = cmp.Or(l.strayedAt, n.env.Now())
+	if l.strayedAt == 0 {
+		l.strayedAt = n.env.Now()
+		n.timers.Set(&l.unaiming, l.strayedAt.Add(core.LinkLease), func() { n.aimAll(l) })
+	}
 	return n.env.Now() >= l.strayedAt.Add(core.LinkLease)
 }
 
@@ -213,9 +221,12 @@ func (o openings) always(now core.Time) bool {
 
 // aimWithout has the partners of a cluster that stays out of reach stop keeping nodes for its workflows.
 func (n *negotiator) aimWithout(l *link) {
-	n.timers.Set(&l.unaiming, l.closedAt.Add(core.LinkLease), func() {
-		if !l.open {
-			n.walk(l, func(id uint64) { n.aim(n.live[id]) }, func() {})
-		}
-	})
+	n.timers.Set(&l.unaiming, l.closedAt.Add(core.LinkLease), func() { n.aimAll(l) })
+}
+
+// aimAll does so for a link that is closed or out of step. It does not cut short the comparison that a new session begins with.
+func (n *negotiator) aimAll(l *link) {
+	if !l.open || !n.env.InStep(l.cluster.Group) && !slices.ContainsFunc(n.walks.line, func(w *walk) bool { return w.link == l }) {
+		n.walk(l, func(id uint64) { n.aim(n.live[id]) }, func() {})
+	}
 }

@@ -116,7 +116,7 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 	case *wire.ToParent_Survey:
 		l.aims.heard = max(l.aims.heard, body.Survey.Heard)
 		p.agreeing.noteFront(l, body.Survey.Front)
-		p.agreeing.inbound.add(l, body.Survey.Parts)
+		p.agreeing.inbound.add(l, body.Survey)
 	case *wire.ToParent_Held:
 		p.agreeing.held(l, body.Held)
 	case *wire.ToParent_Report:

@@ -36,12 +36,12 @@ func (p *Parent) Advance() core.Time {
 		}
 	}
 	p.timers.Run(p.env.Now())
-	p.agreeing.settleAims()
+	aimsDue := p.agreeing.settleAims()
 	p.closeBrackets()
-	if len(s.line) > 0 || p.agreeing.inbound.count > 0 {
+	if len(s.line) > 0 || !p.agreeing.inbound.empty() {
 		return p.env.Now()
 	}
-	return p.timers.Next()
+	return min(aimsDue, p.timers.Next())
 }
 
 // wake has w take a step, in this batch unless that is crowded. Workflows step in the order of waking.

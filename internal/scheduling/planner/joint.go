@@ -3,6 +3,7 @@ package planner
 import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -20,20 +21,27 @@ func (p *Planner) Aim(m *wire.Aim) {
 	if from != plan.Never {
 		from -= pt.Lead()
 	}
-	pt.aimed = from != plan.Never
-	p.unsettle(pt)
+	pt.aimed, pt.aimedFar = from != plan.Never, m.Distant
+	if !m.Distant {
+		p.unsettle(pt)
+	}
 	p.reserveFrom(pt, from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)
 	p.refile(pt)
-	p.setTier(pt, m.Tier)
+	pt.SetPlace(int16(m.Tier), pt.Quiet)
+	p.noteQuiet(pt)
 	if pt.hold == nil && pt.state == resting && from <= int64(p.env.Now().Add(core.StartWindow)) {
 		// The quotes that had no start in common are out of date, and its nodes stand idle.
 		p.become(pt, watching)
 	}
 	p.saveAim(pt)
 	p.nudgeIfDue(pt)
-	p.ReplanSoon()
+	if p.surveyor.aims++; m.Distant {
+		p.version++
+	} else {
+		p.ReplanSoon()
+	}
 }
 
 // A waiter is a waiting entry, with the time from which it is reserved and its clout, as a plan found them.
@@ -46,8 +54,10 @@ type waiter struct {
 }
 
 // waiter describes the entry that next last returned.
-func (s *sweep) waiter() waiter {
-	return waiter{Entry: s.item.Value, from: s.item.From, clout: cloutOf(s.item.Value, s.item.Priority)}
+func (s *sweep) waiter() waiter { return waiterOf(s.item) }
+
+func waiterOf(item *fairshare.Item[*Entry]) waiter {
+	return waiter{Entry: item.Value, from: item.From, clout: cloutOf(item.Value, item.Priority)}
 }
 
 // reserveWaiter gives an entry its reserved start, in a plan that leaves nothing out. more is what else it keeps.

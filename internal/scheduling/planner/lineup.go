@@ -2,10 +2,11 @@ package planner
 
 import (
 	"cmp"
-	"maps"
 	"math/bits"
 	"slices"
 	"time"
+
+	"tutti/internal/scheduling/fairshare"
 )
 
 // Clusters may rank workflows in a circle, and joint starts that followed those ranks would push each other for ever. So
@@ -20,10 +21,10 @@ const headStart = 30 * time.Second
 // A sitePlace is where a workflow stands in the site's order.
 type sitePlace struct {
 	priority int64
-	tier     int64
+	tier     int16
 	job      uint64
-	// take is what the last survey gave the part, if it gave way and has a choice of lots.
-	take []int32
+	// rank counts the waiting parts that are before its own on this cluster.
+	rank int
 }
 
 func (a sitePlace) compare(b sitePlace) int {
@@ -34,9 +35,9 @@ func (a sitePlace) compare(b sitePlace) int {
 const tierBits = 3
 
 // tierAt returns the tier of a part that has so many seconds of the whole cluster's work ahead of it.
-func tierAt(depth uint64) int64 {
+func tierAt(depth uint64) int16 {
 	dropped := max(0, bits.Len64(depth)-tierBits)
-	return 1 + int64(depth>>dropped<<dropped)
+	return 1 + int16(dropped<<(tierBits-1)) + int16(depth>>dropped)
 }
 
 // isCoupled reports whether the entry is a part to which the parent gives a joint start while it waits.
@@ -45,27 +46,20 @@ func (e *Entry) isCoupled() bool {
 	return pt != nil && pt.spec.Job == pt.ID && !pt.spec.AtOnce && !pt.spec.Booked && !pt.isAlternative()
 }
 
-// setTier gives a part its place in the site's order, which it has while it waits. It also follows a change of priority or hold.
-func (p *Planner) setTier(pt *part, tier int64) {
-	if pt.tier = tier; tier != 0 && pt.hold == nil {
-		p.parts.ordered[pt.ID] = sitePlace{pt.Priority, tier, pt.ID, p.parts.ordered[pt.ID].take}
-	} else {
-		delete(p.parts.ordered, pt.ID)
+// noteTake keeps the lots that a survey gave a part, or forgets them if take is nil.
+func (p *Planner) noteTake(pt *part, take []int32) {
+	if slices.Equal(p.parts.takes[pt.ID], take) {
+		return
 	}
-}
-
-// noteTake follows a survey of a part.
-func (p *Planner) noteTake(job uint64, take []int32) {
-	if place, ok := p.parts.ordered[job]; ok && !slices.Equal(place.take, take) {
-		place.take = take
-		p.parts.ordered[job] = place
-		p.replanIn(p.pace.patience())
+	if p.parts.takes[pt.ID] = take; take == nil {
+		delete(p.parts.takes, pt.ID)
 	}
+	p.replanIn(p.pace.patience())
 }
 
 // asSurveyed gives a part's span the lots that the last survey did, and reports whether those are others, and free.
 func (s *sweep) asSurveyed(span *Span) bool {
-	take := s.places[span.Job].take
+	take := s.takes[span.Job]
 	if take == nil || len(take) != len(span.Take) || slices.Equal(take, span.Take) || !within(take, s.line.Free(span.From, span.Until, nil)) {
 		return false
 	}
@@ -75,28 +69,34 @@ func (s *sweep) asSurveyed(span *Span) bool {
 
 // A lineUp puts off the parts that a survey meets ahead of their places in the site's order.
 type lineUp struct {
-	places map[uint64]sitePlace
-	// unplanned is the rest of that order, and met has those of it that the survey has come to.
+	// unplanned is the rest of that order. waiting counts the parts that have been met, and put off.
 	unplanned []sitePlace
-	met       map[uint64]waiter
+	waiting   int
 }
 
-func newLineUp(places map[uint64]sitePlace) *lineUp {
-	return &lineUp{places, slices.SortedFunc(maps.Values(places), sitePlace.compare), map[uint64]waiter{}}
+// add takes the next waiting part in order of rank. Its workflow's tier is no less than its own, though its aim may not say so yet.
+func (l *lineUp) add(rank int, item *fairshare.Item[*Entry], own int16) {
+	if item.Tier != 0 {
+		l.unplanned = append(l.unplanned, sitePlace{item.Priority, max(item.Tier, own), item.ID, rank})
+	}
 }
 
-// meet takes the next waiting part in order of rank, and plans all that may now be.
-func (l *lineUp) meet(w waiter, plan func(waiter)) {
-	if _, ok := l.places[w.ID]; !ok {
-		plan(w)
+// sort follows the last add. Any parts that were not added come at unlisted or later, so none from there on can be planned.
+func (l *lineUp) sort(unlisted *sitePlace) {
+	if unlisted != nil {
+		l.unplanned = slices.DeleteFunc(l.unplanned, func(place sitePlace) bool { return place.compare(*unlisted) >= 0 })
+	}
+	slices.SortFunc(l.unplanned, sitePlace.compare)
+}
+
+// meet takes the parts in order of rank again, and plans all that may now be.
+func (l *lineUp) meet(rank int, f *surveyed, plan func(rank int)) {
+	if f.item.Tier == 0 {
+		plan(rank)
 		return
 	}
-	for l.met[w.ID] = w; len(l.unplanned) > 0; l.unplanned = l.unplanned[1:] {
-		next, ok := l.met[l.unplanned[0].job]
-		if !ok {
-			return
-		}
-		delete(l.met, next.ID)
-		plan(next)
+	for l.waiting++; len(l.unplanned) > 0 && l.unplanned[0].rank <= rank; l.unplanned = l.unplanned[1:] {
+		l.waiting--
+		plan(l.unplanned[0].rank)
 	}
 }

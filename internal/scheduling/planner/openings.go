@@ -5,6 +5,21 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/plan"
+)
+
+// A part is distant if it has no opening before its lots are full, a horizon or more from now. Nothing that starts
+// can run across that moment, so no start here depends on where the part is reserved. To settle the joint starts of a long
+// queue takes hundreds of rounds, and any change begins them again. So those that are distant on all their clusters are only
+// refreshed now and then. The site's first exactParts never count as distant, nor a cluster's first leastExact.
+const (
+	exactParts = 4096
+	leastExact = 32
+	// mostOpenings bounds one part's list.
+	mostOpenings = 32
+	// A survey looks for the first workflows of the site's order up to lookAhead times as deep as it plans.
+	lookAhead = 4
 )
 
 // A survey plans a snapshot in the site's order, on any goroutine.
@@ -12,58 +27,126 @@ type survey struct {
 	*Snapshot
 	// It plans depth entries, or as far as the last of the waiting parts and of the movers, on a cluster of size nodes.
 	depth, waiting, size int
-
-	planned int
-	// found has the waiting parts in order of rank, and hoped the held ones that may hope.
-	found, hoped []*wire.Openings
-	front        []uint64
+	// Its first exact parts are not distant. Without refresh it skips those that are, and that were.
+	exact            int
+	refresh, skipped bool
+	// planned counts entries, and parts the waiting ones among them. whole is set if it has come to all of those, and the movers.
+	planned, parts int
+	whole          bool
+	// items and found have the entries and the waiting parts that it has listed, in order of rank.
+	items []*fairshare.Item[*Entry]
+	found []surveyed
+	// hoped has the held parts that may hope.
+	hoped []*wire.Openings
+	front []uint64
 	// moves has the holds that have room to move.
-	moves []uint64
-	// takes are for sitePlace.
-	takes  map[uint64][]int32
-	lineUp *lineUp
+	moves  []uint64
+	lineUp lineUp
+	telling
+}
+
+// surveyed is what a survey has found of a waiting part.
+type surveyed struct {
+	part *part
+	item *fairshare.Item[*Entry]
+	tier int16
+	// openings is nil if it did not come to the part, or skipped it.
+	openings *wire.Openings
+	digest   uint64
+	// take is the lots that it gave the part, if that gave way and has a choice of them.
+	take []int32
 }
 
 func (s *survey) run() {
-	var ahead float64
-	s.lineUp, s.places = newLineUp(s.places), nil
-	byJob := map[uint64]*wire.Openings{}
-	planPart := func(w waiter) {
-		s.without(s.yieldingTo(w), func() { s.findOpenings(w.Entry, byJob[w.ID]) })
-		if w.from != 0 || !w.isCoupled() {
-			s.reserve(w)
-		}
-		delete(byJob, w.ID)
-	}
-	for ; s.planned < s.depth && (len(s.found) < s.waiting || len(s.movers) > 0) && s.next() != nil; s.planned++ {
-		switch w := s.waiter(); {
+	s.takes = nil
+	listedAll := s.list()
+	met := 0
+	for _, s.item = range s.items {
+		switch w := waiterOf(s.item); {
+		case s.planned >= s.depth:
+			return
 		case w.part == nil:
 			s.reserve(w)
 		case s.item.Held:
 			s.visitHeld(w)
 		default:
-			o := &wire.Openings{Job: w.ID, Tier: tierAt(uint64(ahead / float64(s.size))), Unreached: true}
-			s.found, byJob[w.ID] = append(s.found, o), o
-			if w.isCoupled() && len(s.front) < core.FrontWorkflows {
-				s.front = append(s.front, w.ID)
+			s.lineUp.meet(met, &s.found[met], s.planPart)
+			met++
+		}
+	}
+	s.whole = listedAll
+}
+
+// list walks as far as the survey may plan, and reports whether that has all that it looks for.
+func (s *survey) list() (all bool) {
+	var ahead float64
+	movers, last := len(s.movers), 0
+	for len(s.found) < s.waiting || movers > 0 {
+		tier := tierAt(uint64(ahead / float64(s.size)))
+		item := s.walk.Next()
+		if item == nil {
+			break
+		}
+		if len(s.items) >= s.depth && (len(s.lineUp.unplanned) == 0 || len(s.items)/lookAhead >= s.depth) {
+			s.items = s.items[:last]
+			s.lineUp.sort(&sitePlace{priority: item.Priority, tier: tier})
+			return false
+		}
+		s.items = append(s.items, item)
+		if _, moves := s.movers[item.ID]; moves && item.Held {
+			movers, last = movers-1, len(s.items)
+		} else if pt := item.Value.part; pt != nil && !item.Held {
+			s.lineUp.add(len(s.found), item, tier)
+			s.found, last = append(s.found, surveyed{part: pt, item: item, tier: tier}), len(s.items)
+			if pt.isCoupled() && len(s.front) < core.FrontWorkflows {
+				s.front = append(s.front, item.ID)
 			}
-			s.lineUp.meet(w, planPart)
 		}
-		if !s.item.Deferred {
-			ahead += float64(s.item.Cost)
+		if !item.Deferred {
+			ahead += float64(item.Cost)
 		}
+	}
+	s.lineUp.sort(nil)
+	return true
+}
+
+func (s *survey) planPart(index int) {
+	f := &s.found[index]
+	w := waiterOf(f.item)
+	s.without(s.yieldingTo(w), func() {
+		distant := s.parts >= s.exact && s.isDistant(w)
+		if distant && f.item.Quiet && !s.refresh {
+			s.skipped = true
+			return
+		}
+		f.openings = &wire.Openings{Job: w.ID, Distant: distant}
+		s.findOpenings(w.Entry, f.openings)
+		f.digest = digestOf(f.openings, s.now)
+	})
+	s.parts++
+	if w.from == 0 && w.isCoupled() {
+		s.planned++
+	} else if reserved := s.reserve(w); f.item != s.item && len(w.family.classes) > 1 {
+		f.take = slices.Clone(reserved.Take)
 	}
 }
 
-func (s *survey) reserve(w waiter) {
+func (s *survey) isDistant(w waiter) bool {
+	lots := s.lots.Needs([]plan.Need{{Classes: w.family.classes}})[0].Classes
+	if len(lots) == 0 || s.loans.serve(w.family) {
+		return false
+	}
+	full := s.line.Blockage(lots, s.now+int64(s.horizon), plan.Never)
+	return full != plan.Never && s.earliest(w.Entry, 0, full) == NoRoom
+}
+
+func (s *survey) reserve(w waiter) Span {
+	s.planned++
 	reserved := s.reserveFrom(w)
-	if gaveWay := w.Entry != s.item.Value; gaveWay && len(w.family.classes) > 1 {
-		s.takes[w.ID] = slices.Clone(reserved.Take)
+	if reserved.Take != nil && reserved.From == s.now && s.lineUp.waiting > 0 {
+		swap(&s.line.Timeline, nil, clipToFree(&s.line.Timeline, Span{w.ID, reserved.Until, reserved.Until + int64(headStart), reserved.Take}))
 	}
-	if reserved.Take != nil && reserved.From == s.now && len(s.lineUp.met) > 0 {
-		reserved.From, reserved.Until = reserved.Until, reserved.Until+int64(headStart)
-		swap(&s.line.Timeline, nil, clipToFree(&s.line.Timeline, reserved))
-	}
+	return reserved
 }
 
 func (s *survey) yieldingTo(w waiter) []Span {
@@ -74,11 +157,11 @@ func (s *survey) yieldingTo(w waiter) []Span {
 }
 
 func (s *survey) visitHeld(w waiter) {
+	s.planned++
 	m, ok := s.movers[w.ID]
 	if !ok {
 		return
 	}
-	delete(s.movers, w.ID)
 	lifted, first, own := slices.Concat(s.yieldingTo(w), m.room), max(s.now, w.NotBefore), w.part.spanFrom(m.room[0])
 	if m.hope != nil {
 		o := &wire.Openings{Job: w.ID, Held: true}
@@ -94,7 +177,6 @@ func (s *survey) visitHeld(w waiter) {
 
 // findOpenings lists a part's possible starts. They count on absent nodes if it would.
 func (s *Snapshot) findOpenings(e *Entry, o *wire.Openings) {
-	o.Unreached = false
 	first := max(s.now, e.NotBefore)
 	edges := s.line.Openings(e.Needs, first, s.limit(), e.Length, mostOpenings)
 	last := s.limit()

@@ -12,6 +12,7 @@ import (
 // Watch gives a part its place in the queue.
 func (p *Planner) Watch(spec *wire.Part) {
 	pt := p.partFor(spec)
+	p.tellAgain(pt)
 	p.become(pt, watching)
 	p.recount(pt)
 	p.saveNew(pt)
@@ -43,7 +44,6 @@ func (p *Planner) Rank(m *wire.Rank) *Hold {
 	pt.Dequeue()
 	pt.Priority = m.Priority
 	pt.Enqueue()
-	p.setTier(pt, pt.tier)
 	p.refile(pt)
 	p.Replan()
 	pt.Since = p.version

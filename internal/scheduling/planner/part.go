@@ -61,8 +61,8 @@ type parts struct {
 	// heard numbers this session's latest aims, which belong to wave.
 	heard uint64
 	wave  *wave
-	// ordered has the places of the waiting parts that have a tier.
-	ordered map[uint64]sitePlace
+	// takes has the lots that the last survey gave each waiting part that gave way, and has a choice of them.
+	takes map[uint64][]int32
 	// alternatives has those of each workflow that has any. foundAt is when one last had a long pass's quote.
 	alternatives map[uint64][]*part
 	foundAt      int64
@@ -89,19 +89,18 @@ type part struct {
 	mention *list.Element
 	// survey numbers the latest that has told of it.
 	survey uint64
+	told   toldOfPart
 
 	// apart is set once quotes have had no start in common. A gap within the
 	// horizon has then proved too little, and is no longer worth a nudge.
 	apart bool
 	// presumed is set while the part is queued only in case its workflow is requeued.
 	presumed bool
-	// tier is from its aim.
-	tier int64
 	// slipsUntil is how far its joint start may slip, while a partner awaits absent nodes.
 	slipsUntil int64
-	// aimed is set while the parent has given it a joint start.
-	aimed  bool
-	former formerAim
+	// aimed is set while the parent has given it a joint start, and aimedFar while that is distant on all its clusters.
+	aimed, aimedFar bool
+	former          formerAim
 	// saved is set while the host keeps it for the next leader.
 	saved bool
 	// reach is from its aim, and allowed is what it takes of the allowance.
@@ -197,7 +196,7 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 
 func (p *Planner) removePart(pt *part) {
 	pt.reach = 0
-	p.setTier(pt, 0)
+	delete(p.parts.takes, pt.ID)
 	p.unsavePart(pt)
 	p.become(pt, awaitingPartners)
 	p.Remove(&pt.Entry)
@@ -249,7 +248,8 @@ func (p *Planner) setHold(pt *part, h *Hold) {
 	pt.Dequeue()
 	pt.hold, pt.Held = h, h != nil
 	pt.Enqueue()
-	p.setTier(pt, pt.tier)
+	delete(p.parts.takes, pt.ID)
+	p.tellAgain(pt)
 	p.weighDeferral(&pt.Entry)
 	p.become(pt, offered)
 }

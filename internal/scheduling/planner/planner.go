@@ -87,10 +87,11 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		layers: newLayers(len(cluster.Classes), nil, nil),
 		parts: parts{
 			byJob: map[uint64]*part{}, alternatives: map[uint64][]*part{},
-			unsaved: unsaved{fresh: map[uint64]bool{}}, wave: &wave{}, ordered: map[uint64]sitePlace{},
+			unsaved: unsaved{fresh: map[uint64]bool{}}, wave: &wave{}, takes: map[uint64][]int32{},
 			allowance: allowance{byOwner: map[*Member]int64{}}, remnants: map[uint64]remnant{},
 		},
 		holds:    holds{armedByJob: map[uint64]*Hold{}},
+		surveyor: surveyor{clusters: len(s.Clusters)},
 		absences: absences{row: &rows.ChildAbsences{}},
 	}
 	p.pace.divide(len(cluster.Classes))

@@ -31,6 +31,9 @@ func (p *Planner) Ask(m *wire.Ask) {
 	}
 	p.become(pt, asked)
 	pt.ask = m
+	if m.Unsurveyed {
+		p.tellAgain(pt)
+	}
 	if !m.Dry {
 		p.recount(pt)
 		p.singleOut(pt)

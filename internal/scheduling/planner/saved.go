@@ -6,7 +6,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/wire"
 )
 
 // The parent names the waiting parts in each session, but a new leader may have none for a while. So the
@@ -42,11 +41,11 @@ func (pt *part) maySave() bool { return pt.hold == nil && !pt.spec.Booked && !pt
 
 // saveFront takes some of a survey's parts, which come after so many others. It returns when the first of
 // those that stay unsaved is reserved, or zero.
-func (p *Planner) saveFront(found []*wire.Openings, ahead int) (from int64) {
-	for i, o := range found {
-		pt := p.parts.byJob[o.Job]
+func (p *Planner) saveFront(found []surveyed, ahead int) (from int64) {
+	for i, f := range found {
+		pt := f.part
 		switch {
-		case pt == nil || !pt.maySave():
+		case !p.has(pt) || !pt.maySave():
 			continue
 		case ahead+i >= 2*savedParts, ahead+i >= savedParts && p.parts.unsaved.fresh[pt.ID]:
 			p.unsavePart(pt)
@@ -59,6 +58,15 @@ func (p *Planner) saveFront(found []*wire.Openings, ahead int) (from int64) {
 		}
 	}
 	return from
+}
+
+// saveRest follows saveFront. Only a survey that has had all the parts can put the time off.
+func (p *Planner) saveRest(s *survey, all bool) {
+	if u := &p.parts.unsaved; all && s.number >= u.overflowed {
+		p.saveUnsaved(s.unsavedFrom)
+	} else {
+		p.saveUnsaved(earlierOf(u.from, s.unsavedFrom))
+	}
 }
 
 // reservedFrom is never zero.
@@ -78,7 +86,7 @@ func (p *Planner) saveUnsaved(from int64) {
 func (p *Planner) saveAim(pt *part) {
 	if pt.saved {
 		p.savePart(pt)
-	} else if pt.survey != 0 && pt.hold == nil {
+	} else if pt.hold == nil {
 		p.saveUnsaved(min(p.parts.unsaved.from, pt.reservedFrom()))
 	}
 }

@@ -31,6 +31,7 @@ func (p *Planner) Aims(m *wire.Aims) {
 		p.Aim(aim)
 	}
 	p.parts.heard = m.Number
+	p.parentRead(m.Read)
 	if m.Settled {
 		p.parts.wave.settled, p.parts.wave = true, &wave{}
 		p.replanIn(min(p.pace.patience(), shortestSurveyGap))

@@ -33,7 +33,7 @@ func (p *Planner) Snapshot(now int64) *Snapshot {
 	s := &Snapshot{movers: p.movers(now)}
 	s.onWaiter = func(w waiter) Span { return s.reserveFrom(w) }
 	s.beginPlan(p, now)
-	s.unlent, s.places = p.newLoans(now).free, maps.Clone(s.places)
+	s.unlent, s.takes = p.newLoans(now).free, maps.Clone(s.takes)
 	s.line.Detach()
 	s.walk.Detach()
 	return s

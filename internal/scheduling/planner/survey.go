@@ -2,29 +2,26 @@ package planner
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
-	"tutti/internal/contract/wire"
 )
 
-// A survey plans a snapshot in the background, and tells the parent each waiting part's
-// openings. After a change, a survey of some depth follows within that depth's time for each
-// entry beyond cheapSurvey, but no sooner than shortestSurveyGap and no later than longestSurveyGap.
-// One that is slow runs for only one part in surveyDivisor of the time.
+// A survey plans a snapshot in the background, and tells the parent what is new of the waiting parts' openings. Only a change
+// or an aim calls for one. Those of some depth come on average once in that depth's time for each entry beyond cheapSurvey,
+// but for the shortest and longest gaps. One that is slow runs for only one part in surveyDivisor of the time.
 const (
 	cheapSurvey       = 64
 	shortestSurveyGap = 100 * time.Millisecond
 	longestSurveyGap  = 15 * time.Minute
 	surveyDivisor     = 5
-	// frontDepth is the depth of the shallowest survey.
-	frontDepth = 256
-
-	// mostOpenings bounds one part's list, and openingsSlice the parts in one message.
-	mostOpenings  = 32
-	openingsSlice = 1024
+	// frontDepth is the depth of the shallowest survey. Joint starts take some rounds to settle, so surveyBurst of those may come burstGap apart.
+	frontDepth  = 256
+	surveyBurst = 8
+	burstGap    = 25 * time.Millisecond
+	// A site's clusters together look again at one distant part in distantTime.
+	distantTime = 500 * time.Microsecond
 )
 
 type surveyDepth struct {
@@ -35,34 +32,45 @@ type surveyDepth struct {
 var (
 	// Planning an entry takes a few microseconds, so these use under 1% of a core together.
 	surveyDepths = [...]surveyDepth{
-		{frontDepth, 5 * time.Millisecond}, {2048, time.Millisecond}, {16_384, 500 * time.Microsecond}, {math.MaxInt, 500 * time.Microsecond},
+		{frontDepth, 5 * time.Millisecond}, {2048, time.Millisecond}, {16_384, 500 * time.Microsecond}, {math.MaxInt32, 500 * time.Microsecond},
 	}
 	// A direct simulation plays an hour in seconds, and the usual surveys would take longer than all the
 	// rest. Its joint starts are so much the older: see journal/joint-starts.md.
-	simulatedDepths = []surveyDepth{{frontDepth, 250 * time.Millisecond}, {math.MaxInt, 500 * time.Millisecond}}
+	simulatedDepths = []surveyDepth{{frontDepth, 250 * time.Millisecond}, {math.MaxInt32, 500 * time.Millisecond}}
 )
 
 type surveyor struct {
 	levels [len(surveyDepths)]surveyLevel
-	// begun counts the surveys.
-	begun uint64
-	timer timers.Timer
+	// clusters is how many the site has.
+	clusters int
+	// begun counts the surveys, and aims the changes of the queue's version that were only aims.
+	begun, aims uint64
+	// The last survey that looked at every distant part had so many changes. One that came later has left some out at skippedAt, unless that is zero.
+	refreshed uint64
+	skippedAt core.Time
+	timer     timers.Timer
+	told      told
 }
 
-// A surveyLevel has when one depth was last surveyed, the queue's version then, and how long that took.
+// A basis is what a survey rests on: the changes to the queue and the plan, and the number of the aims.
+type basis struct{ changes, heard uint64 }
+
+// A surveyLevel is the surveys of one depth.
 type surveyLevel struct {
-	at      core.Time
-	version uint64
-	took    time.Duration
-	running bool
+	// The last began at a time, and took so long. It has been out of date from staleAt, unless that is zero.
+	basis       basis
+	at, staleAt core.Time
+	took        time.Duration
+	// paidUntil is when those so far will have been spread out enough.
+	paidUntil core.Time
+	// running lasts until the parent has read all its news.
+	running *survey
 }
 
 // forget has every depth surveyed as soon as may be.
-func (v *surveyor) forget() {
-	for i := range v.levels {
-		v.levels[i] = surveyLevel{running: v.levels[i].running}
-	}
-}
+func (v *surveyor) forget() { v.levels, v.told = [len(surveyDepths)]surveyLevel{}, told{} }
+
+func (p *Planner) basis() basis { return basis{p.version - p.surveyor.aims, p.parts.heard} }
 
 // surveysSoon reports whether a part that is past the front will be in the next survey.
 func (p *Planner) surveysSoon(pt *part) bool {
@@ -78,17 +86,23 @@ func (p *Planner) surveyIfDue(now core.Time) {
 		depths = simulatedDepths
 	}
 	v, entries, next := &p.surveyor, p.Tree.Len(), core.Never
-	for level, depth := range depths {
-		last := &v.levels[level]
+	for i, depth := range depths {
+		level, deepest := &v.levels[i], entries <= depth.entries
 		gap := min(max(time.Duration(min(depth.entries, entries)-cheapSurvey)*depth.perEntry, shortestSurveyGap), longestSurveyGap)
-		switch due := last.at.Add(max(gap, surveyDivisor*last.took)); {
-		case last.running || last.version == p.version:
+		due, refreshAt := level.due(p.basis(), now, gap, i == 0), core.Never
+		if deepest && v.skippedAt != 0 {
+			refreshAt = v.skippedAt.Add(time.Duration(p.Waiting()*v.clusters) * distantTime)
+			due = min(due, max(refreshAt, level.paidUntil))
+		}
+		switch {
+		case level.running != nil:
 		case due <= now:
-			p.survey(now, last, depth.entries)
+			level.begin(p.basis(), now, gap, i == 0)
+			p.survey(now, level, depth.entries, refreshAt <= now)
 		default:
 			next = min(next, due)
 		}
-		if entries <= depth.entries {
+		if deepest {
 			break
 		}
 	}
@@ -97,68 +111,57 @@ func (p *Planner) surveyIfDue(now core.Time) {
 	}
 }
 
-func (p *Planner) survey(now core.Time, level *surveyLevel, depth int) {
-	p.surveyor.begun++
-	*level = surveyLevel{at: now, version: p.version, running: true}
-	number, session := p.surveyor.begun, p.parts.session
-	s := &survey{
-		Snapshot: p.Snapshot(int64(now)), takes: map[uint64][]int32{},
-		depth: depth, waiting: p.Waiting(), size: max(1, p.cluster.Size()),
+// due returns when the level's next survey is. A deep one lets the front settle first, or every part would see the same free room.
+func (l *surveyLevel) due(present basis, now core.Time, gap time.Duration, front bool) core.Time {
+	if l.basis == present {
+		return core.Never
 	}
-	s.liftUndecided(p)
-	heard, whole := p.parts.heard, depth >= p.Tree.Len()
-	var found []*wire.Openings
-	var sent int
-	var unsavedFrom int64
-	var send func()
-	send = func() {
-		if len(found) == 0 || session != p.parts.session {
-			level.took, level.running = p.env.Now().Sub(now), false
-			return
-		}
-		count := min(len(found), openingsSlice)
-		unsavedFrom = earlierOf(unsavedFrom, p.saveFront(found[:count], sent))
-		for _, o := range found[:count] {
-			if !o.Unreached {
-				p.noteTake(o.Job, s.takes[o.Job])
-			}
-		}
-		m := &wire.Survey{Front: s.front}
-		if whole && count == len(found) {
-			m.Heard = heard
-		}
-		p.report(number, found[:count], m)
-		found, sent, s.front = found[count:], sent+count, nil
-		if len(found) == 0 && whole && number >= p.parts.unsaved.overflowed {
-			p.saveUnsaved(unsavedFrom)
-		} else {
-			p.saveUnsaved(earlierOf(p.parts.unsaved.from, unsavedFrom))
-		}
-		p.env.Background(func() {}, send)
+	if l.staleAt == 0 {
+		l.staleAt = now
 	}
-	p.env.Background(func() {
-		s.run()
-		found = slices.Concat(s.found, s.hoped)
-	}, func() {
-		p.nudgeToMove(s.moves)
-		send()
-	})
+	due := max(l.paidUntil, l.at.Add(max(burstGap, surveyDivisor*l.took)))
+	if front || l.at == 0 {
+		return due
+	}
+	return max(due, l.staleAt.Add(gap/2))
 }
 
-// report sends some of a survey's openings in m, but for parts of which a later survey has already told, or whose last nodes linger.
-func (p *Planner) report(survey uint64, found []*wire.Openings, m *wire.Survey) {
-	for _, o := range found {
-		pt := p.parts.byJob[o.Job]
-		if pt != nil && pt.survey < survey && !p.lingers(pt) {
-			pt.survey, m.Parts = survey, append(m.Parts, o)
+func (l *surveyLevel) begin(present basis, now core.Time, gap time.Duration, front bool) {
+	saved := now
+	if front {
+		saved = now.Add(-surveyBurst * gap)
+	}
+	*l = surveyLevel{basis: present, at: now, paidUntil: max(l.paidUntil, saved).Add(gap)}
+}
+
+// survey begins one. If refresh is set, it finds the openings of distant parts too.
+func (p *Planner) survey(now core.Time, level *surveyLevel, depth int, refresh bool) {
+	v := &p.surveyor
+	v.begun++
+	if refresh {
+		v.refreshed, v.skippedAt = level.basis.changes, 0
+	}
+	s := &survey{
+		Snapshot: p.Snapshot(int64(now)), depth: depth, waiting: p.Waiting(), size: max(1, p.cluster.Size()),
+		exact: max(leastExact, exactParts/v.clusters), refresh: refresh, telling: telling{number: v.begun, heard: p.parts.heard},
+	}
+	s.liftUndecided(p)
+	level.running = s
+	p.env.Background(s.run, func() {
+		if level.running != s {
+			return
 		}
-	}
-	if len(m.Parts) > 0 {
-		p.host.Survey(m)
-	}
-	for _, o := range m.Parts {
-		if pt := p.parts.byJob[o.Job]; pt != nil && !o.Held {
-			p.nudgeIfDue(pt)
+		level.took = p.env.Now().Sub(now)
+		if s.skipped && v.skippedAt == 0 && level.basis.changes != v.refreshed {
+			v.skippedAt = now
 		}
-	}
+		for i := range v.levels {
+			// No deeper one would find more.
+			if deeper := &v.levels[i]; s.whole && deeper.at <= now && deeper != level {
+				deeper.basis, deeper.staleAt = level.basis, 0
+			}
+		}
+		p.nudgeToMove(s.moves)
+		p.tell(level)
+	})
 }

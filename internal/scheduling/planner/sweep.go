@@ -24,8 +24,8 @@ type sweep struct {
 	// item is the last entry as it was when the sweep began.
 	item  *fairshare.Item[*Entry]
 	loans loans
-	// places is the planner's parts.ordered, or a copy. A survey has none, and chooses afresh.
-	places map[uint64]sitePlace
+	// takes is the planner's parts.takes, or a copy. A survey has none, and chooses afresh.
+	takes map[uint64][]int32
 	// obstacles may be nil if none gives way to any entry, and none is below floor.
 	obstacles []obstacle
 	floor     int64
@@ -44,7 +44,7 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.now, s.horizon, s.cutoffs, s.risks = now, p.policy.Horizon, s.cutoffs[:0], s.risks[:0]
 	s.line.Borrow(p.padded, now)
 	s.walk.Reset(p.Tree)
-	s.loans, s.slips, s.places = p.newLoans(now), false, p.parts.ordered
+	s.loans, s.slips, s.takes = p.newLoans(now), false, p.parts.takes
 	s.obstacles = p.obstaclesFor(p.topClout())
 	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }

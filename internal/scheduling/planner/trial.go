@@ -107,7 +107,7 @@ func (p *Planner) yieldToPriority(now core.Time) {
 	}
 	t.line.Detach()
 	t.bare.Detach()
-	t.busy, t.places = true, maps.Clone(t.places)
+	t.busy, t.takes = true, maps.Clone(t.takes)
 	p.env.Background(t.judge, func() {
 		p.enforce(t.verdicts)
 		if t.starting == waitForVerdict {

@@ -112,6 +112,7 @@ func (p *pass) visitPart(pt *part) visit {
 	p.lifted = nil
 	if pt.hold == nil && pt.From != 0 && pt.From < p.now-int64(overdue) {
 		// Its start has not come about. A survey will have the parent look at it again.
+		p.planner.tellAgain(pt)
 		p.planner.version++
 	}
 	switch {
