@@ -137,7 +137,7 @@ func TestBridgeModelAnswersAsSlurmDoes(t *testing.T) {
 			return func(bool) {}
 		}
 	}})
-	check(t, sim.KeepAlive(core.Never-core.Time(time.Hour)))
+	check(t, sim.KeepAlive(core.Never-core.Time(time.Hour), bridge.Submission{}))
 	model := &subject{T: t, Slurm: sim, now: clock.Now, pass: clock.Pass, run: func(nodes, minutes, seconds int) {
 		sim.Run("root", nodes, time.Duration(minutes)*time.Minute, slurmsim.Sleep(clock, time.Duration(seconds)*time.Second, false))
 	}}

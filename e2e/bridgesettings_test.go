@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -55,4 +56,17 @@ func TestBridgeStartsAgainWhileItsPartitionIsClosed(t *testing.T) {
 	s.touch("enough")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.wantOneRun()
+}
+
+func TestBridgeNeedsNoJobOfRoots(t *testing.T) {
+	s := newBridgedSite(t, true, "DisableRootJobs=YES")
+	pulse := func() string { return s.slurm(ash, "strigger", "--get") }
+	s.promise(s.workflow("true", "true"), time.Hour)
+	s.wantJointStart(s.finish(s.submit(s.workflow(stamp, stamp)).Id, tuttiv1.State_STATE_COMPLETED))
+	s.eventually("the reaper", func() bool { return strings.Contains(pulse(), "watched") })
+	s.reservation()
+	killed := time.Now()
+	s.kill(ash, trace.AllReplicas)
+	s.within("the release", killed, s.nothingLeft(), aloneLimit)
+	s.eventually("the pulse to go", func() bool { return !strings.Contains(pulse(), "pulse") })
 }

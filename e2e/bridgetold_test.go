@@ -5,12 +5,12 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"strconv"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	sitefile "tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/slurmlocal"
@@ -111,39 +111,36 @@ func TestBridgeGivesTasksTuttisVariablesWhateverWasExported(t *testing.T) {
 	}
 }
 
-func TestBridgeLeavesASuspendedPieceItsLimitThoughItIsDownAtTheResume(t *testing.T) {
-	s := newBridgedSite(t, true)
-	spec := s.workflow(counted+"echo $SLURM_JOB_ID > job; until [ $(date +%s) -gt $((SLURM_JOB_END_TIME - 4)) ]; do sleep 0.2; done", counted)
-	spec.Limit = 95 // With the wait at the gate, Slurm's is then a minute.
-	id := s.submit(spec).Id
-	job := s.read("job")
-	time.Sleep(10 * time.Second) // The lease comes to cover the limit.
-	s.slurm(ash, "scontrol", "suspend", job)
-	time.Sleep(4 * time.Second)
-	undo := s.kill(ash, trace.AllReplicas)
-	s.slurm(ash, "scontrol", "resume", job)
-	time.Sleep(80 * time.Second)
-	check(t, undo())
-	s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	s.wantOneRun()
-}
-
-func TestBridgeIsKnownToLoseSomeOfALimitToASuspensionThatItNeverSaw(t *testing.T) {
-	s := newBridgedSite(t, true)
-	spec := s.workflow("echo $SLURM_JOB_END_TIME > end; echo $SLURM_JOB_ID > job; sleep 600", "true")
-	spec.Limit = 95
-	s.submit(spec)
-	job := s.read("job")
-	s.kill(ash, trace.AllReplicas)
-	s.slurm(ash, "scontrol", "suspend", job)
-	s.slurm(ash, "scontrol", "resume", job)
-	var end int64
-	must(fmt.Sscan(s.read("end"), &end))(s)
-	var wrong error
-	if slurms := s.slurmsEnd(job); slurms < end {
-		wrong = fmt.Errorf("its job is to be killed %d s within its limit", end-slurms)
+func TestBridgeLeavesASuspendedPieceItsLimitThoughItIsDown(t *testing.T) {
+	for name, seen := range map[string]bool{"at the resume": true, "throughout": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newBridgedSite(t, true)
+			spec := s.workflow(counted+`echo $SLURM_JOB_END_TIME > end; echo $SLURM_JOB_ID > job
+until [ $(date +%s) -gt $((SLURM_JOB_END_TIME - 4)) ]; do sleep 0.2; done; echo yes > whole`, counted)
+			spec.Limit = 95 // With the wait at the gate, Slurm's is then a minute.
+			id := s.submit(spec).Id
+			job := s.read("job")
+			time.Sleep(10 * time.Second) // The lease comes to cover the limit.
+			if seen {
+				s.slurm(ash, "scontrol", "suspend", job)
+				time.Sleep(4 * time.Second)
+			}
+			undo := s.kill(ash, trace.AllReplicas)
+			if !seen {
+				s.slurm(ash, "scontrol", "suspend", job)
+			}
+			s.slurm(ash, "scontrol", "resume", job)
+			for end := must(strconv.ParseInt(s.read("end"), 10, 64))(s); time.Now().Unix() < end-6; time.Sleep(time.Second / 2) {
+				if slurms := s.slurmsEnd(job); slurms <= time.Now().Unix() {
+					t.Fatalf("Slurm may kill its job, %d s within its limit", end-slurms)
+				}
+			}
+			s.read("whole")
+			check(t, undo())
+			s.finish(id, tuttiv1.State_STATE_COMPLETED)
+			s.wantOneRun()
+		})
 	}
-	knownbug.Expect(t, "a piece that Slurm suspends", wrong)
 }
 
 func (s *bridgedSite) slurmsEnd(job string) int64 {

@@ -234,23 +234,38 @@ func (c *Cluster) Prolong(seen *bridge.Job, end core.Time) error {
 		if j == nil || j.State != bridge.Running {
 			return fmt.Errorf("job %d is not running", seen.ID)
 		}
-		j.End = end
-		return nil
-	})
-}
-
-// SetLimit implements bridge.Slurm.
-func (c *Cluster) SetLimit(seen *bridge.Job, limit time.Duration) error {
-	return c.command(func() error {
-		if j := c.find(seen); j != nil {
-			j.Limit, j.End = limit, j.End.Add(limit-j.Limit)
+		limit, short := j.LimitFor(end, c.now())
+		j.End, j.Limit = end, limit
+		if short {
+			c.roundUpLater(j.serial, limit, end)
 		}
 		return nil
 	})
 }
 
+// roundUpLater does what slurmcli's trigger does.
+func (c *Cluster) roundUpLater(serial int, limit time.Duration, end core.Time) {
+	j := c.bySerial(serial)
+	switch {
+	case j == nil || j.State != bridge.Running || j.Limit != limit:
+	case !c.Up() || c.now() < j.Start.Add(limit-2*time.Second):
+		c.Clock.After(max(time.Second, j.Start.Add(limit-2*time.Second).Sub(c.now())), func() { c.roundUpLater(serial, limit, end) })
+	default:
+		j.End, j.Limit = end, limit+time.Minute
+	}
+}
+
+// Suspend suspends the bridge's jobs for an instant, after which Slurm reckons their ends from their limits.
+func (c *Cluster) Suspend() {
+	for i := range c.jobs {
+		if j := &c.jobs[i]; c.Up() && j.State == bridge.Running && j.Label != "" {
+			j.End = j.Start.Add(j.Limit)
+		}
+	}
+}
+
 // KeepAlive implements bridge.Slurm.
-func (c *Cluster) KeepAlive(until core.Time) error {
+func (c *Cluster) KeepAlive(until core.Time, _ bridge.Submission) error {
 	return c.command(func() error {
 		if !slices.ContainsFunc(c.jobs, func(j job) bool { return j.Label == bridge.Pulse && j.State != bridge.Over }) {
 			c.add(job{Job: bridge.Job{Label: bridge.Pulse, Size: 1, Limit: time.Minute}})

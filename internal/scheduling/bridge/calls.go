@@ -108,7 +108,7 @@ func (p *piece) noteEnd(a account, offset time.Duration) {
 	ending.Basis, ending.ExitedWithZero, p.row.Explained = min(findings.GetBasis(), twoReadings), findings.GetExitedWithZero(), findings.GetExplained()
 	if a.GetSwept() {
 		ending.Ended = ending.ScriptEnded
-	} else if lingers := min(findings.GetLingers(), int64(p.hold.site.Policy.NodeTimeout+tail)); lingers > 0 {
+	} else if lingers := min(findings.GetLingers(), int64(p.hold.nodeTimeout()+tail)); lingers > 0 {
 		ending.Unheard, ending.Fence = short(findings.Silent), ending.ScriptEnded+lingers
 	}
 	p.row.Ending, p.told, p.scansBefore = ending, p.hold.env.Now(), p.hold.scans

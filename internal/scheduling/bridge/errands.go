@@ -79,10 +79,10 @@ func (c *clerk) pulseDue() bool {
 }
 
 func (c *clerk) pulse() errand {
-	now, end := c.env.Now(), c.pulseEnd()
+	now, end, sponsor := c.env.Now(), c.pulseEnd(), c.sponsor()
 	return errand{
 		name: Pulse, pause: busyPeriod,
-		do: func(s Slurm) error { return s.KeepAlive(end) },
+		do: func(s Slurm) error { return s.KeepAlive(end, sponsor) },
 		done: func(err error) {
 			c.pulseFailure = err
 			if err == nil {
@@ -90,6 +90,25 @@ func (c *clerk) pulse() errand {
 			}
 		},
 	}
+}
+
+// sponsor returns a job that Slurm is likely to take. After a failure it is any of those, since its owner may be at a limit.
+func (c *clerk) sponsor() Submission {
+	var jobs []Submission
+	for _, h := range c.book.inOrder() {
+		jobs = append(jobs, probeFor(h.row.Part))
+	}
+	for _, p := range inOrder(c.line.probes) {
+		if p.failure == nil {
+			jobs = append(jobs, p.job)
+		}
+	}
+	if jobs == nil {
+		return Submission{}
+	} else if c.pulseFailure != nil {
+		return jobs[c.scans%uint64(len(jobs))]
+	}
+	return jobs[0]
 }
 
 // errandsFor returns what a hold lacks in Slurm, and adds all that it needs to wanted.

@@ -124,3 +124,21 @@ func TestASilenceBeforeAPartnersFailureIsALossOnlyIfSlurmShowsOne(t *testing.T) 
 		f.wantFate(want, false, wire.Outcome_OUTCOME_FAILED)
 	}
 }
+
+func TestASilentPieceThatMayNotRunAgainIsNotGivenUpWithinItsLimit(t *testing.T) {
+	for noRequeue, want := range map[bool]wire.Outcome{true: completed, false: nodeFailure} {
+		f := started(t)
+		part := f.book.find(1000, 1).row.Part
+		part.NoRequeue, part.Limit, f.slurm.job(f.pilot).End = noRequeue, int64(time.Hour), at(4000)
+		f.silent = true
+		f.pass(1800)
+		if stopped := f.piece().Outcome != 0 || f.slurm.job(f.pilot).State != Running; stopped == noRequeue {
+			t.Fatalf("with no_requeue %v the piece is %v", noRequeue, f.piece())
+		}
+		if f.silent = false; noRequeue {
+			f.endScript(completed, 0)
+		}
+		f.pass(20)
+		f.wantEnd(want, "a silence of half an hour")
+	}
+}

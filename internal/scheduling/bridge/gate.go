@@ -128,7 +128,7 @@ func (p *piece) pilot() Submission {
 	return Submission{
 		Label: p.key().label, User: spec.User, Account: spec.Account, Group: task.Gid, Comment: task.Name,
 		Size: spec.Pieces[p.index].Nodes, GPUs: spec.Pieces[p.index].Gpus, Limit: wholeMinutes(h.limit()), Memory: spec.Pieces[p.index].Memory,
-		Ticket:      &wire.PilotTicket{Token: p.row.Token, Job: h.id.Job, HasScript: jobspec.RunsScript(task), NodeTimeout: int64(h.site.Policy.NodeTimeout)},
+		Ticket:      &wire.PilotTicket{Token: p.row.Token, Job: h.id.Job, HasScript: jobspec.RunsScript(task), NodeTimeout: int64(h.nodeTimeout())},
 		Reservation: h.label(h.row.Committed.Reservation), Names: p.row.Status.Nodes,
 	}
 }

@@ -75,6 +75,15 @@ func (h *hold) start() core.Time { return core.Time(h.row.Committed.GetStart()) 
 
 func (h *hold) limit() time.Duration { return time.Duration(h.row.Part.Limit) }
 
+// nodeTimeout is how long a node of a running piece may be silent. Giving it up serves only a next attempt,
+// so a piece that has none is left to Slurm's own judgement of its nodes.
+func (h *hold) nodeTimeout() time.Duration {
+	if h.row.Part.NoRequeue {
+		return max(h.site.Policy.NodeTimeout, h.limit()+tail)
+	}
+	return h.site.Policy.NodeTimeout
+}
+
 func (h *hold) size() (nodes int32) {
 	for _, piece := range h.row.Part.Pieces {
 		nodes += piece.Nodes

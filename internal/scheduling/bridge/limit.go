@@ -9,19 +9,30 @@ import (
 
 // The pilot enforces its piece's limit, and Slurm's end for the job is kept just behind that. Slurm tells a script
 // its time left by a limit of whole minutes, so that is rounded down. But a resume reckons the end from it
-// too, so it is rounded up while the job is suspended. Any other limit is an admin's, or the owner's.
+// too, so it is rounded up just before it runs out. Any other limit is an admin's, or the owner's.
+
+// roundingTime is how long Slurm's side may take to be ready for that.
+const roundingTime = 20 * time.Second
 
 // lastEnd is the first whole second at which the limit and the grace of every piece are surely over.
 func (h *hold) lastEnd() core.Time { return ceil(h.start().Add(h.limit() + tail)) }
 
-// LimitUpTo returns the longest limit of Slurm's that does not take a running job past some end, or else the shortest.
-func (j *Job) LimitUpTo(end core.Time) time.Duration {
+// limitUpTo returns the longest limit of Slurm's that does not take a running job past some end, or else the shortest.
+func (j *Job) limitUpTo(end core.Time) time.Duration {
 	return max(time.Minute, end.Sub(j.Start).Truncate(time.Minute))
+}
+
+// LimitFor returns the limit that goes with an end, and whether that is rounded down.
+func (j *Job) LimitFor(end, now core.Time) (_ time.Duration, short bool) {
+	if down := j.limitUpTo(end); j.Start.Add(down) < end && j.Start.Add(down) > now.Add(roundingTime) {
+		return down, true
+	}
+	return wholeMinutes(end.Sub(j.Start)), false
 }
 
 // gaveLimit reports whether a pilot's job has a limit that the bridge gives.
 func (h *hold) gaveLimit(j *Job) bool {
-	down := j.LimitUpTo(h.lastEnd())
+	down := j.limitUpTo(h.lastEnd())
 	return j.Limit == wholeMinutes(h.limit()) || j.Limit == down || j.Limit == down+time.Minute
 }
 
@@ -47,11 +58,8 @@ func (h *hold) awaitsTrim() bool {
 func (p *piece) adjustLimit(j *Job) []errand {
 	switch h := p.hold; {
 	case j.Suspended:
-		if up := j.LimitUpTo(h.lastEnd()) + time.Minute; h.gaveLimit(j) && j.Limit < up {
-			return []errand{{name: "round up " + j.Label, do: func(s Slurm) error { return s.SetLimit(j, up) }}}
-		}
 	case p.endsTooSoon(j) && (h.row.Phase == launched || h.gaveLimit(j)):
-		// After go this only repairs a crash of Slurm, or a suspension that fell between two scans.
+		// After go this only repairs a crash of Slurm, or a suspension.
 		end := core.Time(h.row.Committed.Reservation.Until)
 		return []errand{{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }}}
 	case p.endsTooLate(j):

@@ -103,12 +103,7 @@ func (s *stillSlurm) Prolong(j *Job, end core.Time) error {
 	return nil
 }
 
-func (s *stillSlurm) SetLimit(j *Job, limit time.Duration) error {
-	s.job(j.ID).Limit = limit
-	return nil
-}
-
-func (s *stillSlurm) KeepAlive(until core.Time) error {
+func (s *stillSlurm) KeepAlive(until core.Time, _ Submission) error {
 	if s.pulseRefusal != nil {
 		return s.pulseRefusal
 	}

@@ -24,15 +24,15 @@ type Slurm interface {
 	Unreserve(label string) error
 	// Submit returns a [Refusal] if asking again would be no use.
 	Submit(s Submission) error
-	// Cancel, Prolong and SetLimit take a job as a scan had it, and leave any other that now has its number.
+	// Cancel and Prolong take a job as a scan had it, and leave any other that now has its number.
 	Cancel(j *Job) error
-	// Prolong moves the end of a running job, either way.
+	// Prolong moves the end of a running job, either way, and gives it [Job.LimitFor] that end. A limit
+	// that is rounded down is rounded up on Slurm's side as it runs out, with no help from the bridge.
 	Prolong(j *Job, end core.Time) error
-	// SetLimit gives a job a limit of whole minutes.
-	SetLimit(j *Job, limit time.Duration) error
 	// KeepAlive has Slurm's side remove all that the bridge has made, unless it is called
-	// again by the given time. It keeps a job with the label [Pulse] for that.
-	KeepAlive(until core.Time) error
+	// again by the given time. Scans show that as a job with the label [Pulse]. Where root may have no job,
+	// it needs one for a moment that is like the sponsor, unless that is zero.
+	KeepAlive(until core.Time, sponsor Submission) error
 }
 
 // Pulse labels the job that KeepAlive keeps.

@@ -29,7 +29,7 @@ func TestAnEndThatAResumeHasBroughtForwardIsPutBack(t *testing.T) {
 	f := started(t)
 	h, j := f.book.find(1000, 1), f.slurm.job(f.pilot)
 	j.Start = j.Start.Add(-2 * time.Minute) // It waited long at the gate.
-	j.Limit = j.LimitUpTo(h.lastEnd())
+	j.Limit = j.limitUpTo(h.lastEnd())
 	j.End = j.Start.Add(j.Limit)
 	if f.pass(5); j.End < h.lastEnd() {
 		t.Errorf("it ends at %v, before %v", j.End, h.lastEnd())

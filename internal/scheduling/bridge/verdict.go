@@ -74,7 +74,7 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 		}
 	case h.row.Kill != 0 && b.reached(h, p.heard.Add(exitTime)):
 		return p.giveUp(&wire.RunStatus{Outcome: h.row.Kill, Released: true, Stopped: int64(p.lastRunning())}), false
-	case b.reached(h, p.heard.Add(b.site.Policy.NodeTimeout)):
+	case b.reached(h, p.heard.Add(h.nodeTimeout())):
 		return p.giveUp(lost("its Slurm job has stopped calling the bridge")), false
 	case p.latest.GetMissing() != "" && h.row.Kill == 0 && fellShort(p.latest.Share.GetOutcome()):
 		// The pilot keeps its ending back until it knows what has become of that node.

@@ -8,12 +8,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 	"unicode"
 
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scripts/batchjob"
 	"tutti/internal/scripts/watchdog"
@@ -62,48 +60,22 @@ func (c *Client) Unreserve(label string) error {
 
 // Submit implements bridge.Slurm.
 func (c *Client) Submit(s bridge.Submission) error {
-	owner, err := watchdog.Credential(s.User, s.Group)
-	if errors.Is(err, watchdog.ErrNoAccount) {
-		return bridge.Refusal(fmt.Sprintf("the bridge's machine has no account named %q", s.User))
-	} else if err != nil {
-		return err
-	}
 	config, err := c.readConfig()
 	if err != nil {
 		return err
 	}
-	memory, err := c.memoryFor(s.Names, s.Memory)
+	cmd, err := c.ownersJob(config, s)
 	if err != nil {
 		return err
 	}
 	if s.Ticket == nil {
-		s.Size = max(s.Size, int32(config.MinNodes)) // A range may begin lower.
-	}
-	cmd := c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", int64(s.Limit/time.Minute)), "--exclusive", memory)
-	cmd.as = owner
-	if s.Account != "" {
-		cmd.args = append(cmd.args, "--account="+s.Account)
-	}
-	if s.GPUs > 0 {
-		cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
-	}
-	if s.Ticket == nil {
-		if err := c.checkAdmission(config, s.Label, cmd); err != nil {
-			return err
-		}
 		cmd.args = append(cmd.args, "--begin=now+520weeks", "--comment=Shows Tutti your priority. It never starts.")
+		err = c.checkAdmission(config, s.Label, cmd)
 	} else {
-		cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+slurmList(s.Names), "--comment="+s.Comment)
-		// The job gets its nodes' limits, and not the bridge's own.
-		cmd.args = append(cmd.args, "--propagate=NONE")
-		ticket := proto.CloneOf(c.ticket)
-		proto.Merge(ticket, s.Ticket)
-		ticket.Name, ticket.Gpus = c.prefix+s.Label, s.GPUs
-		data, err := proto.Marshal(ticket)
-		if err != nil {
-			return err
-		}
-		cmd.input = batchjob.Script(c.Program, base64.StdEncoding.EncodeToString(data))
+		err = c.makePilot(&cmd, s)
+	}
+	if err != nil {
+		return err
 	}
 	_, err = c.submit(cmd)
 	switch {
@@ -115,16 +87,47 @@ func (c *Client) Submit(s bridge.Submission) error {
 	return err
 }
 
-// memoryFor returns the option that gives a job all the memory that it may have on the nodes of a host list.
-func (c *Client) memoryFor(list string, asked int64) (string, error) {
-	config, err := c.readConfig()
-	if err != nil {
-		return "", err
+// ownersJob returns the command that asks for what a submission does, and runs nothing.
+func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd command, _ error) {
+	owner, err := watchdog.Credential(s.User, s.Group)
+	if errors.Is(err, watchdog.ErrNoAccount) {
+		return cmd, bridge.Refusal(fmt.Sprintf("the bridge's machine has no account named %q", s.User))
+	} else if err != nil {
+		return cmd, err
 	}
+	if s.Ticket == nil {
+		s.Size = max(s.Size, int32(config.MinNodes)) // A range may begin lower.
+	}
+	cmd = c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", minutes(s.Limit)), "--exclusive", c.memoryFor(config, s.Names, s.Memory))
+	cmd.as = owner
+	if s.Account != "" {
+		cmd.args = append(cmd.args, "--account="+s.Account)
+	}
+	if s.GPUs > 0 {
+		cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
+	}
+	return cmd, nil
+}
+
+// makePilot has an owner's job run a piece.
+func (c *Client) makePilot(cmd *command, s bridge.Submission) error {
+	cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+slurmList(s.Names), "--comment="+s.Comment)
+	// The job gets its nodes' limits, and not the bridge's own.
+	cmd.args = append(cmd.args, "--propagate=NONE")
+	ticket := proto.CloneOf(c.ticket)
+	proto.Merge(ticket, s.Ticket)
+	ticket.Name, ticket.Gpus = c.prefix+s.Label, s.GPUs
+	data, err := proto.Marshal(ticket)
+	cmd.input = batchjob.Script(c.Program, base64.StdEncoding.EncodeToString(data))
+	return err
+}
+
+// memoryFor returns the option that gives a job all the memory that it may have on the nodes of a host list.
+func (c *Client) memoryFor(config *config, list string, asked int64) string {
 	names, _ := hostlist.Expand(list) // The bridge wrote it, or it is empty.
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return config.memoryOption(cmp.Or(c.last, &bridge.Scan{}), slices.Sorted(slices.Values(names)), asked), nil
+	return config.memoryOption(cmp.Or(c.last, &bridge.Scan{}), slices.Sorted(slices.Values(names)), asked)
 }
 
 // slurmList rewrites a host list for versions of Slurm that read no text after a range, as in n[1-2]-ib.
@@ -171,30 +174,10 @@ func (c *Client) submit(cmd command) (uint64, error) {
 // Cancel implements bridge.Slurm. After a crash Slurm gives ids out again, so the name and the
 // owner must match too.
 func (c *Client) Cancel(j *bridge.Job) error {
+	if isTrigger(j) {
+		return c.clearPulse(func(string) bool { return true })
+	}
 	return c.tell("scancel", "--name="+j.Name, "--user="+ownerOf(j), fmt.Sprint(j.ID))
-}
-
-// Prolong implements bridge.Slurm. Slurm stops a job at its end, but reckons the time left by its limit, which
-// follows a move of the end to the nearest minute. So an earlier end comes with a limit that does not reach past it.
-func (c *Client) Prolong(j *bridge.Job, end core.Time) error {
-	if end >= j.End {
-		return c.update(j, "EndTime="+stamp(end))
-	}
-	const unnoticed = 29 * time.Second
-	limit := j.LimitUpTo(end)
-	// The new limit moves the end too. What is then left to move must not add a minute to the limit.
-	for at := j.End; end.Sub(at.Add(limit-j.Limit)) > unnoticed; {
-		at = at.Add(unnoticed)
-		if err := c.update(j, "EndTime="+stamp(at)); err != nil {
-			return err
-		}
-	}
-	return c.update(j, fmt.Sprint("TimeLimit=", int64(limit/time.Minute)), "EndTime="+stamp(end))
-}
-
-// SetLimit implements bridge.Slurm.
-func (c *Client) SetLimit(j *bridge.Job, limit time.Duration) error {
-	return c.update(j, fmt.Sprint("TimeLimit=", int64(limit/time.Minute)))
 }
 
 // update changes a job if it is still the same. Unlike scancel, scontrol cannot check that itself.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tutti/internal/scheduling/bridge"
+	"tutti/internal/scripts/watchdog"
 	"tutti/internal/text/units"
 )
 
@@ -31,6 +32,8 @@ type config struct {
 	partitions record
 	// slurmUser is the account of the controller, which alone may set triggers.
 	slurmUser string
+	// barsRoot is set if root may have no job.
+	barsRoot bool
 	// unusable has the obstacles that keep a replica from starting. Pieces run on in a partition that is closed.
 	unusable []string
 	// memory is the most that a job may ask for.
@@ -131,6 +134,7 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read.admission = readAdmission(all, partition)
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte
+	read.barsRoot = partition["DisableRootJobs"] == "YES" || c.refusesRoot
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
 	read.Overrun, read.LeadTime = leadTime(all, tuning)
 	read.LeadTime = cmp.Or(c.LeadTime, read.LeadTime)
@@ -216,10 +220,10 @@ func (c *Client) lacks() (lacks []string) {
 		return nil // The bridge's status warns of it.
 	}
 	lacks = append(lacks, config.unusable...)
-	if _, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1")); err != nil && lacks == nil && isRefusalOfRoot(err) {
-		lack("Slurm takes no job from root, and the bridge needs one that is held, to show that it is alive: %v", err)
+	if _, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1")); err != nil && isRefusalOfRoot(err) {
+		c.refusesRoot, c.config = true, nil
 	}
-	if _, err := c.slurmUser(config); err != nil {
+	if _, err := watchdog.Credential(config.slurmUser, nil); err != nil {
 		lack("it cannot become SlurmUser, %s, who alone may set triggers: %v", config.slurmUser, err)
 	}
 	return lacks

@@ -6,7 +6,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -34,26 +33,28 @@ const (
 	reaperDue = 45 * time.Second
 	// starterLabel is that of a job whose only use is to end, which pulls the trigger.
 	starterLabel = "reaper"
+	// sponsoredLabel takes its place for a user's job.
+	sponsoredLabel = "rank-reaper"
 )
 
 // KeepAlive implements bridge.Slurm.
-func (c *Client) KeepAlive(until core.Time) (err error) {
+func (c *Client) KeepAlive(until core.Time, sponsor bridge.Submission) error {
+	config, err := c.readConfig()
+	if err != nil {
+		return err
+	}
 	c.mu.Lock()
 	pulse, reaperAt := c.pulse, c.reaperAt
 	c.mu.Unlock()
-	deadline := fmt.Sprint(int64(until.Seconds()))
-	if pulse != nil {
-		err = c.update(pulse, "Comment="+deadline)
-	} else {
-		_, err = c.submit(c.held(bridge.Pulse, "--comment="+deadline))
-	}
 	// The last reaper will have left if it found no pulse.
-	if err != nil {
+	if err := c.beat(config, pulse, fmt.Sprint(int64(until.Seconds()))); err != nil {
 		return err
 	} else if pulse != nil && time.Since(reaperAt) < reaperGap {
-		return c.checkReaper(pulse.ID, reaperAt)
+		return c.checkReaper(pulse, reaperAt)
+	} else if config.barsRoot && sponsor.User == "" {
+		return nil
 	}
-	if err = c.startReaper(); err != nil {
+	if err = c.startReaper(config, sponsor); err != nil {
 		reaperAt = time.Time{}
 	} else {
 		reaperAt = time.Now()
@@ -70,54 +71,78 @@ func (c *Client) held(label string, args ...string) command {
 }
 
 // checkReaper complains if no reaper has signed the pulse, well after one was called for.
-func (c *Client) checkReaper(pulse uint64, reaperAt time.Time) error {
+func (c *Client) checkReaper(pulse *bridge.Job, reaperAt time.Time) error {
 	if time.Since(reaperAt) < reaperDue {
 		return nil
 	}
-	records, err := c.list("squeue", []string{"admin_comment"}, "--all", fmt.Sprint("--jobs=", pulse))
-	if err == nil && (len(records) != 1 || records[0]["admin_comment"] != signature) {
+	signed, err := c.isSigned(pulse)
+	if err == nil && !signed {
 		err = fmt.Errorf("the controller has run no reaper: it needs %s, and Slurm's commands in %s", c.Program, c.Commands)
 	}
 	return err
 }
 
-func (c *Client) startReaper() error {
-	config, err := c.readConfig()
-	if err != nil {
+func (c *Client) startReaper(config *config, sponsor bridge.Submission) (err error) {
+	cmd, starter := c.held(starterLabel), &bridge.Job{Name: c.prefix + starterLabel}
+	if config.barsRoot {
+		sponsor.Label = sponsoredLabel
+		if cmd, err = c.ownersJob(config, sponsor); err != nil {
+			return err
+		}
+		cmd.args, starter.Name, starter.User = append(cmd.args, "--hold"), c.prefix+sponsor.Label, sponsor.User
+	}
+	if starter.ID, err = c.submit(cmd); err != nil {
 		return err
 	}
-	as, err := c.slurmUser(config)
-	if err != nil {
-		return err
-	}
-	starter, err := c.submit(c.held(starterLabel))
-	if err != nil {
-		return err
-	}
-	return errors.Join(c.reapAfter(starter, as), c.Cancel(&bridge.Job{ID: starter, Name: c.prefix + starterLabel}))
-}
-
-func (c *Client) slurmUser(config *config) (*syscall.Credential, error) {
-	return watchdog.Credential(config.slurmUser, nil)
+	return errors.Join(c.reapAfter(starter.ID), c.Cancel(starter))
 }
 
 // reapAfter has a reaper run when a job ends.
-func (c *Client) reapAfter(job uint64, as *syscall.Credential) error {
-	program := strings.Join([]string{c.Program, ReaperWord, c.Conf, c.Commands, c.prefix}, " ")
-	_, err := c.run(command{name: "strigger", as: as, args: []string{"--set", fmt.Sprint("--jobid=", job), "--fini", "--program=" + program}})
+func (c *Client) reapAfter(job uint64) error {
+	return c.trigger(c.reaperCommand(), fmt.Sprint("--jobid=", job), "--fini")
+}
+
+func (c *Client) reaperCommand(more ...any) string {
+	return strings.TrimSpace(fmt.Sprintln(append([]any{c.Program, ReaperWord, c.Conf, c.Commands, c.prefix}, more...)...))
+}
+
+// trigger has the controller run a program at some event.
+func (c *Client) trigger(program string, event ...string) error {
+	_, err := c.strigger(append(event, "--set", "--program="+program)...)
 	return err
+}
+
+func isDuplicate(err error) bool { return err != nil && strings.Contains(err.Error(), "Duplicate") }
+
+// strigger runs that command as the controller's account, which a reaper has already.
+func (c *Client) strigger(args ...string) (string, error) {
+	cmd := command{name: "strigger", args: args}
+	if c.ticket != nil {
+		config, err := c.readConfig()
+		if err != nil {
+			return "", err
+		}
+		if cmd.as, err = watchdog.Credential(config.slurmUser, nil); err != nil {
+			return "", err
+		}
+	}
+	return c.run(cmd)
 }
 
 // Reap is the program's reaper verb. Its arguments come from this package, and Slurm adds one.
 func Reap(args []string) error {
-	if len(args) != 4 {
+	if len(args) != 4 && len(args) != 6 {
 		return errors.New("only Slurm starts a reaper")
 	}
 	program, err := os.Executable()
 	if err != nil {
 		return err
 	}
-	return (&Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}).reap(reaperShift)
+	c := &Client{Slurm: site.Slurm{Conf: args[0], Commands: args[1], Program: program}, prefix: args[2]}
+	if len(args) == 6 {
+		return c.roundUp(args[3:])
+	}
+	return c.reap(reaperShift)
 }
 
 func (c *Client) reap(shift time.Duration) (err error) {
@@ -141,7 +166,7 @@ func (c *Client) reap(shift time.Duration) (err error) {
 		case time.Now().Before(found.deadline):
 			stopped = false
 			if !found.signed {
-				_ = c.update(found.pulse, "AdminComment="+signature) // The next look tries again.
+				_ = c.sign(found.pulse) // The next look tries again.
 			}
 			time.Sleep(min(time.Until(found.deadline), time.Until(shiftEnds)))
 		case len(found.reservations)+len(found.jobs)+len(found.guests) == 0:
@@ -160,8 +185,8 @@ func (c *Client) reap(shift time.Duration) (err error) {
 	}
 	// A piece may run for days on the lease that it has, and its reservation cannot go before it.
 	for _, j := range slices.Concat(found.jobs, found.guests) {
-		if !armed[j.ID] {
-			err = errors.Join(err, c.reapAfter(j.ID, nil))
+		if !armed[j.ID] && !isTrigger(&j) {
+			err = errors.Join(err, c.reapAfter(j.ID))
 		}
 	}
 	return err
@@ -172,7 +197,7 @@ func (c *Client) reap(shift time.Duration) (err error) {
 func (c *Client) armRunning(found *leftovers, armed map[uint64]bool) {
 	for _, j := range slices.Concat(found.jobs, found.guests) {
 		if _, tried := armed[j.ID]; !tried && j.State == bridge.Running {
-			armed[j.ID] = c.reapAfter(j.ID, nil) == nil
+			armed[j.ID] = c.reapAfter(j.ID) == nil
 		}
 	}
 }
@@ -217,6 +242,9 @@ func (c *Client) findLeftovers(guests map[uint64]bool) (*leftovers, error) {
 	}
 	for _, r := range records {
 		found.add(c.identify(r, nil), r, guests)
+	}
+	if err == nil && found.pulse == nil {
+		err = c.addTriggerPulse(found)
 	}
 	return found, err
 }

@@ -55,10 +55,14 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 		reservations, err = c.ask("scontrol", "--oneliner", "show", "reservation")
 		return err
 	})
+	var triggers leftovers
+	if config.barsRoot {
+		asking.Go(func() error { return c.addTriggerPulse(&triggers) })
+	}
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	s := &bridge.Scan{Settings: config.Settings}
+	s := &bridge.Scan{Settings: config.Settings, Jobs: triggers.jobs}
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))
 	home := &partition{
 		name: config.partition, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),

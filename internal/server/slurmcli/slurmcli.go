@@ -31,8 +31,10 @@ type Client struct {
 	site.Slurm
 	// prefix begins the name of all that this bridge makes, and of nothing else.
 	prefix string
-	// ticket has what every pilot is told.
+	// ticket has what every pilot is told. A reaper has none.
 	ticket *wire.PilotTicket
+	// refusesRoot is set if Check has found that Slurm takes no job of root's.
+	refusesRoot bool
 
 	mu sync.Mutex
 	// config is the last that was read, or nil.

@@ -1,0 +1,96 @@
+package slurmcli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"tutti/internal/scheduling/bridge"
+)
+
+// A pulse is a held job of root's. Where root may have none it is triggers that do nothing, and whose arguments are its
+// deadline and its signature. A user's job would not do, since its owner could then stop or forge it.
+
+// isTrigger reports whether a job only stands for such a pulse.
+func isTrigger(j *bridge.Job) bool { return j.Label == bridge.Pulse && j.ID == 0 }
+
+// beat gives the pulse, which may be nil, a new deadline.
+func (c *Client) beat(config *config, pulse *bridge.Job, deadline string) (err error) {
+	switch {
+	case config.barsRoot:
+		if err = c.addToPulse(deadline); err == nil {
+			err = c.clearPulse(func(word string) bool { return word != deadline && word != signature })
+		}
+	case pulse != nil:
+		err = c.update(pulse, "Comment="+deadline)
+	default:
+		_, err = c.submit(c.held(bridge.Pulse, "--comment="+deadline))
+	}
+	return err
+}
+
+func (c *Client) sign(pulse *bridge.Job) error {
+	if isTrigger(pulse) {
+		return c.addToPulse(signature)
+	}
+	return c.update(pulse, "AdminComment="+signature)
+}
+
+func (c *Client) isSigned(pulse *bridge.Job) (bool, error) {
+	if isTrigger(pulse) {
+		words, err := c.readPulse()
+		return words[signature] != "", err
+	}
+	records, err := c.list("squeue", []string{"admin_comment"}, "--all", fmt.Sprint("--jobs=", pulse.ID))
+	return len(records) == 1 && records[0]["admin_comment"] == signature, err
+}
+
+func (c *Client) pulseCommand() string { return "/bin/true " + c.prefix + bridge.Pulse + " " }
+
+func (c *Client) addToPulse(word string) error {
+	if err := c.trigger(c.pulseCommand()+word, "--primary_database_failure", "--flags=PERM"); !isDuplicate(err) {
+		return err
+	}
+	return nil
+}
+
+// readPulse returns the triggers' numbers, by their words.
+func (c *Client) readPulse() (map[string]string, error) {
+	output, err := c.strigger("--get", "--noheader")
+	words := map[string]string{}
+	for line := range strings.Lines(output) {
+		if columns, word, found := strings.Cut(line, c.pulseCommand()); found {
+			words[strings.TrimSpace(word)], _, _ = strings.Cut(strings.TrimSpace(columns), " ")
+		}
+	}
+	return words, err
+}
+
+func (c *Client) clearPulse(unwanted func(word string) bool) error {
+	words, err := c.readPulse()
+	for word, number := range words {
+		if unwanted(word) {
+			_, failure := c.strigger("--clear", "--id="+number)
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
+}
+
+// addTriggerPulse adds one that is made of triggers, if there is one.
+func (c *Client) addTriggerPulse(found *leftovers) error {
+	words, err := c.readPulse()
+	if len(words) == 0 {
+		return err
+	}
+	found.pulse, found.signed = &bridge.Job{Label: bridge.Pulse}, words[signature] != ""
+	found.jobs = append(found.jobs, *found.pulse)
+	for word := range words {
+		if seconds, err := strconv.ParseInt(word, 10, 64); err == nil && time.Unix(seconds, 0).After(found.deadline) {
+			found.deadline = time.Unix(seconds, 0)
+		}
+	}
+	return nil
+}
