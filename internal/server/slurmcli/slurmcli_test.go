@@ -91,8 +91,8 @@ func TestCheckNamesAllThatTheMachineLacks(t *testing.T) {
 func canned(t *testing.T, nodes, jobs, reservations string) *Client {
 	dir := t.TempDir()
 	c := New(site.Slurm{Conf: dir + "/slurm.conf", Commands: dir}, &wire.PilotTicket{})
-	c.config = parse(c, "", usualPartition)
-	for name, text := range map[string]string{"sinfo": nodes, "squeue": jobs, "scontrol": reservations} {
+	c.config, c.ticket = parse(c, "", usualPartition), nil
+	for name, text := range map[string]string{"sinfo": nodes, "squeue": jobs, "scontrol": reservations, "strigger": ""} {
 		script := "#!/bin/sh\nfor last; do :; done\nsed \"s/¦/${last##*:}/g\" <<'END'\n" + strings.ReplaceAll(text, "OURS-", c.prefix) + "\nEND\n"
 		if err := os.WriteFile(filepath.Join(dir, name), []byte(script), 0o700); err != nil {
 			t.Fatal(err)
