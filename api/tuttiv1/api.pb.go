@@ -24,6 +24,63 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// NodeLoss is what becomes of a running piece that loses a node.
+type NodeLoss int32
+
+const (
+	// The same as NODE_LOSS_REQUEUE.
+	NodeLoss_NODE_LOSS_UNSPECIFIED NodeLoss = 0
+	// Every piece is stopped, and the job waits for another attempt.
+	NodeLoss_NODE_LOSS_REQUEUE NodeLoss = 1
+	// The job runs on, and the piece gets another node.
+	NodeLoss_NODE_LOSS_REPLACE NodeLoss = 2
+	// The job runs on, and the piece has one node fewer.
+	NodeLoss_NODE_LOSS_CONTINUE NodeLoss = 3
+)
+
+// Enum value maps for NodeLoss.
+var (
+	NodeLoss_name = map[int32]string{
+		0: "NODE_LOSS_UNSPECIFIED",
+		1: "NODE_LOSS_REQUEUE",
+		2: "NODE_LOSS_REPLACE",
+		3: "NODE_LOSS_CONTINUE",
+	}
+	NodeLoss_value = map[string]int32{
+		"NODE_LOSS_UNSPECIFIED": 0,
+		"NODE_LOSS_REQUEUE":     1,
+		"NODE_LOSS_REPLACE":     2,
+		"NODE_LOSS_CONTINUE":    3,
+	}
+)
+
+func (x NodeLoss) Enum() *NodeLoss {
+	p := new(NodeLoss)
+	*p = x
+	return p
+}
+
+func (x NodeLoss) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeLoss) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[0].Descriptor()
+}
+
+func (NodeLoss) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[0]
+}
+
+func (x NodeLoss) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeLoss.Descriptor instead.
+func (NodeLoss) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{0}
+}
+
 // State is where a job is in its life.
 type State int32
 
@@ -85,11 +142,11 @@ func (x State) String() string {
 }
 
 func (State) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[0].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[1].Descriptor()
 }
 
 func (State) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[0]
+	return &file_tutti_v1_api_proto_enumTypes[1]
 }
 
 func (x State) Number() protoreflect.EnumNumber {
@@ -98,7 +155,7 @@ func (x State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use State.Descriptor instead.
 func (State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
 }
 
 // Cause is why a job has not started, for programs.
@@ -167,11 +224,11 @@ func (x Cause) String() string {
 }
 
 func (Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[1].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[2].Descriptor()
 }
 
 func (Cause) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[1]
+	return &file_tutti_v1_api_proto_enumTypes[2]
 }
 
 func (x Cause) Number() protoreflect.EnumNumber {
@@ -180,7 +237,7 @@ func (x Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Cause.Descriptor instead.
 func (Cause) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{1}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{2}
 }
 
 // Kind says which ends meet the dependency.
@@ -223,11 +280,11 @@ func (x Dependency_Kind) String() string {
 }
 
 func (Dependency_Kind) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[2].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[3].Descriptor()
 }
 
 func (Dependency_Kind) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[2]
+	return &file_tutti_v1_api_proto_enumTypes[3]
 }
 
 func (x Dependency_Kind) Number() protoreflect.EnumNumber {
@@ -275,11 +332,11 @@ func (x Signal_Target) String() string {
 }
 
 func (Signal_Target) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[3].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[4].Descriptor()
 }
 
 func (Signal_Target) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[3]
+	return &file_tutti_v1_api_proto_enumTypes[4]
 }
 
 func (x Signal_Target) Number() protoreflect.EnumNumber {
@@ -329,11 +386,11 @@ func (x ChangeRequest_Step) String() string {
 }
 
 func (ChangeRequest_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[4].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[5].Descriptor()
 }
 
 func (ChangeRequest_Step) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[4]
+	return &file_tutti_v1_api_proto_enumTypes[5]
 }
 
 func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
@@ -759,7 +816,9 @@ type Piece struct {
 	// World has srun's tasks form one MPI world with those of the other pieces that set it.
 	World bool `protobuf:"varint,205,opt,name=world,proto3" json:"world,omitempty"`
 	// PrepareLimit is how long its script's prepare command may take, by default a minute.
-	PrepareLimit  float64 `protobuf:"fixed64,240,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
+	PrepareLimit float64 `protobuf:"fixed64,240,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
+	// OnNodeLoss says what follows the loss of a node once the piece has started. An alternative without it has its piece's.
+	OnNodeLoss    NodeLoss `protobuf:"varint,220,opt,name=on_node_loss,json=onNodeLoss,proto3,enum=tutti.v1.NodeLoss" json:"on_node_loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -946,6 +1005,13 @@ func (x *Piece) GetPrepareLimit() float64 {
 		return x.PrepareLimit
 	}
 	return 0
+}
+
+func (x *Piece) GetOnNodeLoss() NodeLoss {
+	if x != nil {
+		return x.OnNodeLoss
+	}
+	return NodeLoss_NODE_LOSS_UNSPECIFIED
 }
 
 // Script is a program to run, and where.
@@ -1150,8 +1216,10 @@ func (x *Script) GetReady() string {
 type Signal struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Number is Linux's, from 1 to 64.
-	Number        int32         `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Target        Signal_Target `protobuf:"varint,2,opt,name=target,proto3,enum=tutti.v1.Signal_Target" json:"target,omitempty"`
+	Number int32         `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Target Signal_Target `protobuf:"varint,2,opt,name=target,proto3,enum=tutti.v1.Signal_Target" json:"target,omitempty"`
+	// Restart, in place of a number, stops all that one piece runs, and starts its script again on the same nodes.
+	Restart       bool `protobuf:"varint,220,opt,name=restart,proto3" json:"restart,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1198,6 +1266,13 @@ func (x *Signal) GetTarget() Signal_Target {
 		return x.Target
 	}
 	return Signal_TARGET_STEPS
+}
+
+func (x *Signal) GetRestart() bool {
+	if x != nil {
+		return x.Restart
+	}
+	return false
 }
 
 // Warning lets a script save its work before its time limit.
@@ -5200,7 +5275,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
 	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
-	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xea\x04\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xa1\x05\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -5226,7 +5301,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\vready_after\x18\xcc\x01 \x01(\x01R\n" +
 	"readyAfter\x12\x15\n" +
 	"\x05world\x18\xcd\x01 \x01(\bR\x05world\x12$\n" +
-	"\rprepare_limit\x18\xf0\x01 \x01(\x01R\fprepareLimit\"\xe2\x03\n" +
+	"\rprepare_limit\x18\xf0\x01 \x01(\x01R\fprepareLimit\x125\n" +
+	"\fon_node_loss\x18\xdc\x01 \x01(\x0e2\x12.tutti.v1.NodeLossR\n" +
+	"onNodeLoss\"\xe2\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -5248,10 +5325,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\aprepare\x18\xf0\x01 \x01(\tR\aprepare\x12\x15\n" +
 	"\x05ready\x18\xc8\x01 \x01(\tR\x05readyB\b\n" +
 	"\x06_umaskB\x06\n" +
-	"\x04_gid\"\x90\x01\n" +
+	"\x04_gid\"\xab\x01\n" +
 	"\x06Signal\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12/\n" +
-	"\x06target\x18\x02 \x01(\x0e2\x17.tutti.v1.Signal.TargetR\x06target\"=\n" +
+	"\x06target\x18\x02 \x01(\x0e2\x17.tutti.v1.Signal.TargetR\x06target\x12\x19\n" +
+	"\arestart\x18\xdc\x01 \x01(\bR\arestart\"=\n" +
 	"\x06Target\x12\x10\n" +
 	"\fTARGET_STEPS\x10\x00\x12\x11\n" +
 	"\rTARGET_SCRIPT\x10\x01\x12\x0e\n" +
@@ -5580,7 +5658,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\rVisitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token*\xd6\x01\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token*k\n" +
+	"\bNodeLoss\x12\x19\n" +
+	"\x15NODE_LOSS_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11NODE_LOSS_REQUEUE\x10\x01\x12\x15\n" +
+	"\x11NODE_LOSS_REPLACE\x10\x02\x12\x16\n" +
+	"\x12NODE_LOSS_CONTINUE\x10\x03*\xd6\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_PENDING\x10\x01\x12\x11\n" +
@@ -5637,174 +5720,176 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 	return file_tutti_v1_api_proto_rawDescData
 }
 
-var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_tutti_v1_api_proto_goTypes = []any{
-	(State)(0),                         // 0: tutti.v1.State
-	(Cause)(0),                         // 1: tutti.v1.Cause
-	(Dependency_Kind)(0),               // 2: tutti.v1.Dependency.Kind
-	(Signal_Target)(0),                 // 3: tutti.v1.Signal.Target
-	(ChangeRequest_Step)(0),            // 4: tutti.v1.ChangeRequest.Step
-	(*JobSpec)(nil),                    // 5: tutti.v1.JobSpec
-	(*StaleTry)(nil),                   // 6: tutti.v1.StaleTry
-	(*Array)(nil),                      // 7: tutti.v1.Array
-	(*Dependency)(nil),                 // 8: tutti.v1.Dependency
-	(*Piece)(nil),                      // 9: tutti.v1.Piece
-	(*Script)(nil),                     // 10: tutti.v1.Script
-	(*Signal)(nil),                     // 11: tutti.v1.Signal
-	(*Warning)(nil),                    // 12: tutti.v1.Warning
-	(*ResourceLimit)(nil),              // 13: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 14: tutti.v1.Silence
-	(*Summary)(nil),                    // 15: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 16: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 17: tutti.v1.Correction
-	(*Forecast)(nil),                   // 18: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 19: tutti.v1.PieceUse
-	(*Job)(nil),                        // 20: tutti.v1.Job
-	(*PieceRun)(nil),                   // 21: tutti.v1.PieceRun
-	(*Event)(nil),                      // 22: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 23: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 24: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 25: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 26: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 27: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 28: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 29: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 30: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 31: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 32: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 33: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 34: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 35: tutti.v1.Details
-	(*Paths)(nil),                      // 36: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 37: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 38: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 39: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 40: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 41: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 42: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 43: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 44: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 45: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 46: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 47: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 48: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 49: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 50: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 51: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 52: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 53: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 54: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 55: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 56: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 57: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 58: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 59: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 60: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 61: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 62: tutti.v1.VisitResponse
-	(*SubmitBatchResponse_Result)(nil), // 63: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 64: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 65: tutti.v1.NodesResponse.MovedFromEntry
+	(NodeLoss)(0),                      // 0: tutti.v1.NodeLoss
+	(State)(0),                         // 1: tutti.v1.State
+	(Cause)(0),                         // 2: tutti.v1.Cause
+	(Dependency_Kind)(0),               // 3: tutti.v1.Dependency.Kind
+	(Signal_Target)(0),                 // 4: tutti.v1.Signal.Target
+	(ChangeRequest_Step)(0),            // 5: tutti.v1.ChangeRequest.Step
+	(*JobSpec)(nil),                    // 6: tutti.v1.JobSpec
+	(*StaleTry)(nil),                   // 7: tutti.v1.StaleTry
+	(*Array)(nil),                      // 8: tutti.v1.Array
+	(*Dependency)(nil),                 // 9: tutti.v1.Dependency
+	(*Piece)(nil),                      // 10: tutti.v1.Piece
+	(*Script)(nil),                     // 11: tutti.v1.Script
+	(*Signal)(nil),                     // 12: tutti.v1.Signal
+	(*Warning)(nil),                    // 13: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 14: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 15: tutti.v1.Silence
+	(*Summary)(nil),                    // 16: tutti.v1.Summary
+	(*ClusterUse)(nil),                 // 17: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 18: tutti.v1.Correction
+	(*Forecast)(nil),                   // 19: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 20: tutti.v1.PieceUse
+	(*Job)(nil),                        // 21: tutti.v1.Job
+	(*PieceRun)(nil),                   // 22: tutti.v1.PieceRun
+	(*Event)(nil),                      // 23: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 24: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 25: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 26: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 27: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 28: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 29: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 30: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 31: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 32: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 33: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 34: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 35: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 36: tutti.v1.Details
+	(*Paths)(nil),                      // 37: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 38: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 39: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 40: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 41: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 42: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 43: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 44: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 45: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 46: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 47: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 48: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 49: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 50: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 51: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 52: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 53: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 54: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 55: tutti.v1.MaintainResponse
+	(*StatusRequest)(nil),              // 56: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 57: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 58: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 59: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 60: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 61: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 62: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 63: tutti.v1.VisitResponse
+	(*SubmitBatchResponse_Result)(nil), // 64: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 65: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 66: tutti.v1.NodesResponse.MovedFromEntry
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	9,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	7,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	8,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
-	2,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	10, // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	9,  // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
-	13, // 6: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	12, // 7: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	3,  // 8: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	11, // 9: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
-	0,  // 10: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	18, // 11: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	1,  // 12: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	17, // 13: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	14, // 14: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	9,  // 15: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	19, // 16: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	16, // 17: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	15, // 18: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	5,  // 19: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	21, // 20: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	22, // 21: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	9,  // 22: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	0,  // 23: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	5,  // 24: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	15, // 25: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	5,  // 26: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	63, // 27: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	5,  // 28: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	1,  // 29: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	18, // 30: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	20, // 31: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	15, // 32: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	35, // 33: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	9,  // 34: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	36, // 35: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	7,  // 36: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	8,  // 37: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	15, // 38: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	0,  // 39: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	15, // 40: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	4,  // 41: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	15, // 42: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	64, // 43: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	11, // 44: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	15, // 45: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	15, // 46: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	49, // 47: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	52, // 48: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	49, // 49: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	65, // 50: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	9,  // 51: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	52, // 52: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	57, // 53: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	9,  // 54: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	60, // 55: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	15, // 56: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	6,  // 57: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	23, // 58: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	25, // 59: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	27, // 60: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	29, // 61: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	31, // 62: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	33, // 63: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	37, // 64: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	55, // 65: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	58, // 66: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	39, // 67: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	41, // 68: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	43, // 69: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	61, // 70: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	45, // 71: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	47, // 72: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	50, // 73: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	53, // 74: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	24, // 75: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	26, // 76: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	28, // 77: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	30, // 78: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	32, // 79: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	34, // 80: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	38, // 81: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	56, // 82: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	59, // 83: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	40, // 84: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	42, // 85: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	44, // 86: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	62, // 87: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	46, // 88: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	48, // 89: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	51, // 90: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	54, // 91: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	75, // [75:92] is the sub-list for method output_type
-	58, // [58:75] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	10, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	8,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	9,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	3,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
+	11, // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	10, // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	0,  // 6: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
+	14, // 7: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	13, // 8: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	4,  // 9: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	12, // 10: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	1,  // 11: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	19, // 12: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	2,  // 13: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	18, // 14: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	15, // 15: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	10, // 16: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	20, // 17: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	17, // 18: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	16, // 19: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	6,  // 20: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	22, // 21: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	23, // 22: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	10, // 23: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	1,  // 24: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	6,  // 25: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	16, // 26: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	6,  // 27: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	64, // 28: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	6,  // 29: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	2,  // 30: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	19, // 31: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	21, // 32: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	16, // 33: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	36, // 34: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	10, // 35: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	37, // 36: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	8,  // 37: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	9,  // 38: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	16, // 39: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	1,  // 40: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	16, // 41: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	5,  // 42: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	16, // 43: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	65, // 44: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	12, // 45: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	16, // 46: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	16, // 47: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	50, // 48: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	53, // 49: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	50, // 50: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	66, // 51: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	10, // 52: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	53, // 53: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	58, // 54: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	10, // 55: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	61, // 56: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	16, // 57: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	7,  // 58: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	24, // 59: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	26, // 60: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	28, // 61: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	30, // 62: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	32, // 63: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	34, // 64: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	38, // 65: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	56, // 66: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	59, // 67: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	40, // 68: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	42, // 69: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	44, // 70: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	62, // 71: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	46, // 72: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	48, // 73: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	51, // 74: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	54, // 75: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	25, // 76: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	27, // 77: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	29, // 78: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	31, // 79: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	33, // 80: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	35, // 81: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	39, // 82: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	57, // 83: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	60, // 84: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	41, // 85: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	43, // 86: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	45, // 87: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	63, // 88: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	47, // 89: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	49, // 90: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	52, // 91: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	55, // 92: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	76, // [76:93] is the sub-list for method output_type
+	59, // [59:76] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -5824,7 +5909,7 @@ func file_tutti_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// FleetLeave says why a share has left a run that went on. Its end is then no fact of the run's.
+type FleetLeave int32
+
+const (
+	// It has not.
+	FleetLeave_FLEET_LEAVE_UNSPECIFIED FleetLeave = 0
+	FleetLeave_FLEET_LEAVE_LOST        FleetLeave = 1
+	// It is being stopped, for a new share to start on its nodes.
+	FleetLeave_FLEET_LEAVE_RESTARTED FleetLeave = 2
+)
+
+// Enum value maps for FleetLeave.
+var (
+	FleetLeave_name = map[int32]string{
+		0: "FLEET_LEAVE_UNSPECIFIED",
+		1: "FLEET_LEAVE_LOST",
+		2: "FLEET_LEAVE_RESTARTED",
+	}
+	FleetLeave_value = map[string]int32{
+		"FLEET_LEAVE_UNSPECIFIED": 0,
+		"FLEET_LEAVE_LOST":        1,
+		"FLEET_LEAVE_RESTARTED":   2,
+	}
+)
+
+func (x FleetLeave) Enum() *FleetLeave {
+	p := new(FleetLeave)
+	*p = x
+	return p
+}
+
+func (x FleetLeave) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (FleetLeave) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_rows_fleet_proto_enumTypes[0].Descriptor()
+}
+
+func (FleetLeave) Type() protoreflect.EnumType {
+	return &file_tutti_rows_fleet_proto_enumTypes[0]
+}
+
+func (x FleetLeave) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use FleetLeave.Descriptor instead.
+func (FleetLeave) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{0}
+}
+
 // FleetRun is one piece of one attempt. Its script and its shares are rows of
 // their own, so that a change costs the same whatever the run's size.
 type FleetRun struct {
@@ -93,7 +145,24 @@ type FleetRun struct {
 	// TasksLostAt is when a share first said that it was lost with tasks still running.
 	TasksLostAt int64 `protobuf:"varint,106,opt,name=tasks_lost_at,json=tasksLostAt,proto3" json:"tasks_lost_at,omitempty"`
 	// OutOfMemory names a node of the first share that said so.
-	OutOfMemory   string `protobuf:"bytes,140,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
+	OutOfMemory string `protobuf:"bytes,140,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
+	// Vacancies are the lost nodes whose replacements have yet to start.
+	Vacancies []*FleetVacancy `protobuf:"bytes,220,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
+	// RestartBy is set until a script that must start again has, and says when the run stops waiting for that.
+	RestartBy int64 `protobuf:"varint,221,opt,name=restart_by,json=restartBy,proto3" json:"restart_by,omitempty"`
+	// LeadNode is where that script last ran, and script_restarts counts the orders to start it again.
+	LeadNode       int32  `protobuf:"varint,222,opt,name=lead_node,json=leadNode,proto3" json:"lead_node,omitempty"`
+	ScriptRestarts uint32 `protobuf:"varint,223,opt,name=script_restarts,json=scriptRestarts,proto3" json:"script_restarts,omitempty"`
+	// ScriptBegan is when the last of those was given.
+	ScriptBegan int64 `protobuf:"varint,228,opt,name=script_began,json=scriptBegan,proto3" json:"script_began,omitempty"`
+	// Spare is how many more nodes it may lose. It is set with the status's changes.
+	Spare int32 `protobuf:"varint,224,opt,name=spare,proto3" json:"spare,omitempty"`
+	// FormerSeconds is the node-seconds of the shares that have left it.
+	FormerSeconds float64 `protobuf:"fixed64,225,opt,name=former_seconds,json=formerSeconds,proto3" json:"former_seconds,omitempty"`
+	// Lags adds up the lags of the other shares' nodes, in node-seconds.
+	Lags float64 `protobuf:"fixed64,226,opt,name=lags,proto3" json:"lags,omitempty"`
+	// Places has the latest word of the job's pieces.
+	Places        []*wire.Place `protobuf:"bytes,227,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +470,69 @@ func (x *FleetRun) GetOutOfMemory() string {
 	return ""
 }
 
+func (x *FleetRun) GetVacancies() []*FleetVacancy {
+	if x != nil {
+		return x.Vacancies
+	}
+	return nil
+}
+
+func (x *FleetRun) GetRestartBy() int64 {
+	if x != nil {
+		return x.RestartBy
+	}
+	return 0
+}
+
+func (x *FleetRun) GetLeadNode() int32 {
+	if x != nil {
+		return x.LeadNode
+	}
+	return 0
+}
+
+func (x *FleetRun) GetScriptRestarts() uint32 {
+	if x != nil {
+		return x.ScriptRestarts
+	}
+	return 0
+}
+
+func (x *FleetRun) GetScriptBegan() int64 {
+	if x != nil {
+		return x.ScriptBegan
+	}
+	return 0
+}
+
+func (x *FleetRun) GetSpare() int32 {
+	if x != nil {
+		return x.Spare
+	}
+	return 0
+}
+
+func (x *FleetRun) GetFormerSeconds() float64 {
+	if x != nil {
+		return x.FormerSeconds
+	}
+	return 0
+}
+
+func (x *FleetRun) GetLags() float64 {
+	if x != nil {
+		return x.Lags
+	}
+	return 0
+}
+
+func (x *FleetRun) GetPlaces() []*wire.Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 // FleetLosses sums up the shares that a run has lost.
 type FleetLosses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -570,7 +702,10 @@ type FleetShare struct {
 	Endpoint *wire.Endpoint `protobuf:"bytes,94,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	Opened   int64          `protobuf:"varint,95,opt,name=opened,proto3" json:"opened,omitempty"`
 	// Exit is how its script ended, if that was told ahead of the roll call's answers.
-	Exit          *wire.End `protobuf:"bytes,110,opt,name=exit,proto3" json:"exit,omitempty"`
+	Exit *wire.End `protobuf:"bytes,110,opt,name=exit,proto3" json:"exit,omitempty"`
+	// Recruit is set if it joins a run that has started.
+	Recruit       *FleetRecruit `protobuf:"bytes,220,opt,name=recruit,proto3" json:"recruit,omitempty"`
+	Leave         FleetLeave    `protobuf:"varint,221,opt,name=leave,proto3,enum=tutti.rows.FleetLeave" json:"leave,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +885,20 @@ func (x *FleetShare) GetExit() *wire.End {
 		return x.Exit
 	}
 	return nil
+}
+
+func (x *FleetShare) GetRecruit() *FleetRecruit {
+	if x != nil {
+		return x.Recruit
+	}
+	return nil
+}
+
+func (x *FleetShare) GetLeave() FleetLeave {
+	if x != nil {
+		return x.Leave
+	}
+	return FleetLeave_FLEET_LEAVE_UNSPECIFIED
 }
 
 // FleetSilence marks an agent that a new leader need not wait for.
@@ -1113,12 +1262,138 @@ func (x *WatchdogReport) GetCalling() bool {
 	return false
 }
 
+// FleetVacancy is a lost node that a run wants replaced.
+type FleetVacancy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  int32                  `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Due is when the run stops waiting.
+	Due           int64 `protobuf:"varint,2,opt,name=due,proto3" json:"due,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetVacancy) Reset() {
+	*x = FleetVacancy{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetVacancy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetVacancy) ProtoMessage() {}
+
+func (x *FleetVacancy) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetVacancy.ProtoReflect.Descriptor instead.
+func (*FleetVacancy) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FleetVacancy) GetNode() int32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *FleetVacancy) GetDue() int64 {
+	if x != nil {
+		return x.Due
+	}
+	return 0
+}
+
+// FleetRecruit is what sets a share apart from those with which its run started.
+type FleetRecruit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Replaces is the vacancy that it fills. Without one, it has the nodes of a share that was stopped for a restart.
+	Replaces *int32 `protobuf:"varint,1,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
+	// The rest is set with its window. Start is in site time, and lag is how long the script had run by then.
+	Start int64 `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Lag   int64 `protobuf:"varint,3,opt,name=lag,proto3" json:"lag,omitempty"`
+	// Signals counts those that were sent before that, and so are not for it.
+	Signals       uint32 `protobuf:"varint,4,opt,name=signals,proto3" json:"signals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetRecruit) Reset() {
+	*x = FleetRecruit{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetRecruit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetRecruit) ProtoMessage() {}
+
+func (x *FleetRecruit) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetRecruit.ProtoReflect.Descriptor instead.
+func (*FleetRecruit) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FleetRecruit) GetReplaces() int32 {
+	if x != nil && x.Replaces != nil {
+		return *x.Replaces
+	}
+	return 0
+}
+
+func (x *FleetRecruit) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *FleetRecruit) GetLag() int64 {
+	if x != nil {
+		return x.Lag
+	}
+	return 0
+}
+
+func (x *FleetRecruit) GetSignals() uint32 {
+	if x != nil {
+		return x.Signals
+	}
+	return 0
+}
+
 var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\"\xb4\t\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xf9\v\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1164,7 +1439,17 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06graces\x18h \x01(\x01R\x06graces\x12\x1c\n" +
 	"\ttraceless\x18i \x01(\bR\ttraceless\x12\"\n" +
 	"\rtasks_lost_at\x18j \x01(\x03R\vtasksLostAt\x12#\n" +
-	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\"{\n" +
+	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\x127\n" +
+	"\tvacancies\x18\xdc\x01 \x03(\v2\x18.tutti.rows.FleetVacancyR\tvacancies\x12\x1e\n" +
+	"\n" +
+	"restart_by\x18\xdd\x01 \x01(\x03R\trestartBy\x12\x1c\n" +
+	"\tlead_node\x18\xde\x01 \x01(\x05R\bleadNode\x12(\n" +
+	"\x0fscript_restarts\x18\xdf\x01 \x01(\rR\x0escriptRestarts\x12\"\n" +
+	"\fscript_began\x18\xe4\x01 \x01(\x03R\vscriptBegan\x12\x15\n" +
+	"\x05spare\x18\xe0\x01 \x01(\x05R\x05spare\x12&\n" +
+	"\x0eformer_seconds\x18\xe1\x01 \x01(\x01R\rformerSeconds\x12\x13\n" +
+	"\x04lags\x18\xe2\x01 \x01(\x01R\x04lags\x12*\n" +
+	"\x06places\x18\xe3\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +
@@ -1173,7 +1458,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xc2\x04\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xa6\x05\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1196,7 +1481,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04dead\x18` \x01(\bR\x04dead\x120\n" +
 	"\bendpoint\x18^ \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x16\n" +
 	"\x06opened\x18_ \x01(\x03R\x06opened\x12#\n" +
-	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\"\xb0\x01\n" +
+	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\x123\n" +
+	"\arecruit\x18\xdc\x01 \x01(\v2\x18.tutti.rows.FleetRecruitR\arecruit\x12-\n" +
+	"\x05leave\x18\xdd\x01 \x01(\x0e2\x16.tutti.rows.FleetLeaveR\x05leave\"\xb0\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +
@@ -1226,7 +1513,21 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\tpid_start\x18\x03 \x01(\x04R\bpidStart\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x05R\x06latest\x12\x14\n" +
 	"\x05inbox\x18\x05 \x01(\x05R\x05inbox\x12\x18\n" +
-	"\acalling\x18\x06 \x01(\bR\acallingB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\acalling\x18\x06 \x01(\bR\acalling\"4\n" +
+	"\fFleetVacancy\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x10\n" +
+	"\x03due\x18\x02 \x01(\x03R\x03due\"~\n" +
+	"\fFleetRecruit\x12\x1f\n" +
+	"\breplaces\x18\x01 \x01(\x05H\x00R\breplaces\x88\x01\x01\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
+	"\x03lag\x18\x03 \x01(\x03R\x03lag\x12\x18\n" +
+	"\asignals\x18\x04 \x01(\rR\asignalsB\v\n" +
+	"\t_replaces*Z\n" +
+	"\n" +
+	"FleetLeave\x12\x1b\n" +
+	"\x17FLEET_LEAVE_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10FLEET_LEAVE_LOST\x10\x01\x12\x19\n" +
+	"\x15FLEET_LEAVE_RESTARTED\x10\x02B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_fleet_proto_rawDescOnce sync.Once
@@ -1240,49 +1541,58 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_fleet_proto_rawDescData
 }
 
-var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tutti_rows_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_rows_fleet_proto_goTypes = []any{
-	(*FleetRun)(nil),        // 0: tutti.rows.FleetRun
-	(*FleetLosses)(nil),     // 1: tutti.rows.FleetLosses
-	(*FleetScript)(nil),     // 2: tutti.rows.FleetScript
-	(*FleetShare)(nil),      // 3: tutti.rows.FleetShare
-	(*FleetSilence)(nil),    // 4: tutti.rows.FleetSilence
-	(*FleetDrain)(nil),      // 5: tutti.rows.FleetDrain
-	(*WatchdogSpec)(nil),    // 6: tutti.rows.WatchdogSpec
-	(*WatchdogReport)(nil),  // 7: tutti.rows.WatchdogReport
-	(*wire.Task)(nil),       // 8: tutti.wire.Task
-	(*wire.Meeting)(nil),    // 9: tutti.wire.Meeting
-	(*wire.RunStatus)(nil),  // 10: tutti.wire.RunStatus
-	(*wire.Signals)(nil),    // 11: tutti.wire.Signals
-	(*wire.End)(nil),        // 12: tutti.wire.End
-	(*tuttiv1.Script)(nil),  // 13: tutti.v1.Script
-	(*wire.Window)(nil),     // 14: tutti.wire.Window
-	(*wire.Endpoint)(nil),   // 15: tutti.wire.Endpoint
-	(*wire.StartShare)(nil), // 16: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 17: tutti.wire.ShareState
+	(FleetLeave)(0),         // 0: tutti.rows.FleetLeave
+	(*FleetRun)(nil),        // 1: tutti.rows.FleetRun
+	(*FleetLosses)(nil),     // 2: tutti.rows.FleetLosses
+	(*FleetScript)(nil),     // 3: tutti.rows.FleetScript
+	(*FleetShare)(nil),      // 4: tutti.rows.FleetShare
+	(*FleetSilence)(nil),    // 5: tutti.rows.FleetSilence
+	(*FleetDrain)(nil),      // 6: tutti.rows.FleetDrain
+	(*WatchdogSpec)(nil),    // 7: tutti.rows.WatchdogSpec
+	(*WatchdogReport)(nil),  // 8: tutti.rows.WatchdogReport
+	(*FleetVacancy)(nil),    // 9: tutti.rows.FleetVacancy
+	(*FleetRecruit)(nil),    // 10: tutti.rows.FleetRecruit
+	(*wire.Task)(nil),       // 11: tutti.wire.Task
+	(*wire.Meeting)(nil),    // 12: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),  // 13: tutti.wire.RunStatus
+	(*wire.Signals)(nil),    // 14: tutti.wire.Signals
+	(*wire.End)(nil),        // 15: tutti.wire.End
+	(*wire.Place)(nil),      // 16: tutti.wire.Place
+	(*tuttiv1.Script)(nil),  // 17: tutti.v1.Script
+	(*wire.Window)(nil),     // 18: tutti.wire.Window
+	(*wire.Endpoint)(nil),   // 19: tutti.wire.Endpoint
+	(*wire.StartShare)(nil), // 20: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 21: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
-	8,  // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
-	9,  // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
-	10, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	11, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
-	12, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
-	12, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
-	1,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
-	12, // 7: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
-	12, // 8: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
-	13, // 9: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	14, // 10: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	12, // 11: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
-	15, // 12: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
-	12, // 13: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
-	16, // 14: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	17, // 15: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
+	12, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
+	13, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
+	14, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
+	15, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
+	15, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
+	2,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
+	9,  // 7: tutti.rows.FleetRun.vacancies:type_name -> tutti.rows.FleetVacancy
+	16, // 8: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
+	15, // 9: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
+	15, // 10: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
+	17, // 11: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	18, // 12: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	15, // 13: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
+	19, // 14: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
+	15, // 15: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
+	10, // 16: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
+	0,  // 17: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
+	20, // 18: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	21, // 19: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }
@@ -1290,18 +1600,20 @@ func file_tutti_rows_fleet_proto_init() {
 	if File_tutti_rows_fleet_proto != nil {
 		return
 	}
+	file_tutti_rows_fleet_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_fleet_proto_rawDesc), len(file_tutti_rows_fleet_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   8,
+			NumEnums:      1,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_tutti_rows_fleet_proto_goTypes,
 		DependencyIndexes: file_tutti_rows_fleet_proto_depIdxs,
+		EnumInfos:         file_tutti_rows_fleet_proto_enumTypes,
 		MessageInfos:      file_tutti_rows_fleet_proto_msgTypes,
 	}.Build()
 	File_tutti_rows_fleet_proto = out.File

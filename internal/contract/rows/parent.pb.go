@@ -290,7 +290,9 @@ type ParentProgress struct {
 	// Cancelled lists the pieces that have been cancelled by themselves in this attempt.
 	Cancelled []int32 `protobuf:"varint,200,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// PieceSignals is the of_pieces of a SignalPart.
-	PieceSignals  []*wire.Signals `protobuf:"bytes,201,rep,name=piece_signals,json=pieceSignals,proto3" json:"piece_signals,omitempty"`
+	PieceSignals []*wire.Signals `protobuf:"bytes,201,rep,name=piece_signals,json=pieceSignals,proto3" json:"piece_signals,omitempty"`
+	// Noted counts, for each piece, those of its changes that are in the history.
+	Noted         []uint32 `protobuf:"varint,220,rep,packed,name=noted,proto3" json:"noted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +547,13 @@ func (x *ParentProgress) GetCancelled() []int32 {
 func (x *ParentProgress) GetPieceSignals() []*wire.Signals {
 	if x != nil {
 		return x.PieceSignals
+	}
+	return nil
+}
+
+func (x *ParentProgress) GetNoted() []uint32 {
+	if x != nil {
+		return x.Noted
 	}
 	return nil
 }
@@ -920,7 +929,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
-	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xa7\n" +
+	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xbe\n" +
 	"\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -958,7 +967,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x1a\n" +
 	"\baccepted\x18Z \x01(\bR\baccepted\x12\x1d\n" +
 	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\x129\n" +
-	"\rpiece_signals\x18\xc9\x01 \x03(\v2\x13.tutti.wire.SignalsR\fpieceSignals\x1aF\n" +
+	"\rpiece_signals\x18\xc9\x01 \x03(\v2\x13.tutti.wire.SignalsR\fpieceSignals\x12\x15\n" +
+	"\x05noted\x18\xdc\x01 \x03(\rR\x05noted\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +

@@ -519,7 +519,9 @@ type StartShare struct {
 	// lacks the script stands by, to run the script's commands on its nodes.
 	Setting *Setting `protobuf:"bytes,8,opt,name=setting,proto3" json:"setting,omitempty"`
 	// Fence is when the share is frozen, unless that is put off. Zero means never.
-	Fence         int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Replaces names the lost node whose place it takes, if it does.
+	Replaces      string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *StartShare) GetFence() int64 {
 		return x.Fence
 	}
 	return 0
+}
+
+func (x *StartShare) GetReplaces() string {
+	if x != nil {
+		return x.Replaces
+	}
+	return ""
 }
 
 // Setting is what a script is told about its run.
@@ -829,7 +838,13 @@ type Roster struct {
 	// Groups corrects those of the setting's meeting.
 	Groups []*NodeList `protobuf:"bytes,50,rep,name=groups,proto3" json:"groups,omitempty"`
 	// NodeGpus is as in the setting.
-	NodeGpus      []int32 `protobuf:"varint,51,rep,packed,name=node_gpus,json=nodeGpus,proto3" json:"node_gpus,omitempty"`
+	NodeGpus []int32 `protobuf:"varint,51,rep,packed,name=node_gpus,json=nodeGpus,proto3" json:"node_gpus,omitempty"`
+	// Missing counts the lost nodes that have yet to be replaced.
+	Missing int32 `protobuf:"varint,220,opt,name=missing,proto3" json:"missing,omitempty"`
+	// Places, if it is set, stands for all the rest.
+	Places []*Place `protobuf:"bytes,221,rep,name=places,proto3" json:"places,omitempty"`
+	// Version is that of the run's changes.
+	Version       uint32 `protobuf:"varint,222,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -911,6 +926,27 @@ func (x *Roster) GetNodeGpus() []int32 {
 		return x.NodeGpus
 	}
 	return nil
+}
+
+func (x *Roster) GetMissing() int32 {
+	if x != nil {
+		return x.Missing
+	}
+	return 0
+}
+
+func (x *Roster) GetPlaces() []*Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *Roster) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // ExtendShare lengthens a lease that has not run out.
@@ -1810,7 +1846,9 @@ type ShareState struct {
 	// Exit is how its script ended, on the agent's clock. It comes ahead of stopped if the other nodes are slow to answer.
 	Exit *End `protobuf:"bytes,98,opt,name=exit,proto3" json:"exit,omitempty"`
 	// Inferred says that no watchdog recorded this end: the agent found none, and nothing of the script, on its own machine.
-	Inferred      bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	Inferred bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	// Shed lists the simulated nodes that failed while the rest of it ran on.
+	Shed          []*Shed `protobuf:"bytes,220,rep,name=shed,proto3" json:"shed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2069,12 +2107,80 @@ func (x *ShareState) GetInferred() bool {
 	return false
 }
 
+func (x *ShareState) GetShed() []*Shed {
+	if x != nil {
+		return x.Shed
+	}
+	return nil
+}
+
+// Shed is a node that has left its share. The times are as in a ShareState.
+type Shed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          int32                  `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Ended         int64                  `protobuf:"varint,2,opt,name=ended,proto3" json:"ended,omitempty"`
+	FrozenFor     int64                  `protobuf:"varint,3,opt,name=frozen_for,json=frozenFor,proto3" json:"frozen_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shed) Reset() {
+	*x = Shed{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shed) ProtoMessage() {}
+
+func (x *Shed) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shed.ProtoReflect.Descriptor instead.
+func (*Shed) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Shed) GetNode() int32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Shed) GetEnded() int64 {
+	if x != nil {
+		return x.Ended
+	}
+	return 0
+}
+
+func (x *Shed) GetFrozenFor() int64 {
+	if x != nil {
+		return x.FrozenFor
+	}
+	return 0
+}
+
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x97\x05\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x97\x05\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -2105,7 +2211,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\x91\x02\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xae\x02\n" +
 	"\n" +
 	"StartShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -2116,7 +2222,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06window\x18\x06 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
-	"\x05fence\x18( \x01(\x03R\x05fence\"\x86\x02\n" +
+	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
+	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\"\x86\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -2132,7 +2239,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x16\n" +
-	"\x06public\x18Z \x01(\fR\x06public\"\xe3\x01\n" +
+	"\x06public\x18Z \x01(\fR\x06public\"\xc5\x02\n" +
 	"\x06Roster\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -2140,7 +2247,10 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bendpoint\x18\x04 \x03(\x05R\bendpoint\x122\n" +
 	"\tendpoints\x18\x05 \x03(\v2\x14.tutti.wire.EndpointR\tendpoints\x12,\n" +
 	"\x06groups\x182 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\x12\x1b\n" +
-	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\"9\n" +
+	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x19\n" +
+	"\amissing\x18\xdc\x01 \x01(\x05R\amissing\x12*\n" +
+	"\x06places\x18\xdd\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12\x19\n" +
+	"\aversion\x18\xde\x01 \x01(\rR\aversion\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\">\n" +
@@ -2193,7 +2303,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
 	"\x05place\x18\x04 \x01(\x06R\x05place\x12\x1b\n" +
-	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\xe0\a\n" +
+	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\x87\b\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -2229,12 +2339,18 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\fwhole_pieces\x18` \x03(\x05R\vwholePieces\x12\x1b\n" +
 	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
 	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12\x1a\n" +
-	"\binferred\x18c \x01(\bR\binferred\"U\n" +
+	"\binferred\x18c \x01(\bR\binferred\x12%\n" +
+	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x0f\n" +
-	"\vPHASE_ENDED\x10\x03B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\vPHASE_ENDED\x10\x03\"O\n" +
+	"\x04Shed\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x14\n" +
+	"\x05ended\x18\x02 \x01(\x03R\x05ended\x12\x1d\n" +
+	"\n" +
+	"frozen_for\x18\x03 \x01(\x03R\tfrozenForB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_agent_proto_rawDescOnce sync.Once
@@ -2249,7 +2365,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -2274,13 +2390,15 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*SignalShare)(nil),   // 20: tutti.wire.SignalShare
 	(*Greeting)(nil),      // 21: tutti.wire.Greeting
 	(*ShareState)(nil),    // 22: tutti.wire.ShareState
-	(*Visit)(nil),         // 23: tutti.wire.Visit
-	(*Task)(nil),          // 24: tutti.wire.Task
-	(*Meeting)(nil),       // 25: tutti.wire.Meeting
-	(*NodeList)(nil),      // 26: tutti.wire.NodeList
-	(Outcome)(0),          // 27: tutti.wire.Outcome
-	(*Signals)(nil),       // 28: tutti.wire.Signals
-	(*End)(nil),           // 29: tutti.wire.End
+	(*Shed)(nil),          // 23: tutti.wire.Shed
+	(*Visit)(nil),         // 24: tutti.wire.Visit
+	(*Task)(nil),          // 25: tutti.wire.Task
+	(*Meeting)(nil),       // 26: tutti.wire.Meeting
+	(*NodeList)(nil),      // 27: tutti.wire.NodeList
+	(*Place)(nil),         // 28: tutti.wire.Place
+	(Outcome)(0),          // 29: tutti.wire.Outcome
+	(*Signals)(nil),       // 30: tutti.wire.Signals
+	(*End)(nil),           // 31: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -2295,32 +2413,34 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	20, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
 	19, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
 	16, // 11: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	23, // 12: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	24, // 13: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	24, // 12: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	25, // 13: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
 	3,  // 14: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
 	5,  // 15: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	25, // 16: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	26, // 16: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
 	6,  // 17: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	26, // 18: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	10, // 19: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	27, // 20: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	21, // 21: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	22, // 22: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	18, // 23: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	19, // 24: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	15, // 25: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	4,  // 26: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	6,  // 27: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	28, // 28: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 29: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	27, // 30: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 31: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	29, // 32: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	27, // 18: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	28, // 19: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	10, // 20: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	29, // 21: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	21, // 22: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	22, // 23: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	18, // 24: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	19, // 25: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	15, // 26: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	4,  // 27: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	6,  // 28: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	30, // 29: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 30: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	29, // 31: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 32: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	31, // 33: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	23, // 34: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -2328,6 +2448,7 @@ func file_tutti_wire_agent_proto_init() {
 	if File_tutti_wire_agent_proto != nil {
 		return
 	}
+	file_tutti_wire_place_proto_init()
 	file_tutti_wire_run_proto_init()
 	file_tutti_wire_visit_proto_init()
 	file_tutti_wire_agent_proto_msgTypes[0].OneofWrappers = []any{
@@ -2352,7 +2473,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

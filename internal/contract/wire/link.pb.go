@@ -108,6 +108,7 @@ type ToChild struct {
 	//	*ToChild_Signal
 	//	*ToChild_Standby
 	//	*ToChild_Partners
+	//	*ToChild_Places
 	//	*ToChild_Visit
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
@@ -340,6 +341,15 @@ func (x *ToChild) GetPartners() *Partners {
 	return nil
 }
 
+func (x *ToChild) GetPlaces() *Places {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Places); ok {
+			return x.Places
+		}
+	}
+	return nil
+}
+
 func (x *ToChild) GetVisit() *Visit {
 	if x != nil {
 		if x, ok := x.Body.(*ToChild_Visit); ok {
@@ -437,6 +447,10 @@ type ToChild_Partners struct {
 	Partners *Partners `protobuf:"bytes,72,opt,name=partners,proto3,oneof"`
 }
 
+type ToChild_Places struct {
+	Places *Places `protobuf:"bytes,220,opt,name=places,proto3,oneof"`
+}
+
 type ToChild_Visit struct {
 	Visit *Visit `protobuf:"bytes,240,opt,name=visit,proto3,oneof"`
 }
@@ -482,6 +496,8 @@ func (*ToChild_Signal) isToChild_Body() {}
 func (*ToChild_Standby) isToChild_Body() {}
 
 func (*ToChild_Partners) isToChild_Body() {}
+
+func (*ToChild_Places) isToChild_Body() {}
 
 func (*ToChild_Visit) isToChild_Body() {}
 
@@ -3306,6 +3322,68 @@ func (x *Report) GetLasting() bool {
 	return false
 }
 
+// Places tells an attempt's scripts where its pieces are, once all have started and after each change. It leaves
+// out those of which the parent has no word. Each session repeats it.
+type Places struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Places        []*Place               `protobuf:"bytes,3,rep,name=places,proto3" json:"places,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Places) Reset() {
+	*x = Places{}
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Places) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Places) ProtoMessage() {}
+
+func (x *Places) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Places.ProtoReflect.Descriptor instead.
+func (*Places) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Places) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Places) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Places) GetPlaces() []*Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 // End says that nothing of a job or array runs, or ever will. Its state is
 // unspecified if the id was never given out.
 type JobNews_End struct {
@@ -3320,7 +3398,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3410,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3387,7 +3465,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3477,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +3547,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x86\b\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xb5\b\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -3492,7 +3570,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
 	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signal\x12/\n" +
 	"\astandby\x18G \x01(\v2\x13.tutti.wire.StandbyH\x00R\astandby\x122\n" +
-	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartners\x12*\n" +
+	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartners\x12-\n" +
+	"\x06places\x18\xdc\x01 \x01(\v2\x12.tutti.wire.PlacesH\x00R\x06places\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visitB\x06\n" +
 	"\x04body\"\xba\x03\n" +
 	"\bToParent\x125\n" +
@@ -3714,7 +3793,11 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06pieces\x18\x06 \x03(\v2\x15.tutti.wire.RunStatusR\x06pieces\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
 	"\x05doubt\x18\b \x01(\x03R\x05doubt\x12\x18\n" +
-	"\alasting\x182 \x01(\bR\alasting*f\n" +
+	"\alasting\x182 \x01(\bR\alasting\"_\n" +
+	"\x06Places\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
+	"\x06places\x18\x03 \x03(\v2\x11.tutti.wire.PlaceR\x06places*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +
@@ -3735,7 +3818,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -3775,16 +3858,18 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Partners)(nil),      // 35: tutti.wire.Partners
 	(*Inventory)(nil),     // 36: tutti.wire.Inventory
 	(*Report)(nil),        // 37: tutti.wire.Report
-	(*JobNews_End)(nil),   // 38: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 39: tutti.wire.JobNews.Probe
-	(*Visit)(nil),         // 40: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil), // 41: tutti.v1.Piece
-	(*Task)(nil),          // 42: tutti.wire.Task
-	(*Meeting)(nil),       // 43: tutti.wire.Meeting
-	(*Signals)(nil),       // 44: tutti.wire.Signals
-	(Outcome)(0),          // 45: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 46: tutti.wire.RunStatus
-	(tuttiv1.State)(0),    // 47: tutti.v1.State
+	(*Places)(nil),        // 38: tutti.wire.Places
+	(*JobNews_End)(nil),   // 39: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 40: tutti.wire.JobNews.Probe
+	(*Visit)(nil),         // 41: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil), // 42: tutti.v1.Piece
+	(*Task)(nil),          // 43: tutti.wire.Task
+	(*Meeting)(nil),       // 44: tutti.wire.Meeting
+	(*Signals)(nil),       // 45: tutti.wire.Signals
+	(Outcome)(0),          // 46: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 47: tutti.wire.RunStatus
+	(*Place)(nil),         // 48: tutti.wire.Place
+	(tuttiv1.State)(0),    // 49: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -3808,45 +3893,47 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
 	34, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
 	35, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	40, // 21: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
-	36, // 22: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 23: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 24: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 25: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	37, // 26: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 27: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 28: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 29: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 30: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	41, // 31: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 32: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 33: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 34: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	38, // 35: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	39, // 36: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 37: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 38: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 39: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 40: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 41: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	42, // 42: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 43: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	42, // 44: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 45: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	43, // 46: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	44, // 47: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	45, // 48: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 49: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	37, // 50: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 51: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	46, // 52: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	47, // 53: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	38, // 54: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	38, // 21: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	41, // 22: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	36, // 23: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 24: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 25: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 26: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	37, // 27: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 28: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 29: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 30: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 31: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	42, // 32: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 33: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 34: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 35: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	39, // 36: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	40, // 37: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	4,  // 38: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 39: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 40: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 41: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 42: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	43, // 43: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 44: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	43, // 45: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 46: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	44, // 47: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	45, // 48: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	46, // 49: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 50: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	37, // 51: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 52: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	47, // 53: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	48, // 54: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	49, // 55: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	39, // 56: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -3854,6 +3941,7 @@ func file_tutti_wire_link_proto_init() {
 	if File_tutti_wire_link_proto != nil {
 		return
 	}
+	file_tutti_wire_place_proto_init()
 	file_tutti_wire_run_proto_init()
 	file_tutti_wire_visit_proto_init()
 	file_tutti_wire_link_proto_msgTypes[0].OneofWrappers = []any{
@@ -3878,6 +3966,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Signal)(nil),
 		(*ToChild_Standby)(nil),
 		(*ToChild_Partners)(nil),
+		(*ToChild_Places)(nil),
 		(*ToChild_Visit)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
@@ -3898,7 +3987,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -169,7 +169,9 @@ type PilotCall struct {
 	// Visit, if set, stands for all the rest. It is the token of one, and the connection is then its tether's.
 	Visit string `protobuf:"bytes,240,opt,name=visit,proto3" json:"visit,omitempty"`
 	// Cued is set once it has had the order to begin.
-	Cued          bool `protobuf:"varint,200,opt,name=cued,proto3" json:"cued,omitempty"`
+	Cued bool `protobuf:"varint,200,opt,name=cued,proto3" json:"cued,omitempty"`
+	// Places is the revision of those that it has had.
+	Places        uint32 `protobuf:"varint,220,opt,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +311,13 @@ func (x *PilotCall) GetCued() bool {
 	return false
 }
 
+func (x *PilotCall) GetPlaces() uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return 0
+}
+
 // Findings is what a pilot has learnt of its share's end, beyond its own node.
 type Findings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -407,7 +416,8 @@ type PilotOrders struct {
 	// Visits are sent once.
 	Visits []*Visit `protobuf:"bytes,240,rep,name=visits,proto3" json:"visits,omitempty"`
 	// Begin is as in a CueShare.
-	Begin         bool `protobuf:"varint,200,opt,name=begin,proto3" json:"begin,omitempty"`
+	Begin         bool     `protobuf:"varint,200,opt,name=begin,proto3" json:"begin,omitempty"`
+	Places        []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +515,13 @@ func (x *PilotOrders) GetBegin() bool {
 	return false
 }
 
+func (x *PilotOrders) GetPlaces() []*Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 // PilotReceipt says how a piece ended, to a bridge that did not answer then. Slurm soon
 // forgets a job that is over, so the pilot leaves this as the comment of a held job.
 type PilotReceipt struct {
@@ -582,7 +599,7 @@ var File_tutti_wire_pilot_proto protoreflect.FileDescriptor
 const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/pilot.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x8d\x02\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x8d\x02\n" +
 	"\vPilotTicket\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1d\n" +
@@ -595,7 +612,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xc1\x03\n" +
+	" \x01(\x05R\x04gpus\"\xda\x03\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -612,13 +629,14 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\aalerted\x18\v \x01(\bR\aalerted\x120\n" +
 	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindings\x12\x15\n" +
 	"\x05visit\x18\xf0\x01 \x01(\tR\x05visit\x12\x13\n" +
-	"\x04cued\x18\xc8\x01 \x01(\bR\x04cuedJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\x04cued\x18\xc8\x01 \x01(\bR\x04cued\x12\x17\n" +
+	"\x06places\x18\xdc\x01 \x01(\rR\x06placesJ\x04\b\x05\x10\x06\"\xad\x01\n" +
 	"\bFindings\x12\x1c\n" +
 	"\texplained\x18\x01 \x01(\bR\texplained\x12'\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
 	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
-	"\alingers\x18\x05 \x01(\x03R\alingers\"\xba\x02\n" +
+	"\alingers\x18\x05 \x01(\x03R\alingers\"\xe6\x02\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
@@ -628,7 +646,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x05alert\x18\x06 \x01(\bR\x05alert\x12\x18\n" +
 	"\areceipt\x18\a \x01(\bR\areceipt\x12*\n" +
 	"\x06visits\x18\xf0\x01 \x03(\v2\x11.tutti.wire.VisitR\x06visits\x12\x15\n" +
-	"\x05begin\x18\xc8\x01 \x01(\bR\x05begin\"\x96\x01\n" +
+	"\x05begin\x18\xc8\x01 \x01(\bR\x05begin\x12*\n" +
+	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\"\x96\x01\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +
@@ -660,6 +679,7 @@ var file_tutti_wire_pilot_proto_goTypes = []any{
 	(*StartShare)(nil),   // 8: tutti.wire.StartShare
 	(*Signals)(nil),      // 9: tutti.wire.Signals
 	(*Visit)(nil),        // 10: tutti.wire.Visit
+	(*Place)(nil),        // 11: tutti.wire.Place
 }
 var file_tutti_wire_pilot_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
@@ -670,13 +690,14 @@ var file_tutti_wire_pilot_proto_depIdxs = []int32{
 	6,  // 5: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
 	9,  // 6: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
 	10, // 7: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
-	5,  // 8: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
-	2,  // 9: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	11, // 8: tutti.wire.PilotOrders.places:type_name -> tutti.wire.Place
+	5,  // 9: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
+	2,  // 10: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_pilot_proto_init() }
@@ -685,6 +706,7 @@ func file_tutti_wire_pilot_proto_init() {
 		return
 	}
 	file_tutti_wire_agent_proto_init()
+	file_tutti_wire_place_proto_init()
 	file_tutti_wire_run_proto_init()
 	file_tutti_wire_visit_proto_init()
 	type x struct{}

@@ -240,7 +240,9 @@ type Layout struct {
 	// Version is that of this protocol, as the watchdog speaks it.
 	Version int32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	// Cancelled is as in the last CueShare.
-	Cancelled     []int32 `protobuf:"varint,200,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled []int32 `protobuf:"varint,200,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Places has an entry for each piece of which there is word.
+	Places        []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *Layout) GetCancelled() []int32 {
 	return nil
 }
 
+func (x *Layout) GetPlaces() []*Place {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
 // Claim asks the watchdog for CPUs and GPUs, until the connection closes. Nodes are
 // positions in the roster.
 type Claim struct {
@@ -323,7 +332,9 @@ type Claim struct {
 	Gpus       []int32 `protobuf:"varint,4,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
 	GpusOnNode int32   `protobuf:"varint,5,opt,name=gpus_on_node,json=gpusOnNode,proto3" json:"gpus_on_node,omitempty"`
 	// Timing, if set, stands for all the rest. It comes from the script's watchdog, and any of the job's takes it.
-	Timing        *Timing `protobuf:"bytes,6,opt,name=timing,proto3" json:"timing,omitempty"`
+	Timing *Timing `protobuf:"bytes,6,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Watch, if set, stands for all the rest. It asks for a Layout at each change, until the connection closes.
+	Watch         bool `protobuf:"varint,220,opt,name=watch,proto3" json:"watch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +409,13 @@ func (x *Claim) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Claim) GetWatch() bool {
+	if x != nil {
+		return x.Watch
+	}
+	return false
 }
 
 // Timing keeps a job's watchdogs in step where no scheduler can. Its times are spans from its sending.
@@ -1928,7 +1946,7 @@ var File_tutti_wire_step_proto protoreflect.FileDescriptor
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\"x\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\"x\n" +
 	"\x06Errand\x12\x16\n" +
 	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x1e\n" +
 	"\tallocator\x18\x02 \x01(\bH\x00R\tallocator\x12.\n" +
@@ -1936,13 +1954,14 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\tReception\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
-	"\x03env\x18\x02 \x01(\fR\x03env\"\xb5\x01\n" +
+	"\x03env\x18\x02 \x01(\fR\x03env\"\xe1\x01\n" +
 	"\x06Layout\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
 	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x05R\aversion\x12\x1d\n" +
-	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\"\xb9\x01\n" +
+	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\x12*\n" +
+	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\"\xd0\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04cpus\x18\x01 \x03(\x05R\x04cpus\x12\x1e\n" +
 	"\n" +
@@ -1952,7 +1971,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04gpus\x18\x04 \x03(\x05R\x04gpus\x12 \n" +
 	"\fgpus_on_node\x18\x05 \x01(\x05R\n" +
 	"gpusOnNode\x12*\n" +
-	"\x06timing\x18\x06 \x01(\v2\x12.tutti.wire.TimingR\x06timing\"0\n" +
+	"\x06timing\x18\x06 \x01(\v2\x12.tutti.wire.TimingR\x06timing\x12\x15\n" +
+	"\x05watch\x18\xdc\x01 \x01(\bR\x05watch\"0\n" +
 	"\x06Timing\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\x03R\x05fence\"q\n" +
@@ -2105,35 +2125,37 @@ var file_tutti_wire_step_proto_goTypes = []any{
 	(*Endpoint)(nil),       // 25: tutti.wire.Endpoint
 	(*StartShare)(nil),     // 26: tutti.wire.StartShare
 	(*Roster)(nil),         // 27: tutti.wire.Roster
+	(*Place)(nil),          // 28: tutti.wire.Place
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
 	25, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
 	26, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
 	27, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
-	5,  // 3: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
-	5,  // 4: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
-	19, // 5: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
-	11, // 6: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	15, // 7: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	10, // 8: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
-	20, // 9: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	21, // 10: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	12, // 11: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	8,  // 12: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
-	10, // 13: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
-	13, // 14: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
-	0,  // 15: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	22, // 16: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	23, // 17: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	24, // 18: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	24, // 19: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	12, // 20: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	15, // 21: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	28, // 3: tutti.wire.Layout.places:type_name -> tutti.wire.Place
+	5,  // 4: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
+	5,  // 5: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
+	19, // 6: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	11, // 7: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	15, // 8: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	10, // 9: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
+	20, // 10: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	21, // 11: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	12, // 12: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	8,  // 13: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	10, // 14: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
+	13, // 15: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
+	0,  // 16: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	22, // 17: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	23, // 18: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	24, // 19: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	24, // 20: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	12, // 21: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	15, // 22: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -2142,6 +2164,7 @@ func file_tutti_wire_step_proto_init() {
 		return
 	}
 	file_tutti_wire_agent_proto_init()
+	file_tutti_wire_place_proto_init()
 	file_tutti_wire_step_proto_msgTypes[0].OneofWrappers = []any{
 		(*Errand_Tasks)(nil),
 		(*Errand_Allocator)(nil),
