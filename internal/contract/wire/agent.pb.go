@@ -73,7 +73,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -94,6 +94,7 @@ type ToAgent struct {
 	//	*ToAgent_Knock
 	//	*ToAgent_TroublesSaved
 	//	*ToAgent_Visit
+	//	*ToAgent_Cue
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -253,6 +254,15 @@ func (x *ToAgent) GetVisit() *Visit {
 	return nil
 }
 
+func (x *ToAgent) GetCue() *CueShare {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Cue); ok {
+			return x.Cue
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -309,6 +319,10 @@ type ToAgent_Visit struct {
 	Visit *Visit `protobuf:"bytes,240,opt,name=visit,proto3,oneof"`
 }
 
+type ToAgent_Cue struct {
+	Cue *CueShare `protobuf:"bytes,200,opt,name=cue,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -334,6 +348,8 @@ func (*ToAgent_Knock) isToAgent_Body() {}
 func (*ToAgent_TroublesSaved) isToAgent_Body() {}
 
 func (*ToAgent_Visit) isToAgent_Body() {}
+
+func (*ToAgent_Cue) isToAgent_Body() {}
 
 // ArmShare sets empty nodes aside. The agent always answers with the share's state.
 type ArmShare struct {
@@ -1707,6 +1723,69 @@ func (x *SignalShare) GetSignals() *Signals {
 	return nil
 }
 
+// CueShare passes on the parent's cues to a share that has been told to start.
+type CueShare struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	// Begin ends the wait of a task that has one.
+	Begin bool `protobuf:"varint,2,opt,name=begin,proto3" json:"begin,omitempty"`
+	// Cancelled lists the pieces of a hetjob that its script has to do without.
+	Cancelled     []int32 `protobuf:"varint,3,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CueShare) Reset() {
+	*x = CueShare{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CueShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CueShare) ProtoMessage() {}
+
+func (x *CueShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
+func (*CueShare) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *CueShare) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *CueShare) GetBegin() bool {
+	if x != nil {
+		return x.Begin
+	}
+	return false
+}
+
+func (x *CueShare) GetCancelled() []int32 {
+	if x != nil {
+		return x.Cancelled
+	}
+	return nil
+}
+
 // Greeting identifies an agent process.
 type Greeting struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1725,7 +1804,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +1816,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +1829,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -1848,14 +1927,20 @@ type ShareState struct {
 	// Inferred says that no watchdog recorded this end: the agent found none, and nothing of the script, on its own machine.
 	Inferred bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	// Shed lists the simulated nodes that failed while the rest of it ran on.
-	Shed          []*Shed `protobuf:"bytes,220,rep,name=shed,proto3" json:"shed,omitempty"`
+	Shed []*Shed `protobuf:"bytes,220,rep,name=shed,proto3" json:"shed,omitempty"`
+	// Begun says that a task that waits has been let go.
+	Begun bool `protobuf:"varint,200,opt,name=begun,proto3" json:"begun,omitempty"`
+	// Ready says that a task with a readiness has been ready.
+	Ready bool `protobuf:"varint,201,opt,name=ready,proto3" json:"ready,omitempty"`
+	// LastWords is the end of what its ready command last wrote, if it was stopped before that had passed.
+	LastWords     string `protobuf:"bytes,202,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1952,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1965,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -2114,6 +2199,27 @@ func (x *ShareState) GetShed() []*Shed {
 	return nil
 }
 
+func (x *ShareState) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
+func (x *ShareState) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *ShareState) GetLastWords() string {
+	if x != nil {
+		return x.LastWords
+	}
+	return ""
+}
+
 // Shed is a node that has left its share. The times are as in a ShareState.
 type Shed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2126,7 +2232,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2244,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2257,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -2180,7 +2286,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x97\x05\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xc2\x05\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -2195,7 +2301,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
 	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x12C\n" +
 	"\x0etroubles_saved\x18\xfa\x01 \x01(\v2\x19.tutti.wire.TroublesSavedH\x00R\rtroublesSaved\x12*\n" +
-	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visitB\x06\n" +
+	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
+	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cueB\x06\n" +
 	"\x04body\"\xa2\x01\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -2297,13 +2404,17 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05asked\x18\x04 \x01(\x03R\x05asked\"R\n" +
 	"\vSignalShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12-\n" +
-	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\x91\x01\n" +
+	"\asignals\x18\x02 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"T\n" +
+	"\bCueShare\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
+	"\x05begin\x18\x02 \x01(\bR\x05begin\x12\x1c\n" +
+	"\tcancelled\x18\x03 \x03(\x05R\tcancelled\"\x91\x01\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
 	"\x05place\x18\x04 \x01(\x06R\x05place\x12\x1b\n" +
-	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\x87\b\n" +
+	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\xd5\b\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -2340,7 +2451,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
 	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12\x1a\n" +
 	"\binferred\x18c \x01(\bR\binferred\x12%\n" +
-	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\"U\n" +
+	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\x12\x15\n" +
+	"\x05begun\x18\xc8\x01 \x01(\bR\x05begun\x12\x15\n" +
+	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1e\n" +
+	"\n" +
+	"last_words\x18\xca\x01 \x01(\tR\tlastWords\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -2365,7 +2480,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
@@ -2388,17 +2503,18 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Checked)(nil),       // 18: tutti.wire.Checked
 	(*Knock)(nil),         // 19: tutti.wire.Knock
 	(*SignalShare)(nil),   // 20: tutti.wire.SignalShare
-	(*Greeting)(nil),      // 21: tutti.wire.Greeting
-	(*ShareState)(nil),    // 22: tutti.wire.ShareState
-	(*Shed)(nil),          // 23: tutti.wire.Shed
-	(*Visit)(nil),         // 24: tutti.wire.Visit
-	(*Task)(nil),          // 25: tutti.wire.Task
-	(*Meeting)(nil),       // 26: tutti.wire.Meeting
-	(*NodeList)(nil),      // 27: tutti.wire.NodeList
-	(*Place)(nil),         // 28: tutti.wire.Place
-	(Outcome)(0),          // 29: tutti.wire.Outcome
-	(*Signals)(nil),       // 30: tutti.wire.Signals
-	(*End)(nil),           // 31: tutti.wire.End
+	(*CueShare)(nil),      // 21: tutti.wire.CueShare
+	(*Greeting)(nil),      // 22: tutti.wire.Greeting
+	(*ShareState)(nil),    // 23: tutti.wire.ShareState
+	(*Shed)(nil),          // 24: tutti.wire.Shed
+	(*Visit)(nil),         // 25: tutti.wire.Visit
+	(*Task)(nil),          // 26: tutti.wire.Task
+	(*Meeting)(nil),       // 27: tutti.wire.Meeting
+	(*NodeList)(nil),      // 28: tutti.wire.NodeList
+	(*Place)(nil),         // 29: tutti.wire.Place
+	(Outcome)(0),          // 30: tutti.wire.Outcome
+	(*Signals)(nil),       // 31: tutti.wire.Signals
+	(*End)(nil),           // 32: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -2413,34 +2529,35 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	20, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
 	19, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
 	16, // 11: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	24, // 12: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	25, // 13: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 14: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 15: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	26, // 16: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 17: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	27, // 18: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	28, // 19: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	10, // 20: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	29, // 21: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	21, // 22: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	22, // 23: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	18, // 24: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	19, // 25: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	15, // 26: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	4,  // 27: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	6,  // 28: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	30, // 29: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 30: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	29, // 31: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 32: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	31, // 33: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	23, // 34: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	25, // 12: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	21, // 13: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	26, // 14: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	3,  // 15: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	5,  // 16: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	27, // 17: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	6,  // 18: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	28, // 19: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	29, // 20: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	10, // 21: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	30, // 22: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	22, // 23: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	23, // 24: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	18, // 25: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	19, // 26: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	15, // 27: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	4,  // 28: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	6,  // 29: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	31, // 30: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	0,  // 31: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	30, // 32: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	6,  // 33: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	32, // 34: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	24, // 35: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -2465,6 +2582,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Knock)(nil),
 		(*ToAgent_TroublesSaved)(nil),
 		(*ToAgent_Visit)(nil),
+		(*ToAgent_Cue)(nil),
 	}
 	file_tutti_wire_agent_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
@@ -2473,7 +2591,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
