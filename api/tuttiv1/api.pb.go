@@ -402,6 +402,59 @@ func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36, 0}
 }
 
+type Partner_State int32
+
+const (
+	Partner_STATE_UNSPECIFIED Partner_State = 0
+	Partner_STATE_ACTIVE      Partner_State = 1
+	// This site has been restored from a backup, and the partnership may have been ended or changed since.
+	Partner_STATE_PAUSED Partner_State = 2
+	Partner_STATE_ENDED  Partner_State = 3
+)
+
+// Enum value maps for Partner_State.
+var (
+	Partner_State_name = map[int32]string{
+		0: "STATE_UNSPECIFIED",
+		1: "STATE_ACTIVE",
+		2: "STATE_PAUSED",
+		3: "STATE_ENDED",
+	}
+	Partner_State_value = map[string]int32{
+		"STATE_UNSPECIFIED": 0,
+		"STATE_ACTIVE":      1,
+		"STATE_PAUSED":      2,
+		"STATE_ENDED":       3,
+	}
+)
+
+func (x Partner_State) Enum() *Partner_State {
+	p := new(Partner_State)
+	*p = x
+	return p
+}
+
+func (x Partner_State) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Partner_State) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[6].Descriptor()
+}
+
+func (Partner_State) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[6]
+}
+
+func (x Partner_State) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Partner_State.Descriptor instead.
+func (Partner_State) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 0}
+}
+
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
 // it is a coupled workflow. An ordinary job whose piece has `or` or max_nodes goes to the parent.
 type JobSpec struct {
@@ -777,10 +830,11 @@ func (x *Dependency) GetJob() uint64 {
 
 // Piece is whole nodes on one cluster. Each amount is a least value per node.
 type Piece struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Nodes   int32                  `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Cpus    int32                  `protobuf:"varint,3,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Cluster is one of the site's, or a partner's as SITE/CLUSTER.
+	Cluster string `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Nodes   int32  `protobuf:"varint,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Cpus    int32  `protobuf:"varint,3,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Memory is in bytes.
 	Memory  int64  `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
 	Gpus    int32  `protobuf:"varint,5,opt,name=gpus,proto3" json:"gpus,omitempty"`
@@ -1047,6 +1101,9 @@ type Script struct {
 	File string `protobuf:"bytes,24,opt,name=file,proto3" json:"file,omitempty"`
 	// Warning is sent once in each run, as the limit nears.
 	Warning *Warning `protobuf:"bytes,70,opt,name=warning,proto3" json:"warning,omitempty"`
+	// Guest is set by a site on the scripts of its partners' workflows. Such a one never runs as root, and implies login.
+	// A leading ~, $NAME and ${NAME} are expanded in its dir and env, on its node.
+	Guest bool `protobuf:"varint,300,opt,name=guest,proto3" json:"guest,omitempty"`
 	// Prepare is a script that must succeed before any piece starts. It runs as the text would.
 	Prepare string `protobuf:"bytes,240,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	// Ready is a script that runs beside the text, again and again, until it exits with 0. The piece is
@@ -1196,6 +1253,13 @@ func (x *Script) GetWarning() *Warning {
 		return x.Warning
 	}
 	return nil
+}
+
+func (x *Script) GetGuest() bool {
+	if x != nil {
+		return x.Guest
+	}
+	return false
 }
 
 func (x *Script) GetPrepare() string {
@@ -4507,6 +4571,479 @@ func (x *MaintainResponse) GetOverlapping() []uint64 {
 	return nil
 }
 
+// PartnersRequest may have one change, which is for admins. Repeating it changes nothing more.
+type PartnersRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Name is what this site calls the partner.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*PartnersRequest_Add
+	//	*PartnersRequest_Offer
+	//	*PartnersRequest_End
+	//	*PartnersRequest_Resume
+	Change        isPartnersRequest_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartnersRequest) Reset() {
+	*x = PartnersRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartnersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartnersRequest) ProtoMessage() {}
+
+func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
+func (*PartnersRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *PartnersRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PartnersRequest) GetChange() isPartnersRequest_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *PartnersRequest) GetAdd() *PartnerCard {
+	if x != nil {
+		if x, ok := x.Change.(*PartnersRequest_Add); ok {
+			return x.Add
+		}
+	}
+	return nil
+}
+
+func (x *PartnersRequest) GetOffer() *Offer {
+	if x != nil {
+		if x, ok := x.Change.(*PartnersRequest_Offer); ok {
+			return x.Offer
+		}
+	}
+	return nil
+}
+
+func (x *PartnersRequest) GetEnd() bool {
+	if x != nil {
+		if x, ok := x.Change.(*PartnersRequest_End); ok {
+			return x.End
+		}
+	}
+	return false
+}
+
+func (x *PartnersRequest) GetResume() bool {
+	if x != nil {
+		if x, ok := x.Change.(*PartnersRequest_Resume); ok {
+			return x.Resume
+		}
+	}
+	return false
+}
+
+type isPartnersRequest_Change interface {
+	isPartnersRequest_Change()
+}
+
+type PartnersRequest_Add struct {
+	Add *PartnerCard `protobuf:"bytes,2,opt,name=add,proto3,oneof"`
+}
+
+type PartnersRequest_Offer struct {
+	// Offer replaces the last. Guests that it does not allow are cancelled.
+	Offer *Offer `protobuf:"bytes,3,opt,name=offer,proto3,oneof"`
+}
+
+type PartnersRequest_End struct {
+	// End cancels the partner's guests here, and this site's workflows there.
+	End bool `protobuf:"varint,4,opt,name=end,proto3,oneof"`
+}
+
+type PartnersRequest_Resume struct {
+	// Resume lets a partnership go on after this site has been restored from a backup.
+	Resume bool `protobuf:"varint,5,opt,name=resume,proto3,oneof"`
+}
+
+func (*PartnersRequest_Add) isPartnersRequest_Change() {}
+
+func (*PartnersRequest_Offer) isPartnersRequest_Change() {}
+
+func (*PartnersRequest_End) isPartnersRequest_Change() {}
+
+func (*PartnersRequest_Resume) isPartnersRequest_Change() {}
+
+type PartnersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Partners are in order of name.
+	Partners      []*Partner `protobuf:"bytes,1,rep,name=partners,proto3" json:"partners,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartnersResponse) Reset() {
+	*x = PartnersResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartnersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartnersResponse) ProtoMessage() {}
+
+func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
+func (*PartnersResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *PartnersResponse) GetPartners() []*Partner {
+	if x != nil {
+		return x.Partners
+	}
+	return nil
+}
+
+// PartnerCard is how a site is recognised and reached. It holds no secret.
+type PartnerCard struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Authority is the certificate of the site's authority, in DER.
+	Authority []byte `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
+	// Addresses has the host:port of each replica of its parent. It is empty if the site cannot be dialled.
+	Addresses     []string `protobuf:"bytes,2,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartnerCard) Reset() {
+	*x = PartnerCard{}
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartnerCard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartnerCard) ProtoMessage() {}
+
+func (x *PartnerCard) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
+func (*PartnerCard) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *PartnerCard) GetAuthority() []byte {
+	if x != nil {
+		return x.Authority
+	}
+	return nil
+}
+
+func (x *PartnerCard) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+// Offer is what a site lets a partner's users do.
+type Offer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Clusters []string               `protobuf:"bytes,1,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	Users    []*Offer_User          `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	// Account pays. Without one, each user's own does.
+	Account string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// NodeHours is the quota: nodes times limit, over the partner's unfinished guests. A limit counts as an hour at least.
+	NodeHours     float64 `protobuf:"fixed64,4,opt,name=node_hours,json=nodeHours,proto3" json:"node_hours,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Offer) GetClusters() []string {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
+}
+
+func (x *Offer) GetUsers() []*Offer_User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *Offer) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Offer) GetNodeHours() float64 {
+	if x != nil {
+		return x.NodeHours
+	}
+	return 0
+}
+
+// Terms is what a partner is told of an Offer.
+type Terms struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Clusters []*Terms_Cluster       `protobuf:"bytes,1,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	// Users has the names that they have at home.
+	Users         []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	NodeHours     float64  `protobuf:"fixed64,3,opt,name=node_hours,json=nodeHours,proto3" json:"node_hours,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms) Reset() {
+	*x = Terms{}
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms) ProtoMessage() {}
+
+func (x *Terms) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms.ProtoReflect.Descriptor instead.
+func (*Terms) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *Terms) GetClusters() []*Terms_Cluster {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
+}
+
+func (x *Terms) GetUsers() []string {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *Terms) GetNodeHours() float64 {
+	if x != nil {
+		return x.NodeHours
+	}
+	return 0
+}
+
+// Partner is one partnership.
+type Partner struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State     Partner_State          `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.Partner_State" json:"state,omitempty"`
+	Card      *PartnerCard           `protobuf:"bytes,3,opt,name=card,proto3" json:"card,omitempty"`
+	Connected bool                   `protobuf:"varint,4,opt,name=connected,proto3" json:"connected,omitempty"`
+	// Terms is what the partner last said that it offers this site.
+	Terms *Terms `protobuf:"bytes,5,opt,name=terms,proto3" json:"terms,omitempty"`
+	// ClockAhead is how far its clock is ahead of this site's, while it is connected and offers a cluster.
+	ClockAhead float64 `protobuf:"fixed64,6,opt,name=clock_ahead,json=clockAhead,proto3" json:"clock_ahead,omitempty"`
+	// Offer is this site's. Only admins see it and the rest.
+	Offer  *Offer `protobuf:"bytes,7,opt,name=offer,proto3" json:"offer,omitempty"`
+	Guests int32  `protobuf:"varint,8,opt,name=guests,proto3" json:"guests,omitempty"`
+	// NodeHours is what those count for against the quota.
+	NodeHours     float64 `protobuf:"fixed64,9,opt,name=node_hours,json=nodeHours,proto3" json:"node_hours,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Partner) Reset() {
+	*x = Partner{}
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Partner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Partner) ProtoMessage() {}
+
+func (x *Partner) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Partner.ProtoReflect.Descriptor instead.
+func (*Partner) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Partner) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Partner) GetState() Partner_State {
+	if x != nil {
+		return x.State
+	}
+	return Partner_STATE_UNSPECIFIED
+}
+
+func (x *Partner) GetCard() *PartnerCard {
+	if x != nil {
+		return x.Card
+	}
+	return nil
+}
+
+func (x *Partner) GetConnected() bool {
+	if x != nil {
+		return x.Connected
+	}
+	return false
+}
+
+func (x *Partner) GetTerms() *Terms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+func (x *Partner) GetClockAhead() float64 {
+	if x != nil {
+		return x.ClockAhead
+	}
+	return 0
+}
+
+func (x *Partner) GetOffer() *Offer {
+	if x != nil {
+		return x.Offer
+	}
+	return nil
+}
+
+func (x *Partner) GetGuests() int32 {
+	if x != nil {
+		return x.Guests
+	}
+	return 0
+}
+
+func (x *Partner) GetNodeHours() float64 {
+	if x != nil {
+		return x.NodeHours
+	}
+	return 0
+}
+
 type StatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Account asks whether the site file has one of that name.
@@ -4517,7 +5054,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4529,7 +5066,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4542,7 +5079,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -4579,7 +5116,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4591,7 +5128,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4604,7 +5141,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -4717,7 +5254,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4729,7 +5266,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4742,7 +5279,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -4803,7 +5340,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4815,7 +5352,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4828,7 +5365,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -4847,7 +5384,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4859,7 +5396,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4872,7 +5409,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -4899,7 +5436,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4911,7 +5448,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4924,7 +5461,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Standing) GetAccount() string {
@@ -4983,7 +5520,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4995,7 +5532,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5008,7 +5545,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -5051,7 +5588,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5063,7 +5600,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5076,7 +5613,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -5113,7 +5650,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5125,7 +5662,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5181,7 +5718,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5193,7 +5730,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5228,6 +5765,130 @@ func (x *ChangeResponse_Refusal) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+// User is who one of the partner's users is here.
+type Offer_User struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Theirs string                 `protobuf:"bytes,1,opt,name=theirs,proto3" json:"theirs,omitempty"`
+	Ours   string                 `protobuf:"bytes,2,opt,name=ours,proto3" json:"ours,omitempty"`
+	// Account, if it is set, replaces the offer's.
+	Account       string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer_User) Reset() {
+	*x = Offer_User{}
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer_User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer_User) ProtoMessage() {}
+
+func (x *Offer_User) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
+func (*Offer_User) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53, 0}
+}
+
+func (x *Offer_User) GetTheirs() string {
+	if x != nil {
+		return x.Theirs
+	}
+	return ""
+}
+
+func (x *Offer_User) GetOurs() string {
+	if x != nil {
+		return x.Ours
+	}
+	return ""
+}
+
+func (x *Offer_User) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+type Terms_Cluster struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Kinds has one node's amounts, type and features for each kind, and their number in nodes.
+	Kinds []*Piece `protobuf:"bytes,2,rep,name=kinds,proto3" json:"kinds,omitempty"`
+	// KeepsSlurm is as in a status. Such a cluster has no kinds here.
+	KeepsSlurm    bool `protobuf:"varint,3,opt,name=keeps_slurm,json=keepsSlurm,proto3" json:"keeps_slurm,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Terms_Cluster) Reset() {
+	*x = Terms_Cluster{}
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Terms_Cluster) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Terms_Cluster) ProtoMessage() {}
+
+func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
+func (*Terms_Cluster) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54, 0}
+}
+
+func (x *Terms_Cluster) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Terms_Cluster) GetKinds() []*Piece {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
+}
+
+func (x *Terms_Cluster) GetKeepsSlurm() bool {
+	if x != nil {
+		return x.KeepsSlurm
+	}
+	return false
 }
 
 var File_tutti_v1_api_proto protoreflect.FileDescriptor
@@ -5303,7 +5964,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05world\x18\xcd\x01 \x01(\bR\x05world\x12$\n" +
 	"\rprepare_limit\x18\xf0\x01 \x01(\x01R\fprepareLimit\x125\n" +
 	"\fon_node_loss\x18\xdc\x01 \x01(\x0e2\x12.tutti.v1.NodeLossR\n" +
-	"onNodeLoss\"\xe2\x03\n" +
+	"onNodeLoss\"\xf9\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -5321,7 +5982,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x03gid\x18\x16 \x01(\rH\x01R\x03gid\x88\x01\x01\x12\x14\n" +
 	"\x05login\x18\x17 \x01(\bR\x05login\x12\x12\n" +
 	"\x04file\x18\x18 \x01(\tR\x04file\x12+\n" +
-	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12\x19\n" +
+	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12\x15\n" +
+	"\x05guest\x18\xac\x02 \x01(\bR\x05guest\x12\x19\n" +
 	"\aprepare\x18\xf0\x01 \x01(\tR\aprepare\x12\x15\n" +
 	"\x05ready\x18\xc8\x01 \x01(\tR\x05readyB\b\n" +
 	"\x06_umaskB\x06\n" +
@@ -5611,7 +6273,56 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"4\n" +
 	"\x10MaintainResponse\x12 \n" +
-	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\")\n" +
+	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\xb1\x01\n" +
+	"\x0fPartnersRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x03add\x18\x02 \x01(\v2\x15.tutti.v1.PartnerCardH\x00R\x03add\x12'\n" +
+	"\x05offer\x18\x03 \x01(\v2\x0f.tutti.v1.OfferH\x00R\x05offer\x12\x12\n" +
+	"\x03end\x18\x04 \x01(\bH\x00R\x03end\x12\x18\n" +
+	"\x06resume\x18\x05 \x01(\bH\x00R\x06resumeB\b\n" +
+	"\x06change\"A\n" +
+	"\x10PartnersResponse\x12-\n" +
+	"\bpartners\x18\x01 \x03(\v2\x11.tutti.v1.PartnerR\bpartners\"I\n" +
+	"\vPartnerCard\x12\x1c\n" +
+	"\tauthority\x18\x01 \x01(\fR\tauthority\x12\x1c\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xd6\x01\n" +
+	"\x05Offer\x12\x1a\n" +
+	"\bclusters\x18\x01 \x03(\tR\bclusters\x12*\n" +
+	"\x05users\x18\x02 \x03(\v2\x14.tutti.v1.Offer.UserR\x05users\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1d\n" +
+	"\n" +
+	"node_hours\x18\x04 \x01(\x01R\tnodeHours\x1aL\n" +
+	"\x04User\x12\x16\n" +
+	"\x06theirs\x18\x01 \x01(\tR\x06theirs\x12\x12\n" +
+	"\x04ours\x18\x02 \x01(\tR\x04ours\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\"\xd8\x01\n" +
+	"\x05Terms\x123\n" +
+	"\bclusters\x18\x01 \x03(\v2\x17.tutti.v1.Terms.ClusterR\bclusters\x12\x14\n" +
+	"\x05users\x18\x02 \x03(\tR\x05users\x12\x1d\n" +
+	"\n" +
+	"node_hours\x18\x03 \x01(\x01R\tnodeHours\x1ae\n" +
+	"\aCluster\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x05kinds\x18\x02 \x03(\v2\x0f.tutti.v1.PieceR\x05kinds\x12\x1f\n" +
+	"\vkeeps_slurm\x18\x03 \x01(\bR\n" +
+	"keepsSlurm\"\x90\x03\n" +
+	"\aPartner\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x17.tutti.v1.Partner.StateR\x05state\x12)\n" +
+	"\x04card\x18\x03 \x01(\v2\x15.tutti.v1.PartnerCardR\x04card\x12\x1c\n" +
+	"\tconnected\x18\x04 \x01(\bR\tconnected\x12%\n" +
+	"\x05terms\x18\x05 \x01(\v2\x0f.tutti.v1.TermsR\x05terms\x12\x1f\n" +
+	"\vclock_ahead\x18\x06 \x01(\x01R\n" +
+	"clockAhead\x12%\n" +
+	"\x05offer\x18\a \x01(\v2\x0f.tutti.v1.OfferR\x05offer\x12\x16\n" +
+	"\x06guests\x18\b \x01(\x05R\x06guests\x12\x1d\n" +
+	"\n" +
+	"node_hours\x18\t \x01(\x01R\tnodeHours\"S\n" +
+	"\x05State\x12\x15\n" +
+	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fSTATE_ACTIVE\x10\x01\x12\x10\n" +
+	"\fSTATE_PAUSED\x10\x02\x12\x0f\n" +
+	"\vSTATE_ENDED\x10\x03\")\n" +
 	"\rStatusRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xf3\x02\n" +
 	"\x0eStatusResponse\x12\x12\n" +
@@ -5688,7 +6399,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
 	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
 	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
-	"2\x92\b\n" +
+	"2\xd5\b\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -5706,7 +6417,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x128\n" +
 	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
 	"\x05Drain\x12\x16.tutti.v1.DrainRequest\x1a\x17.tutti.v1.DrainResponse\x12A\n" +
-	"\bMaintain\x12\x19.tutti.v1.MaintainRequest\x1a\x1a.tutti.v1.MaintainResponseB\x13Z\x11tutti/api/tuttiv1b\x06proto3"
+	"\bMaintain\x12\x19.tutti.v1.MaintainRequest\x1a\x1a.tutti.v1.MaintainResponse\x12A\n" +
+	"\bPartners\x12\x19.tutti.v1.PartnersRequest\x1a\x1a.tutti.v1.PartnersResponseB\x13Z\x11tutti/api/tuttiv1b\x06proto3"
 
 var (
 	file_tutti_v1_api_proto_rawDescOnce sync.Once
@@ -5720,8 +6432,8 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 	return file_tutti_v1_api_proto_rawDescData
 }
 
-var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(NodeLoss)(0),                      // 0: tutti.v1.NodeLoss
 	(State)(0),                         // 1: tutti.v1.State
@@ -5729,167 +6441,188 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(Dependency_Kind)(0),               // 3: tutti.v1.Dependency.Kind
 	(Signal_Target)(0),                 // 4: tutti.v1.Signal.Target
 	(ChangeRequest_Step)(0),            // 5: tutti.v1.ChangeRequest.Step
-	(*JobSpec)(nil),                    // 6: tutti.v1.JobSpec
-	(*StaleTry)(nil),                   // 7: tutti.v1.StaleTry
-	(*Array)(nil),                      // 8: tutti.v1.Array
-	(*Dependency)(nil),                 // 9: tutti.v1.Dependency
-	(*Piece)(nil),                      // 10: tutti.v1.Piece
-	(*Script)(nil),                     // 11: tutti.v1.Script
-	(*Signal)(nil),                     // 12: tutti.v1.Signal
-	(*Warning)(nil),                    // 13: tutti.v1.Warning
-	(*ResourceLimit)(nil),              // 14: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 15: tutti.v1.Silence
-	(*Summary)(nil),                    // 16: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 17: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 18: tutti.v1.Correction
-	(*Forecast)(nil),                   // 19: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 20: tutti.v1.PieceUse
-	(*Job)(nil),                        // 21: tutti.v1.Job
-	(*PieceRun)(nil),                   // 22: tutti.v1.PieceRun
-	(*Event)(nil),                      // 23: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 24: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 25: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 26: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 27: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 28: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 29: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 30: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 31: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 32: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 33: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 34: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 35: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 36: tutti.v1.Details
-	(*Paths)(nil),                      // 37: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 38: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 39: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 40: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 41: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 42: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 43: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 44: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 45: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 46: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 47: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 48: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 49: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 50: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 51: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 52: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 53: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 54: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 55: tutti.v1.MaintainResponse
-	(*StatusRequest)(nil),              // 56: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 57: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 58: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 59: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 60: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 61: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 62: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 63: tutti.v1.VisitResponse
-	(*SubmitBatchResponse_Result)(nil), // 64: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 65: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 66: tutti.v1.NodesResponse.MovedFromEntry
+	(Partner_State)(0),                 // 6: tutti.v1.Partner.State
+	(*JobSpec)(nil),                    // 7: tutti.v1.JobSpec
+	(*StaleTry)(nil),                   // 8: tutti.v1.StaleTry
+	(*Array)(nil),                      // 9: tutti.v1.Array
+	(*Dependency)(nil),                 // 10: tutti.v1.Dependency
+	(*Piece)(nil),                      // 11: tutti.v1.Piece
+	(*Script)(nil),                     // 12: tutti.v1.Script
+	(*Signal)(nil),                     // 13: tutti.v1.Signal
+	(*Warning)(nil),                    // 14: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 15: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 16: tutti.v1.Silence
+	(*Summary)(nil),                    // 17: tutti.v1.Summary
+	(*ClusterUse)(nil),                 // 18: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 19: tutti.v1.Correction
+	(*Forecast)(nil),                   // 20: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 21: tutti.v1.PieceUse
+	(*Job)(nil),                        // 22: tutti.v1.Job
+	(*PieceRun)(nil),                   // 23: tutti.v1.PieceRun
+	(*Event)(nil),                      // 24: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 25: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 26: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 27: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 28: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 29: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 30: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 31: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 32: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 33: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 34: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 35: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 36: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 37: tutti.v1.Details
+	(*Paths)(nil),                      // 38: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 39: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 40: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 41: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 42: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 43: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 44: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 45: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 46: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 47: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 48: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 49: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 50: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 51: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 52: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 53: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 54: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 55: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 56: tutti.v1.MaintainResponse
+	(*PartnersRequest)(nil),            // 57: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 58: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 59: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 60: tutti.v1.Offer
+	(*Terms)(nil),                      // 61: tutti.v1.Terms
+	(*Partner)(nil),                    // 62: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 63: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 64: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 65: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 66: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 67: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 68: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 69: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 70: tutti.v1.VisitResponse
+	(*SubmitBatchResponse_Result)(nil), // 71: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 72: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 73: tutti.v1.NodesResponse.MovedFromEntry
+	(*Offer_User)(nil),                 // 74: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 75: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	10, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	8,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	9,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	11, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	9,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	10, // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	3,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	11, // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	10, // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	12, // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	11, // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
 	0,  // 6: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
-	14, // 7: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	13, // 8: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	15, // 7: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	14, // 8: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
 	4,  // 9: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	12, // 10: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	13, // 10: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	1,  // 11: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	19, // 12: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	20, // 12: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
 	2,  // 13: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	18, // 14: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	15, // 15: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	10, // 16: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	20, // 17: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	17, // 18: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	16, // 19: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	6,  // 20: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	22, // 21: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	23, // 22: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	10, // 23: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	19, // 14: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	16, // 15: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	11, // 16: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	21, // 17: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	18, // 18: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	17, // 19: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	7,  // 20: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	23, // 21: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	24, // 22: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	11, // 23: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
 	1,  // 24: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	6,  // 25: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	16, // 26: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	6,  // 27: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	64, // 28: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	6,  // 29: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	7,  // 25: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	17, // 26: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	7,  // 27: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	71, // 28: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	7,  // 29: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	2,  // 30: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	19, // 31: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	21, // 32: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	16, // 33: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	36, // 34: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	10, // 35: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	37, // 36: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	8,  // 37: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	9,  // 38: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	16, // 39: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	20, // 31: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	22, // 32: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	17, // 33: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	37, // 34: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	11, // 35: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	38, // 36: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	9,  // 37: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	10, // 38: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	17, // 39: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
 	1,  // 40: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	16, // 41: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	17, // 41: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
 	5,  // 42: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	16, // 43: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	65, // 44: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	12, // 45: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	16, // 46: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	16, // 47: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	50, // 48: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	53, // 49: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	50, // 50: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	66, // 51: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	10, // 52: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	53, // 53: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	58, // 54: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	10, // 55: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	61, // 56: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	16, // 57: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	7,  // 58: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	24, // 59: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	26, // 60: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	28, // 61: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	30, // 62: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	32, // 63: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	34, // 64: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	38, // 65: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	56, // 66: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	59, // 67: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	40, // 68: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	42, // 69: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	44, // 70: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	62, // 71: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	46, // 72: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	48, // 73: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	51, // 74: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	54, // 75: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	25, // 76: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	27, // 77: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	29, // 78: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	31, // 79: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	33, // 80: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	35, // 81: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	39, // 82: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	57, // 83: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	60, // 84: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	41, // 85: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	43, // 86: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	45, // 87: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	63, // 88: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	47, // 89: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	49, // 90: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	52, // 91: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	55, // 92: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	76, // [76:93] is the sub-list for method output_type
-	59, // [59:76] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	17, // 43: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	72, // 44: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	13, // 45: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	17, // 46: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	17, // 47: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	51, // 48: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	54, // 49: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	51, // 50: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	73, // 51: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	11, // 52: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	54, // 53: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	59, // 54: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	60, // 55: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	62, // 56: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	74, // 57: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	75, // 58: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	6,  // 59: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	59, // 60: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	61, // 61: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	60, // 62: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	65, // 63: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	11, // 64: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	68, // 65: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	17, // 66: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	8,  // 67: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	11, // 68: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	25, // 69: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	27, // 70: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	29, // 71: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	31, // 72: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	33, // 73: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	35, // 74: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	39, // 75: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	63, // 76: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	66, // 77: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	41, // 78: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	43, // 79: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	45, // 80: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	69, // 81: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	47, // 82: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	49, // 83: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	52, // 84: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	55, // 85: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	57, // 86: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	26, // 87: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	28, // 88: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	30, // 89: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	32, // 90: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	34, // 91: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	36, // 92: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	40, // 93: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	64, // 94: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	67, // 95: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	42, // 96: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	44, // 97: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	46, // 98: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	70, // 99: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	48, // 100: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	50, // 101: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	53, // 102: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	56, // 103: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	58, // 104: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	87, // [87:105] is the sub-list for method output_type
+	69, // [69:87] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -5904,13 +6637,19 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[50].OneofWrappers = []any{
+		(*PartnersRequest_Add)(nil),
+		(*PartnersRequest_Offer)(nil),
+		(*PartnersRequest_End)(nil),
+		(*PartnersRequest_Resume)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   61,
+			NumEnums:      7,
+			NumMessages:   69,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

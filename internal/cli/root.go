@@ -59,6 +59,7 @@ var verbs = []verb{
 	{"dead", newDeadCommand},
 	{"resume", newResumeCommand},
 	{"maintenance", newMaintenanceCommand},
+	{"partner", newPartnerCommand},
 	{"gen", newGenCommand},
 	{"sim", newSimCommand},
 	{"bench", newBenchCommand},

@@ -244,6 +244,10 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	warn(sbatch.Overridden(f.env...)...)
 	for _, piece := range options {
 		if script := piece.Script; script != nil && (slices.Contains(spec.Pieces, piece) || !jobspec.OnlyEnv(script)) {
+			if jobspec.Remote(piece) {
+				f.placeAbroad(spec, script)
+				continue
+			}
 			// Only a script whose directives were read has patterns yet, and its --export has been applied.
 			if !script.Patterns && !script.Hetjob {
 				warn(append(sbatch.Overridden(script.Env...), sbatch.Withheld(own)...)...)
@@ -259,12 +263,22 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 			if script.Dir == "" || f.folder != "" {
 				script.Dir = folder
 			}
-			script.Output, script.Warning = cmp.Or(f.output, script.Output), cmp.Or(f.warning, script.Warning)
-			script.Patterns = script.Patterns || spec.Array != nil || jobenv.MeantAsPattern(script.Output)
-			script.Env = append(script.Env, f.env...)
+			f.applyFlags(spec, script)
 		}
 	}
 	return nil
+}
+
+func (f *specFlags) applyFlags(spec *tuttiv1.JobSpec, script *tuttiv1.Script) {
+	script.Output, script.Warning = cmp.Or(f.output, script.Output), cmp.Or(f.warning, script.Warning)
+	script.Patterns = script.Patterns || spec.Array != nil || jobenv.MeantAsPattern(script.Output)
+	script.Env = append(script.Env, f.env...)
+}
+
+// placeAbroad gives a script for a partner's cluster only what the user has named, and nothing of this machine.
+func (f *specFlags) placeAbroad(spec *tuttiv1.JobSpec, script *tuttiv1.Script) {
+	script.Dir = cmp.Or(f.folder, script.Dir)
+	f.applyFlags(spec, script)
 }
 
 // environment returns the variables that a job of some owner may inherit from this command.

@@ -60,6 +60,8 @@ const (
 	SchedulerDrainProcedure = "/tutti.v1.Scheduler/Drain"
 	// SchedulerMaintainProcedure is the procedure name of the Scheduler's Maintain RPC.
 	SchedulerMaintainProcedure = "/tutti.v1.Scheduler/Maintain"
+	// SchedulerPartnersProcedure is the procedure name of the Scheduler's Partners RPC.
+	SchedulerPartnersProcedure = "/tutti.v1.Scheduler/Partners"
 )
 
 var (
@@ -182,6 +184,13 @@ var (
 			Procedure:  SchedulerMaintainProcedure,
 		}
 	})
+	schedulerPartnersSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Partners"),
+			Procedure:  SchedulerPartnersProcedure,
+		}
+	})
 )
 
 // SchedulerClient is a client for the tutti.v1.Scheduler service.
@@ -220,6 +229,8 @@ type SchedulerClient interface {
 	Drain(context.Context, *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error)
 	// Maintain books or removes a maintenance window. It is for admins.
 	Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error)
+	// Partners lists the other sites with which this one shares workflows, after any change that the request has. The parent serves it.
+	Partners(context.Context, *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error)
 }
 
 // NewSchedulerClient constructs a client for the tutti.v1.Scheduler service. Multiple service
@@ -264,6 +275,8 @@ type SchedulerHandler interface {
 	Drain(context.Context, *tuttiv1.DrainRequest) (*tuttiv1.DrainResponse, error)
 	// Maintain books or removes a maintenance window. It is for admins.
 	Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error)
+	// Partners lists the other sites with which this one shares workflows, after any change that the request has. The parent serves it.
+	Partners(context.Context, *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error)
 }
 
 // RegisterSchedulerHandler registers svc as the tutti.v1.Scheduler implementation on server.
@@ -287,6 +300,7 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerNodesSpec(), Handler: adapter.nodes},
 		connect.Method{Spec: schedulerDrainSpec(), Handler: adapter.drain},
 		connect.Method{Spec: schedulerMaintainSpec(), Handler: adapter.maintain},
+		connect.Method{Spec: schedulerPartnersSpec(), Handler: adapter.partners},
 	)
 }
 
@@ -359,6 +373,10 @@ func (UnimplementedSchedulerHandler) Drain(context.Context, *tuttiv1.DrainReques
 
 func (UnimplementedSchedulerHandler) Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Maintain is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Partners(context.Context, *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Partners is not implemented")
 }
 
 type schedulerClient struct {
@@ -496,6 +514,14 @@ func (c *schedulerClient) Drain(ctx context.Context, req *tuttiv1.DrainRequest) 
 func (c *schedulerClient) Maintain(ctx context.Context, req *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error) {
 	var res tuttiv1.MaintainResponse
 	if err := c.client.CallUnary(ctx, schedulerMaintainSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Partners(ctx context.Context, req *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error) {
+	var res tuttiv1.PartnersResponse
+	if err := c.client.CallUnary(ctx, schedulerPartnersSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -701,6 +727,18 @@ func (h schedulerHandler) maintain(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.Maintain(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) partners(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.PartnersRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Partners(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -128,6 +128,8 @@ type SchedulerEnv interface {
 	// HandOver has another replica take the lead, if one can. It is for a scheduler that lacks
 	// something which that replica may have.
 	HandOver(reason string)
+	// SetPartners has a parent keep a session with each of these, and with no other site.
+	SetPartners(partners []Partner)
 	// Faultless reports that this is a simulation in which no process, link or
 	// clock can fail, so that leases may be granted whole.
 	Faultless() bool

@@ -38,6 +38,8 @@ type Env struct {
 	DiskStalled bool
 	// HandOvers counts the calls of HandOver.
 	HandOvers int
+	// Partners is what SetPartners was last given.
+	Partners []core.Partner
 
 	random      uint64
 	done, saved []func()
@@ -200,6 +202,9 @@ func (e *Env) LastHeard(peer core.Peer) core.Time { return e.HeardAt[peer] }
 
 // HandOver implements core.SchedulerEnv.
 func (e *Env) HandOver(string) { e.HandOvers++ }
+
+// SetPartners implements core.SchedulerEnv.
+func (e *Env) SetPartners(partners []core.Partner) { e.Partners = partners }
 
 // Faultless implements core.SchedulerEnv.
 func (e *Env) Faultless() bool { return false }

@@ -17,6 +17,9 @@ func plain(word string, limit int) bool {
 		strings.Trim(word, alphanumerics+"_-.") == ""
 }
 
+// ValidName reports whether a word could name a cluster or a partner.
+func ValidName(word string) bool { return plain(word, MaxName) }
+
 func validHost(host string) bool {
 	if ip, err := netip.ParseAddr(host); err == nil {
 		return !ip.IsUnspecified()

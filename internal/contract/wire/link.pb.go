@@ -108,6 +108,7 @@ type ToChild struct {
 	//	*ToChild_Signal
 	//	*ToChild_Standby
 	//	*ToChild_Partners
+	//	*ToChild_Recount
 	//	*ToChild_Places
 	//	*ToChild_Visit
 	Body          isToChild_Body `protobuf_oneof:"body"`
@@ -341,6 +342,15 @@ func (x *ToChild) GetPartners() *Partners {
 	return nil
 }
 
+func (x *ToChild) GetRecount() *Recount {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Recount); ok {
+			return x.Recount
+		}
+	}
+	return nil
+}
+
 func (x *ToChild) GetPlaces() *Places {
 	if x != nil {
 		if x, ok := x.Body.(*ToChild_Places); ok {
@@ -447,6 +457,10 @@ type ToChild_Partners struct {
 	Partners *Partners `protobuf:"bytes,72,opt,name=partners,proto3,oneof"`
 }
 
+type ToChild_Recount struct {
+	Recount *Recount `protobuf:"bytes,300,opt,name=recount,proto3,oneof"`
+}
+
 type ToChild_Places struct {
 	Places *Places `protobuf:"bytes,220,opt,name=places,proto3,oneof"`
 }
@@ -496,6 +510,8 @@ func (*ToChild_Signal) isToChild_Body() {}
 func (*ToChild_Standby) isToChild_Body() {}
 
 func (*ToChild_Partners) isToChild_Body() {}
+
+func (*ToChild_Recount) isToChild_Body() {}
 
 func (*ToChild_Places) isToChild_Body() {}
 
@@ -3160,8 +3176,10 @@ func (x *Partners) GetInDoubt() bool {
 
 // Inventory reports on every attempt that the child has not been told to forget.
 type Inventory struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// Answers is the id of a Recount, or zero if it opens a session.
+	Answers       uint64 `protobuf:"varint,300,opt,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3203,6 +3221,58 @@ func (x *Inventory) GetReports() []*Report {
 	return nil
 }
 
+func (x *Inventory) GetAnswers() uint64 {
+	if x != nil {
+		return x.Answers
+	}
+	return 0
+}
+
+// Recount asks for an Inventory in the middle of a session, and changes nothing. A partner's link opens with one.
+type Recount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recount) Reset() {
+	*x = Recount{}
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recount) ProtoMessage() {}
+
+func (x *Recount) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recount.ProtoReflect.Descriptor instead.
+func (*Recount) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *Recount) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
 // Report is the whole state of one attempt on one cluster. The child sends one
 // whenever that state changes, once it is saved. It need not for a new tentative
 // hold, and Abort has no answer.
@@ -3224,14 +3294,16 @@ type Report struct {
 	Doubt int64 `protobuf:"varint,8,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// Lasting says that the tentative hold is as safe as a committed one, and lacks only
 	// the right to be armed. So its start can be promised a round trip sooner.
-	Lasting       bool `protobuf:"varint,50,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	Lasting bool `protobuf:"varint,50,opt,name=lasting,proto3" json:"lasting,omitempty"`
+	// Start is that of the committed hold.
+	Start         int64 `protobuf:"varint,300,opt,name=start,proto3" json:"start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3315,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3328,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -3322,6 +3394,13 @@ func (x *Report) GetLasting() bool {
 	return false
 }
 
+func (x *Report) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // Places tells an attempt's scripts where its pieces are, once all have started and after each change. It leaves
 // out those of which the parent has no word. Each session repeats it.
 type Places struct {
@@ -3335,7 +3414,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3347,7 +3426,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3360,7 +3439,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Places) GetJob() uint64 {
@@ -3398,7 +3477,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3410,7 +3489,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3465,7 +3544,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3477,7 +3556,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3626,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xb5\b\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe7\b\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -3570,7 +3649,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\rask_estimates\x18< \x01(\v2\x18.tutti.wire.AskEstimatesH\x00R\faskEstimates\x120\n" +
 	"\x06signal\x18F \x01(\v2\x16.tutti.wire.SignalPartH\x00R\x06signal\x12/\n" +
 	"\astandby\x18G \x01(\v2\x13.tutti.wire.StandbyH\x00R\astandby\x122\n" +
-	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartners\x12-\n" +
+	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartners\x120\n" +
+	"\arecount\x18\xac\x02 \x01(\v2\x13.tutti.wire.RecountH\x00R\arecount\x12-\n" +
 	"\x06places\x18\xdc\x01 \x01(\v2\x12.tutti.wire.PlacesH\x00R\x06places\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visitB\x06\n" +
 	"\x04body\"\xba\x03\n" +
@@ -3781,9 +3861,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bPartners\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x19\n" +
-	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"9\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"T\n" +
 	"\tInventory\x12,\n" +
-	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\"\x8e\x02\n" +
+	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
+	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\"\x19\n" +
+	"\aRecount\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xa5\x02\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -3793,7 +3876,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06pieces\x18\x06 \x03(\v2\x15.tutti.wire.RunStatusR\x06pieces\x12\x16\n" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
 	"\x05doubt\x18\b \x01(\x03R\x05doubt\x12\x18\n" +
-	"\alasting\x182 \x01(\bR\alasting\"_\n" +
+	"\alasting\x182 \x01(\bR\alasting\x12\x15\n" +
+	"\x05start\x18\xac\x02 \x01(\x03R\x05start\"_\n" +
 	"\x06Places\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
@@ -3818,7 +3902,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -3857,19 +3941,20 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Standby)(nil),       // 34: tutti.wire.Standby
 	(*Partners)(nil),      // 35: tutti.wire.Partners
 	(*Inventory)(nil),     // 36: tutti.wire.Inventory
-	(*Report)(nil),        // 37: tutti.wire.Report
-	(*Places)(nil),        // 38: tutti.wire.Places
-	(*JobNews_End)(nil),   // 39: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 40: tutti.wire.JobNews.Probe
-	(*Visit)(nil),         // 41: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil), // 42: tutti.v1.Piece
-	(*Task)(nil),          // 43: tutti.wire.Task
-	(*Meeting)(nil),       // 44: tutti.wire.Meeting
-	(*Signals)(nil),       // 45: tutti.wire.Signals
-	(Outcome)(0),          // 46: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 47: tutti.wire.RunStatus
-	(*Place)(nil),         // 48: tutti.wire.Place
-	(tuttiv1.State)(0),    // 49: tutti.v1.State
+	(*Recount)(nil),       // 37: tutti.wire.Recount
+	(*Report)(nil),        // 38: tutti.wire.Report
+	(*Places)(nil),        // 39: tutti.wire.Places
+	(*JobNews_End)(nil),   // 40: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 41: tutti.wire.JobNews.Probe
+	(*Visit)(nil),         // 42: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil), // 43: tutti.v1.Piece
+	(*Task)(nil),          // 44: tutti.wire.Task
+	(*Meeting)(nil),       // 45: tutti.wire.Meeting
+	(*Signals)(nil),       // 46: tutti.wire.Signals
+	(Outcome)(0),          // 47: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 48: tutti.wire.RunStatus
+	(*Place)(nil),         // 49: tutti.wire.Place
+	(tuttiv1.State)(0),    // 50: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -3893,47 +3978,48 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
 	34, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
 	35, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	38, // 21: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	41, // 22: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
-	36, // 23: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 24: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 25: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 26: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	37, // 27: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 28: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 29: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 30: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 31: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	42, // 32: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 33: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 34: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 35: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	39, // 36: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	40, // 37: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 38: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 39: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 40: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 41: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 42: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	43, // 43: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 44: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	43, // 45: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 46: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	44, // 47: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	45, // 48: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	46, // 49: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 50: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	37, // 51: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 52: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	47, // 53: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	48, // 54: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	49, // 55: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	39, // 56: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	37, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
+	39, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	42, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	36, // 24: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 25: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 26: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 27: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	38, // 28: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 29: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 30: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 31: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 32: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	43, // 33: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 34: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 35: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 36: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	40, // 37: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	41, // 38: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	4,  // 39: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 40: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 41: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 42: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 43: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	44, // 44: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 45: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	44, // 46: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 47: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	45, // 48: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	46, // 49: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	47, // 50: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 51: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	38, // 52: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 53: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	48, // 54: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	49, // 55: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	50, // 56: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	40, // 57: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -3966,6 +4052,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Signal)(nil),
 		(*ToChild_Standby)(nil),
 		(*ToChild_Partners)(nil),
+		(*ToChild_Recount)(nil),
 		(*ToChild_Places)(nil),
 		(*ToChild_Visit)(nil),
 	}
@@ -3987,7 +4074,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,6 +30,7 @@ type Message struct {
 	//	*Message_ToParent
 	//	*Message_ToAgent
 	//	*Message_FromAgent
+	//	*Message_ToPartner
 	Body          isMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *Message) GetFromAgent() *FromAgent {
 	return nil
 }
 
+func (x *Message) GetToPartner() *ToPartner {
+	if x != nil {
+		if x, ok := x.Body.(*Message_ToPartner); ok {
+			return x.ToPartner
+		}
+	}
+	return nil
+}
+
 type isMessage_Body interface {
 	isMessage_Body()
 }
@@ -128,6 +138,10 @@ type Message_FromAgent struct {
 	FromAgent *FromAgent `protobuf:"bytes,4,opt,name=from_agent,json=fromAgent,proto3,oneof"`
 }
 
+type Message_ToPartner struct {
+	ToPartner *ToPartner `protobuf:"bytes,300,opt,name=to_partner,json=toPartner,proto3,oneof"`
+}
+
 func (*Message_ToChild) isMessage_Body() {}
 
 func (*Message_ToParent) isMessage_Body() {}
@@ -136,18 +150,22 @@ func (*Message_ToAgent) isMessage_Body() {}
 
 func (*Message_FromAgent) isMessage_Body() {}
 
+func (*Message_ToPartner) isMessage_Body() {}
+
 var File_tutti_wire_message_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_message_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/message.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x15tutti/wire/link.proto\"\xe2\x01\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x15tutti/wire/link.proto\x1a\x18tutti/wire/partner.proto\"\x9b\x02\n" +
 	"\aMessage\x120\n" +
 	"\bto_child\x18\x01 \x01(\v2\x13.tutti.wire.ToChildH\x00R\atoChild\x123\n" +
 	"\tto_parent\x18\x02 \x01(\v2\x14.tutti.wire.ToParentH\x00R\btoParent\x120\n" +
 	"\bto_agent\x18\x03 \x01(\v2\x13.tutti.wire.ToAgentH\x00R\atoAgent\x126\n" +
 	"\n" +
-	"from_agent\x18\x04 \x01(\v2\x15.tutti.wire.FromAgentH\x00R\tfromAgentB\x06\n" +
+	"from_agent\x18\x04 \x01(\v2\x15.tutti.wire.FromAgentH\x00R\tfromAgent\x127\n" +
+	"\n" +
+	"to_partner\x18\xac\x02 \x01(\v2\x15.tutti.wire.ToPartnerH\x00R\ttoPartnerB\x06\n" +
 	"\x04bodyB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
@@ -169,17 +187,19 @@ var file_tutti_wire_message_proto_goTypes = []any{
 	(*ToParent)(nil),  // 2: tutti.wire.ToParent
 	(*ToAgent)(nil),   // 3: tutti.wire.ToAgent
 	(*FromAgent)(nil), // 4: tutti.wire.FromAgent
+	(*ToPartner)(nil), // 5: tutti.wire.ToPartner
 }
 var file_tutti_wire_message_proto_depIdxs = []int32{
 	1, // 0: tutti.wire.Message.to_child:type_name -> tutti.wire.ToChild
 	2, // 1: tutti.wire.Message.to_parent:type_name -> tutti.wire.ToParent
 	3, // 2: tutti.wire.Message.to_agent:type_name -> tutti.wire.ToAgent
 	4, // 3: tutti.wire.Message.from_agent:type_name -> tutti.wire.FromAgent
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 4: tutti.wire.Message.to_partner:type_name -> tutti.wire.ToPartner
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_message_proto_init() }
@@ -189,11 +209,13 @@ func file_tutti_wire_message_proto_init() {
 	}
 	file_tutti_wire_agent_proto_init()
 	file_tutti_wire_link_proto_init()
+	file_tutti_wire_partner_proto_init()
 	file_tutti_wire_message_proto_msgTypes[0].OneofWrappers = []any{
 		(*Message_ToChild)(nil),
 		(*Message_ToParent)(nil),
 		(*Message_ToAgent)(nil),
 		(*Message_FromAgent)(nil),
+		(*Message_ToPartner)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

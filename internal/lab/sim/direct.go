@@ -206,6 +206,8 @@ func (h *host) Faultless() bool { return true }
 
 func (h *host) HandOver(string) {}
 
+func (h *host) SetPartners([]core.Partner) {}
+
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }
 
 func (h *host) WhenSaved(done func()) { h.Background(func() {}, done) }

@@ -45,6 +45,8 @@ type host struct {
 	enrolled bool
 	// renumbered is set once the scheduler has been told of the parent's job numbers.
 	renumbered bool
+	// partners is what the scheduler last set, if it has.
+	partners *[]core.Partner
 	// waited is set if its term began with no site time.
 	waited bool
 
@@ -171,6 +173,7 @@ func (h *host) groupName() string {
 // close returns the calls that have had no answer.
 func (h *host) close() []*core.Call {
 	h.closed = true
+	h.closeBorder()
 	h.followed.close()
 	h.rest.close()
 	return h.outputs.unanswered()

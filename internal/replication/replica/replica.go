@@ -109,6 +109,10 @@ func (r *Replica) Deliver(neighbour core.Addr, envelope *wire.Envelope) {
 	if r.closed {
 		return
 	}
+	if neighbour.Partner() != 0 {
+		r.fromPartner(neighbour, envelope)
+		return
+	}
 	if neighbour.Peer != r.config.Addr.Peer && forSessions(cmp.Or(envelope.GetDetour().GetEnvelope(), envelope)) {
 		r.node.HearGroup(neighbour.Group)
 	}

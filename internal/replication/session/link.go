@@ -133,7 +133,7 @@ func (l *link) hello(now core.Time) core.Time {
 	if l.addr.Agent != 0 {
 		l.send(l.addr, &wire.Segment{From: l.word}, false, now)
 	} else {
-		for i := range config.Site.Replicas(l.addr.Group) {
+		for i := range l.replicas() {
 			l.send(core.Addr{Peer: l.addr.Peer, Replica: i + 1}, &wire.Segment{From: l.word}, false, now)
 		}
 	}
@@ -165,7 +165,7 @@ func (l *link) send(to core.Addr, segment *wire.Segment, relayed bool, now core.
 		envelope.Stamp = &wire.Stamp{Wall: int64(config.World.Wall())}
 	}
 	// Only the driving end suspects, or thousands of agents would add to a busy leader's load.
-	if l.drives() && l.unanswered() >= triesBeforeDetour {
+	if l.drives() && l.addr.Partner() == 0 && l.unanswered() >= triesBeforeDetour {
 		config.Suspect(to)
 	}
 	config.World.Send(to, envelope)

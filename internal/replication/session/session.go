@@ -93,7 +93,7 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 		return
 	}
 	receive := func(msg *wire.Message) { l.table.config.Handler.Receive(l.addr.Peer, msg) }
-	if err := s.in.take(segment, receive); err != nil {
+	if err := s.in.take(segment, receive); err != nil || s.overloaded() {
 		l.end()
 	} else if segment.Owed <= s.in.received {
 		s.upToDate = max(s.upToDate, core.Time(segment.Echo-segment.Behind))
@@ -161,7 +161,10 @@ func (s *Session) send(segment *wire.Segment, now core.Time) {
 	segment.Echo, segment.Held = int64(s.echo), int64(now-s.heardAt)
 	segment.Ack, segment.Owed = s.in.received, s.out.owed()
 	if t := s.link.table; s.link.addr.Agent == 0 {
-		segment.Behind, segment.Numbered = int64(now-min(now, t.heldSince)), t.config.Numbered
+		segment.Behind = int64(now - min(now, t.heldSince))
+		if s.link.addr.Partner() == 0 {
+			segment.Numbered = t.config.Numbered
+		}
 	}
 	s.answerAt = core.Never
 	s.link.send(s.link.addr, segment, s.link.relayed, now)

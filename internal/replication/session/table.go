@@ -73,6 +73,8 @@ type Table struct {
 type links struct {
 	group              int
 	schedulers, agents []*link
+	// partners are by their numbers.
+	partners map[int]*link
 }
 
 func (ls *links) place(peer core.Peer) (list *[]*link, index int) {
@@ -83,6 +85,9 @@ func (ls *links) place(peer core.Peer) (list *[]*link, index int) {
 }
 
 func (ls *links) get(peer core.Peer) *link {
+	if peer.Partner() != 0 {
+		return ls.partners[peer.Partner()]
+	}
 	list, i := ls.place(peer)
 	if i < 0 || i >= len(*list) || peer.Agent != 0 && peer.Group != ls.group {
 		return nil
@@ -91,6 +96,10 @@ func (ls *links) get(peer core.Peer) *link {
 }
 
 func (ls *links) set(peer core.Peer, l *link) {
+	if peer.Partner() != 0 {
+		ls.partners[peer.Partner()] = l
+		return
+	}
 	list, i := ls.place(peer)
 	*list = append(*list, make([]*link, max(0, i+1-len(*list)))...)
 	(*list)[i] = l
@@ -98,7 +107,7 @@ func (ls *links) set(peer core.Peer, l *link) {
 
 // NewTable returns a table that announces itself to its peers at the first Flush.
 func NewTable(config Config) *Table {
-	t := &Table{config: config, links: links{group: config.Addr.Group}, heldSince: core.Never}
+	t := &Table{config: config, links: links{group: config.Addr.Group, partners: map[int]*link{}}, heldSince: core.Never}
 	self := config.Addr.Peer
 	switch {
 	case self.Agent != 0 && config.Site.Group(self.Group).Relayed():
@@ -181,7 +190,7 @@ func (t *Table) SetHeld(since core.Time) { t.heldSince = since }
 // Withdraw ends a leader's sessions with other schedulers and opens none, or lets them open again.
 func (t *Table) Withdraw(withdrawn bool) {
 	t.withdrawn = withdrawn
-	for _, l := range t.links.schedulers {
+	for _, l := range t.links.toSchedulers() {
 		switch {
 		case l == nil:
 		case l.session == nil:

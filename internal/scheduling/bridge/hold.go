@@ -144,7 +144,8 @@ func (h *hold) alerted() bool {
 func (h *hold) describe() *wire.Report {
 	row := h.row
 	r := &wire.Report{
-		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason,
+		Start: int64(h.start()),
+		Job:   h.id.Job, Attempt: h.id.Number, Reason: row.Reason,
 		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
 		// A first hold is not, since the parent would promise it before Slurm had saved it.
 		Lasting: row.Tentative != nil && row.Committed != nil,

@@ -13,6 +13,9 @@ import (
 func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	r := s.run
 	order.Setting = &wire.Setting{Host: f.cluster.Agents[s.agent.number-1].Host, Dir: r.script.Dir}
+	if r.script.Guest {
+		order.Setting.Dir = "" // Only the script's node expands it.
+	}
 	if !s.row.Lead {
 		task := r.row.Task
 		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts, Gid: task.Gid}

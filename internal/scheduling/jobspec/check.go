@@ -152,14 +152,15 @@ func checkPiece(piece *tuttiv1.Piece) error {
 	return nil
 }
 
-func checkScript(script *tuttiv1.Script) error {
+// checkScript leaves a remote piece's folder to its node, which expands it.
+func checkScript(script *tuttiv1.Script, remote bool) error {
 	if strings.TrimSpace(script.Text) == "" {
 		return errors.New("the script is empty")
 	}
 	if strings.ContainsRune(script.Text, 0) {
 		return errors.New("the script contains a NUL byte; to run a program, name it in a script")
 	}
-	if script.Dir != "" && !path.IsAbs(script.Dir) {
+	if script.Dir != "" && !path.IsAbs(script.Dir) && !remote {
 		return fmt.Errorf("the working folder %.80q is not an absolute path", script.Dir)
 	}
 	if slices.ContainsFunc(script.Args, func(arg string) bool { return strings.ContainsRune(arg, 0) }) {

@@ -26,7 +26,7 @@ func checkOptions(piece *tuttiv1.Piece, maxLimit time.Duration) error {
 			err = errors.New("it has alternatives of its own; list them all under the piece")
 		case script == nil:
 		case n == 0 || !OnlyEnv(script):
-			err = checkScript(script)
+			err = checkScript(script, Remote(option))
 		case piece.Script == nil:
 			err = errors.New("it sets variables, and the piece has no script to give them to")
 		default:
@@ -93,12 +93,17 @@ func LongestLimit(spec *tuttiv1.JobSpec) (longest float64) {
 func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
 	for i, piece := range pieces {
 		for n, option := range Options(piece) {
+			if Remote(option) {
+				continue // Only the parent knows what its partners offer.
+			}
 			if err := checkFit(s, option, len(pieces), cmp.Or(option.Script.GetHetjob(), piece.Script.GetHetjob())); err != nil {
 				return inPiece(pieces, i, inOption(n, err))
 			}
 		}
 	}
-	if !HasChoice(pieces) {
+	if Crosses(pieces) {
+		return checkShared(s, slices.DeleteFunc(slices.Clone(pieces), Remote))
+	} else if !HasChoice(pieces) {
 		return checkShared(s, pieces)
 	}
 	combinations := Combinations(pieces)

@@ -113,6 +113,8 @@ type Job struct {
 type Lobby struct {
 	// MayBook returns what keeps a checked booking out, or nil. Only the parent is sent any.
 	MayBook func(*tuttiv1.JobSpec) error
+	// MayCross does the same for its pieces on partners' clusters.
+	MayCross func(*tuttiv1.JobSpec) error
 	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.
 	MayUpdate func(*tuttiv1.UpdateRequest) error
 

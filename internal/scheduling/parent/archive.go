@@ -41,7 +41,8 @@ func (g *registry) finished(id uint64) *tuttiv1.Job {
 func (g *registry) correct(job *tuttiv1.Job) {
 	s := job.Summary
 	was, is := jobspec.UsesByCluster(g.finished(s.Id).Summary), jobspec.UsesByCluster(finalSummary(proto.CloneOf(job)))
-	for _, cluster := range g.site.Clusters {
+	for _, l := range g.links {
+		cluster := l.cluster
 		s.Corrections = jobspec.Correct(s.Corrections, g.env.Now(), cluster.Name, usedOn(is, cluster.Name)-usedOn(was, cluster.Name))
 	}
 	archive.Put(g.env, s.Id, job)

@@ -117,7 +117,7 @@ func (n *negotiator) askSlice(s *inquiry) {
 		if w := n.live[summary.Id]; w != nil && w.queued() {
 			pl := &poll{bids: make([]bid, len(w.parts)), stretch: n.bounds.Stretch}
 			for i, pt := range w.parts {
-				at := pt.link.cluster.Group - 1
+				at := pt.link.index
 				pl.bids[i].part, jobs[at] = pt, append(jobs[at], w.id)
 			}
 			s.polls[w.id] = pl

@@ -16,6 +16,8 @@ import (
 // knows and that is not some live workflow's current one.
 type link struct {
 	cluster *site.Cluster
+	// index is its place among the links.
+	index int
 	// open lasts from a session's inventory to its end, which was at closedAt.
 	open     bool
 	closedAt core.Time
@@ -52,7 +54,12 @@ type link struct {
 	strayedAt core.Time
 }
 
-func (g *registry) link(group int) *link { return g.links[group-1] }
+func (g *registry) link(group int) *link {
+	if core.Remote(group) {
+		return g.remoteLink(group)
+	}
+	return g.links[group-1]
+}
 
 func (g *registry) send(l *link, msg *wire.ToChild) { l.carry(g.env.Send, msg) }
 
@@ -66,7 +73,11 @@ func (l *link) carry(send sender, msg *wire.ToChild) {
 }
 
 // Connected expects the child's inventory, which will open the link.
-func (p *Parent) Connected(peer core.Peer) { p.expect(p.link(peer.Group)) }
+func (p *Parent) Connected(peer core.Peer) {
+	if !p.partners.Connected(peer) {
+		p.expect(p.link(peer.Group))
+	}
+}
 
 func (p *Parent) expect(l *link) {
 	l.expected = p.env.Now().Add(openingTime)
@@ -75,12 +86,15 @@ func (p *Parent) expect(l *link) {
 
 // Disconnected closes a link.
 func (p *Parent) Disconnected(peer core.Peer) {
-	if l := p.link(peer.Group); l.open {
-		p.markClosed(l)
+	if !p.partners.Disconnected(peer) {
+		p.lose(p.link(peer.Group))
 	}
 }
 
-func (p *Parent) markClosed(l *link) {
+func (p *Parent) lose(l *link) {
+	if !l.open {
+		return
+	}
 	l.open, l.closedAt = false, core.LostSince(p.env, l.peer())
 	p.endWalk(l)
 	p.agreeing.aimWithout(l)
@@ -94,8 +108,13 @@ func (p *Parent) markClosed(l *link) {
 
 // Receive takes a child's message.
 func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
-	l := p.link(peer.Group)
-	switch body := msg.GetToParent().GetBody().(type) {
+	if m := p.partners.Receive(peer, msg); m != nil {
+		p.hear(p.link(peer.Group), m)
+	}
+}
+
+func (p *Parent) hear(l *link, m *wire.ToParent) {
+	switch body := m.GetBody().(type) {
 	case *wire.ToParent_Inventory:
 		p.reconcile(l, body.Inventory)
 	case *wire.ToParent_Traits:
@@ -122,7 +141,7 @@ func (p *Parent) Receive(peer core.Peer, msg *wire.Message) {
 	case *wire.ToParent_Report:
 		p.reported(l, body.Report)
 	case *wire.ToParent_JobNews:
-		p.lobby.Receive(peer.Group, body.JobNews)
+		p.lobby.Receive(l.cluster.Group, body.JobNews)
 	}
 }
 

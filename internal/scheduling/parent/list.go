@@ -41,6 +41,7 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		return nil
 	}
 	ls := &listing{call: call, request: request, lost: lost, unknown: p.unknowns(matching), others: others}
+	ls.live = p.guestsIn(ls, ids)
 	if len(matching) <= shortListing {
 		for _, w := range matching { //nolint:gocritic // sorted in the end
 			ls.live = append(ls.live, w.summary)

@@ -77,7 +77,7 @@ func (p host) Live(id uint64) (lobby.Job, bool) {
 	if d := p.running.dying[id]; d != nil {
 		return dyingForLobby(d), true
 	}
-	return lobby.Job{}, false
+	return p.guestForLobby(id)
 }
 
 func (w *workflow) forLobby() lobby.Job {
@@ -145,12 +145,16 @@ func (p host) Summary(id uint64) (*tuttiv1.Summary, error) { return p.summaryOf(
 // Cancel is final at once. An attempt that has not had go never will, and one
 // that has gets no more lease, even where its release cannot be delivered.
 func (p host) Cancel(id uint64, reason string) {
+	if p.guest(id) != nil {
+		p.partners.Host.Cancel(id, reason)
+		return
+	}
 	p.running.finish(p.changing(id), tuttiv1.State_STATE_CANCELLED, reason, 0)
 }
 
 func (p host) Tell(group int, news *wire.JobNews) {
 	// While a cluster is being added, a child may know of it before the parent does.
-	if group <= len(p.links) {
+	if group <= len(p.site.Clusters) {
 		p.send(p.link(group), &wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: news}})
 	}
 }

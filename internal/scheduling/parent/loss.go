@@ -39,7 +39,7 @@ func (r *runner) asLoss(w *workflow) *rows.ParentLoss {
 	loss := &rows.ParentLoss{Job: w.id, Attempt: w.row.Attempt, Chosen: w.row.Chosen, FalseStarts: new(w.row.FalseStarts)}
 	for piece, run := range w.runs() {
 		loss.Runs = append(loss.Runs, cmp.Or(run, &wire.RunStatus{}))
-		loss.Groups = append(loss.Groups, int32(r.site.Cluster(w.spec.Pieces[piece].Cluster).Group))
+		loss.Groups = append(loss.Groups, int32(r.clusterNamed(w.spec.Pieces[piece].Cluster).Group))
 	}
 	return loss
 }
@@ -199,7 +199,7 @@ func (r *runner) dropHeardLosses(job uint64) {
 // The attempt as which it has finished is not among them.
 func (r *runner) chargeMore(was, loss *rows.ParentLoss, piece int) {
 	id := loss.Job
-	cluster := r.site.GroupName(int(loss.Groups[piece]))
+	cluster := r.link(int(loss.Groups[piece])).cluster.Name
 	more := func(spec *tuttiv1.JobSpec) float64 {
 		nodes := nodesIn(loss, spec, piece)
 		return usedUntil(nodes, loss.Runs[piece], core.Time(loss.ChargedUntil)) - usedUntil(nodes, was.Runs[piece], core.Time(was.ChargedUntil))

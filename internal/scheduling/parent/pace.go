@@ -78,7 +78,7 @@ func (pc *pacer) laneOf(w *workflow) *lane {
 	}
 	key := laneKey{priority: w.spec.Priority}
 	for _, pt := range w.parts {
-		group := pt.link.cluster.Group
+		group := pt.link.index % core.MaxGroups
 		key.groups[group/8] |= 1 << (group % 8)
 	}
 	if pc.separate[key] == nil {

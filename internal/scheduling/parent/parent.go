@@ -23,6 +23,7 @@ import (
 	"tutti/internal/scheduling/calibration"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
+	"tutti/internal/scheduling/partners"
 )
 
 // The parent's tables, beside those of lobby, history and jobspec. Submissions sort
@@ -74,11 +75,12 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		unsure:   map[uint64]bool{},
 	}
 	g.driver, p.agreeing.attempts, p.running.starts = p, p.running, p.agreeing
+	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
+	g.env = g.partners.Env()
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
-	p.lobby.MayUpdate, p.lobby.MayBook = p.mayUpdate, p.agreeing.mayBook
+	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
 	for _, cluster := range s.Clusters {
-		none := &sentHold{}
-		p.links = append(p.links, &link{cluster: cluster, parts: map[uint64]*part{}, ways: map[uint64][]*part{}, lastHold: none, lastGone: none})
+		p.addLink(cluster)
 	}
 	return p
 }
@@ -87,6 +89,8 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 func (p *Parent) Load(key core.Key, value []byte) error {
 	if lobby.Owns(key) {
 		return p.lobby.Load(key, value)
+	} else if partners.Owns(key) {
+		return p.partners.Load(key, value)
 	}
 	switch key.Table() {
 	case dyingTable:
@@ -104,7 +108,9 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 }
 
 // Follows implements core.Follower.
-func (p *Parent) Follows(table byte) bool { return table == submissionTable || table == progressTable }
+func (p *Parent) Follows(table byte) bool {
+	return table == submissionTable || table == progressTable || table == partners.Table
+}
 
 // Followed implements core.Follower.
 func (p *Parent) Followed() int { return len(p.active) }
@@ -124,7 +130,7 @@ func (p *Parent) loadSubmission(value []byte) error {
 		return err
 	}
 	for piece := range jobspec.EveryOption(submission.Spec.Pieces) {
-		if p.site.Cluster(piece.Cluster) == nil {
+		if p.clusterNamed(piece.Cluster) == nil {
 			return fmt.Errorf("workflow %d needs cluster %q, which is not in the site file", submission.Job, piece.Cluster)
 		}
 	}
@@ -173,5 +179,6 @@ func (p *Parent) Start() {
 	for _, id := range slices.Sorted(maps.Keys(p.active)) {
 		p.wake(p.live[id])
 	}
+	p.partners.Start()
 	p.lobby.Start()
 }

@@ -126,6 +126,8 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 func (p *Parent) lookUp(id uint64) *tuttiv1.Job {
 	if w := p.live[id]; w != nil {
 		return w.job()
+	} else if job := p.guest(id); job != nil {
+		return job
 	}
 	return p.finished(id)
 }
@@ -168,6 +170,9 @@ func (p *Parent) status() *tuttiv1.StatusResponse {
 		Running: p.counts[tuttiv1.State_STATE_RUNNING],
 	}
 	for _, l := range p.links {
+		if l.unneeded() {
+			continue
+		}
 		if !l.open {
 			status.Warnings = append(status.Warnings, l.outOfReach())
 		} else if !p.env.InStep(l.cluster.Group) {

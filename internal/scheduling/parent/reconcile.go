@@ -71,7 +71,7 @@ func (p *Parent) activeOn(l *link) []uint64 {
 func (p *Parent) reconcilePart(w *workflow, pt *part, report *wire.Report) {
 	lost := report == nil && w.decided()
 	if lost {
-		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED}
+		report = &wire.Report{Phase: wire.Phase_PHASE_ENDED, Pieces: p.forgottenRuns(w, pt)}
 	}
 	w.hopedFor = 0 // The last hope may have been lost with the link.
 	pt.partState = partState{report: report, tentative: report.GetTentative(), doubt: core.Time(report.GetDoubt())}

@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/lobby"
+	"tutti/internal/scheduling/partners"
 )
 
 // A registry has what the negotiator and the runner share: the workflows, their rows and
@@ -15,10 +16,12 @@ type registry struct {
 	env    core.SchedulerEnv
 	site   *site.Site
 	driver driver
-	// links[i] leads to group i+1.
-	links  []*link
-	timers timers.Queue
-	walks  walks
+	// links[i] leads to group i+1. Those to partners' clusters come last, and remotes has their indices by group.
+	links    []*link
+	remotes  map[int]int
+	partners *partners.Desk
+	timers   timers.Queue
+	walks    walks
 
 	counter  rows.ParentCounter
 	observer Observer // or nil

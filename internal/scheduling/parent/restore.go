@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
+	"tutti/internal/scheduling/partners"
 )
 
 // CounterKey names the row that numbers workflows.
@@ -55,6 +56,8 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 			lobby.SetApart(row.Ticket, "its start had passed when the site was restored from a backup")
 		}
 		value, err = proto.Marshal(row)
+	case key.Table() == partners.Table:
+		value, err = partners.Restore(value)
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)
 	}

@@ -44,6 +44,8 @@ func (p *Parent) Serve(call *core.Call) {
 		p.lobby.Details(call, request.Ids, p.liveFacts, records)
 	case *tuttiv1.HistoryRequest:
 		err = archive.Serve(p.env, call, request)
+	case *tuttiv1.PartnersRequest:
+		err = p.partners.Serve(call, request)
 	case *tuttiv1.StatusRequest:
 		p.env.Reply(call, p.status(), nil)
 	default:
@@ -66,7 +68,7 @@ func (p *Parent) mayUpdate(request *tuttiv1.UpdateRequest) error {
 	if w := p.live[request.Id]; w != nil && w.spec.Book {
 		return w.mayChangeBooking(request)
 	}
-	return nil
+	return p.refuseGuest(request.Id)
 }
 
 // replyWithSummary answers a change to a workflow or an array, once it is complete.
@@ -86,7 +88,7 @@ func (p *Parent) summaryOf(id uint64) *tuttiv1.Summary {
 	if w := p.live[id]; w != nil {
 		return p.explained(w)
 	}
-	if job := p.finished(id); job != nil {
+	if job := p.lookUp(id); job != nil {
 		return job.Summary
 	}
 	return p.lobby.Describe(id).Summary

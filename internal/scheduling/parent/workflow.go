@@ -112,7 +112,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 		slack = 0 // It cannot choose its start.
 	}
 	for index, piece := range pieces {
-		l := g.link(g.site.Cluster(piece.Cluster).Group)
+		l := g.link(g.clusterNamed(piece.Cluster).Group)
 		i := slices.IndexFunc(parts, func(pt *part) bool { return pt.link == l })
 		if i < 0 {
 			i = len(parts)

@@ -30,7 +30,7 @@ func (p *Planner) Aims(m *wire.Aims) {
 	for _, aim := range m.Parts {
 		p.Aim(aim)
 	}
-	p.parts.heard = m.Number
+	p.parts.heard = max(p.parts.heard, m.Number) // Guests' aims have none.
 	p.parentRead(m.Read)
 	if m.Settled {
 		p.parts.wave.settled, p.parts.wave = true, &wave{}

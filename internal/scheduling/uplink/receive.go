@@ -88,6 +88,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		l.book.Standby(body.Standby)
 	case *wire.ToChild_Visit:
 		l.book.Visit(body.Visit)
+	case *wire.ToChild_Recount:
+		l.sendInventory(body.Recount.Id)
 	case *wire.ToChild_Partners:
 		l.book.Partners(body.Partners)
 	}

@@ -39,11 +39,15 @@ func (l *Link) Connected() {
 	// meanwhile. So each hold keeps its deadline until the parent ends the doubt.
 	l.doubtAll(l.lostAt.Add(core.LinkLease))
 	l.lostAt = 0
+	l.sendInventory(0)
+}
+
+func (l *Link) sendInventory(answers uint64) {
 	reports := l.book.Inventory()
 	for _, r := range reports {
 		l.addDoubt(r)
 	}
-	l.Send(&wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Reports: reports}}})
+	l.Send(&wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Reports: reports, Answers: answers}}})
 }
 
 // Lost starts the countdown of the lease that holds live on. The caller saves since, so that

@@ -51,7 +51,7 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 		if err := syscall.Close(inherited); err != nil {
 			return err
 		}
-		script.Env = append(loginEnvironment(spec, owner), script.Env...)
+		script.Env = overLogin(spec, owner, dir)
 		if env, err = prepareScript(spec, owner, dir, file); err != nil {
 			return startedError{err}
 		}

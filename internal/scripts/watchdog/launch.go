@@ -75,6 +75,9 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 		return err
 	}
 	signWitness()
+	if err := placeGuest(spec, owner, true); err != nil {
+		return err
+	}
 	file, dir, err := moveIn(spec, owner)
 	if err != nil {
 		return err

@@ -48,6 +48,9 @@ func groupFor(wanted *uint32, usual string, groups []string) string {
 func becomeOwner(task *wire.Task) (*user.User, error) {
 	name := task.User
 	owner, err := findOwner(name)
+	if err == nil {
+		err = refuseRoot(task, owner)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -97,6 +97,9 @@ func tryPaths(spec *rows.WatchdogSpec, owner *user.User) (paths []string, last s
 	if standsBy(order) {
 		return []string{order.Setting.Dir}, order.Setting.Dir, findFolder(order)
 	}
+	if err := placeGuest(spec, owner, false); err != nil {
+		return nil, "", err
+	}
 	script := order.Task.Script
 	dir, program := cmp.Or(script.Dir, owner.HomeDir), interpreter(clean(script.Text))[0]
 	paths = []string{dir, jobenv.Within(dir, program)}

@@ -57,6 +57,7 @@ type daemon struct {
 	boot       uint64
 	inbox      *inbox
 	network    *transport.Transport
+	border     *transport.Border
 	witnesses  *witness.Writer
 	hooks      *hooks
 	monitor    *monitor // nil on an agent
@@ -159,6 +160,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	d.border = &transport.Border{Credential: d.credential, Deliver: d.inbox.deliver, Log: d.log}
 	defer d.network.Close()
 	defer d.inbox.close()
 	if d.Addr.Agent != 0 {

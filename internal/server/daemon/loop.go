@@ -29,7 +29,7 @@ type delivery struct {
 }
 
 // An inbox holds what has come for the loop. Replicas have a channel of their
-// own, so that thousands of agents cannot delay a heartbeat.
+// own, so that neither agents nor partners can delay a heartbeat.
 type inbox struct {
 	replicas, agents chan delivery
 	// calls is signalled when clients' calls are waiting.
@@ -48,7 +48,7 @@ func newInbox(size int) *inbox {
 
 func (in *inbox) deliver(from core.Addr, envelope *wire.Envelope) {
 	queue := in.replicas
-	if from.Agent != 0 {
+	if from.Agent != 0 || from.Partner() != 0 {
 		queue = in.agents
 	}
 	select {

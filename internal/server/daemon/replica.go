@@ -52,6 +52,7 @@ func (d *daemon) runReplica(ctx context.Context) error {
 	api.Admin("GET "+endpoint.SiteFilePath, d.serveSiteFile)
 	server := d.newServer(api)
 	d.admitPilots(server)
+	d.admitPartners(server)
 	defer server.Close()
 	go func() {
 		// Closing it on the way out must not hide why the replica is stopping.

@@ -58,7 +58,11 @@ func (w *world) Truth() core.Time { return w.bootTime + w.Mono() }
 func wallNow() core.Time { return core.Time(time.Now().UnixNano()) }
 
 func (w *world) Send(to core.Addr, envelope *wire.Envelope) {
-	if !w.hooks.faults().cutsOff(to) {
+	switch {
+	case w.hooks.faults().cutsOff(to):
+	case to.Partner() != 0:
+		w.border.Send(to, envelope)
+	default:
 		w.network.Send(to, envelope)
 	}
 }

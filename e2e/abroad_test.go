@@ -1,0 +1,271 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"os"
+	"os/user"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/server/launch"
+)
+
+// A facility is a site with an authority, folder and clock of its own, and one cluster.
+type facility struct {
+	*site
+	name  string
+	ahead time.Duration
+	sh    *shell
+}
+
+func newFacility(t *testing.T, name, cluster string, ahead time.Duration) *facility {
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	t.Cleanup(cancel)
+	text := fmt.Sprintf("name = %q\n[[account]]\nname = \"guests\"\n[[cluster]]\nname = %q\n[[cluster.nodes]]\nnames = \"%[2]s[1-4]\"\ncpus = 4\nmemory = \"8G\"\n", name, cluster)
+	// A guest's account must be able to reach its folder.
+	s := &site{T: t, ctx: ctx, work: must(os.MkdirTemp("", "tutti-guest-"))(t)} //nolint:usetesting // as above
+	t.Cleanup(func() { check(t, os.RemoveAll(s.work)) })
+	check(t, os.Chmod(s.work, 0o777))
+	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true, WallOffset: ahead}))(t)
+	t.Cleanup(func() {
+		crashes := s.Crashes()
+		check(t, s.Down())
+		check(t, crashes)
+	})
+	s.client = s.open(s.Folder.Credential())
+	return &facility{s, name, ahead, newShell(t)}
+}
+
+func (f *facility) run(code int, args ...string) string {
+	f.Helper()
+	return f.sh.run(code, append(args, "--dir", string(f.Folder))...)
+}
+
+// guestAccount is one that the agents can run a script as, and that is not root.
+func guestAccount(t *testing.T) *user.User {
+	if os.Geteuid() == 0 {
+		return must(user.Lookup("nobody"))(t)
+	}
+	return must(user.Current())(t)
+}
+
+// A road is the only way between two sites. It leads to the ports of one's parent, and takes some time.
+type road struct {
+	addresses []string
+	cut       atomic.Bool
+}
+
+func newRoad(to *facility, roundTrip time.Duration) *road {
+	r := &road{}
+	for _, address := range to.Admin.Schedulers[parent].Addresses {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))(to)
+		to.Cleanup(func() { listener.Close() })
+		r.addresses = append(r.addresses, listener.Addr().String())
+		go func() {
+			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+				if far, err := net.Dial("tcp", address); err != nil {
+					near.Close()
+				} else {
+					go r.carry(near, far, roundTrip/2)
+					go r.carry(far, near, roundTrip/2)
+				}
+			}
+		}()
+	}
+	return r
+}
+
+func (r *road) carry(from io.Reader, to net.Conn, delay time.Duration) {
+	type parcel struct {
+		data []byte
+		due  time.Time
+	}
+	parcels := make(chan parcel, 1024)
+	defer close(parcels)
+	go func() {
+		defer to.Close()
+		lost := false
+		for p := range parcels {
+			time.Sleep(time.Until(p.due))
+			if lost = lost || r.cut.Load(); !lost {
+				_, _ = to.Write(p.data) // The reader finds out too.
+			}
+		}
+	}()
+	for {
+		data := make([]byte, 32<<10)
+		n, err := from.Read(data)
+		if err != nil {
+			return
+		}
+		parcels <- parcel{data[:n], time.Now().Add(delay)}
+	}
+}
+
+// join makes two sites partners, as their admins would. Only the first can dial.
+func join(dials, listens *facility, roundTrip time.Duration) *road {
+	r, cards := newRoad(listens, roundTrip), dials.TempDir()
+	dials.run(0, "partner", "card", filepath.Join(cards, "dials"), "--no-address")
+	listens.run(0, "partner", "card", filepath.Join(cards, "listens"), "--address", strings.Join(r.addresses, ","))
+	listens.run(0, "partner", "add", filepath.Join(cards, "dials"))
+	dials.run(0, "partner", "add", filepath.Join(cards, "listens"))
+	return r
+}
+
+// offer lets the admin of a home use the host's cluster.
+func (f *facility) offer(home *facility) {
+	f.Helper()
+	cluster := f.Config.Clusters[0].Name
+	f.run(0, "partner", "offer", home.name, "--cluster", cluster, "--user", home.client.User()+"="+guestAccount(f.T).Username, "--account", "guests", "--node-hours", "10")
+	f.eventually("the offer to arrive", func() bool { return strings.Contains(home.run(0, "partner", "list"), f.name+"/"+cluster) })
+}
+
+// across asks for a node here and one on a partner's cluster.
+func (f *facility) across(host *facility, here, there string) *tuttiv1.JobSpec {
+	spec := f.spec(1, time.Minute, here)
+	cluster := host.name + "/" + host.Config.Clusters[0].Name
+	spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Cluster: cluster, Nodes: 1, Script: &tuttiv1.Script{Text: there, Dir: host.work}})
+	return spec
+}
+
+func (f *facility) guests() []*tuttiv1.Summary {
+	return must(f.client.List(f.ctx, client.Filter{}))(f)
+}
+
+func TestOneWorkflowStartsOnThreeSites(t *testing.T) {
+	t.Parallel()
+	home, coast, hill := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 7*time.Minute), newFacility(t, "hill", "ash", -3*time.Minute)
+	join(home, coast, 45*time.Millisecond)
+	join(hill, home, 17*time.Millisecond)
+	home.sh.shows(home.run(2, "submit", "-t", "1m", "--piece", "ash:1", "--piece", "coast/petrel:1"), "coast")
+	coast.sh.shows(coast.run(2, "partner", "offer", "home", "-M", "petrel", "--user", "a=root", "--node-hours", "9"), "never runs as root")
+	coast.offer(home)
+	hill.offer(home)
+
+	const report = `command = 'date +%s.%N > started; echo "$(id -un) $HOME ${SECRET-unset} $DATA $TUTTI_RENDEZVOUS" > seen'`
+	file := fmt.Sprintf(`limit = "1m"
+[[piece]]
+cluster = "ash"
+nodes = 1
+dir = %q
+%s
+[[piece]]
+cluster = "coast/petrel"
+nodes = 2
+dir = %q
+env = {DATA = "~/in/$USER/$TUTTI_CLUSTER"}
+%[2]s
+[[piece]]
+cluster = "hill/ash"
+nodes = 4
+dir = "/$BASE/%[4]s"
+env = {BASE = %[5]q}
+%[2]s
+`, home.work, report, coast.work, filepath.Base(hill.work), filepath.Dir(hill.work))
+	submit := home.sh.command("submit", "--wait", "--dir", string(home.Folder), writeFile(t, "three.toml", file))
+	submit.Env = append(submit.Env, "SECRET=home's")
+	if out, err := submit.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	guest, word := guestAccount(t), strings.Fields(home.read("seen"))[3]
+	home.sh.shows(home.read("seen"), "home's")
+	home.sh.shows(coast.read("seen"), fmt.Sprintf("^%s %s unset %[2]s/in/%[1]s/petrel %[3]s$", guest.Username, guest.HomeDir, word))
+	home.sh.shows(hill.read("seen"), word)
+	job := must(home.client.Jobs(home.ctx, client.Search{}))(t)[0]
+	for piece, f := range []*facility{home, coast, hill} {
+		var started float64
+		must(fmt.Sscan(f.read("started"), &started))(t)
+		home.within(f.name+"'s start, by the true clock", timeOf(job.Start), timeOf(started), startWindow)
+		shown := must(home.client.Get(home.ctx, job.Id))(t).Runs[piece].Started
+		home.within(f.name+"'s start, as home shows it", timeOf(started), timeOf(shown), startWindow)
+	}
+	home.sh.shows(home.run(0, "show", fmt.Sprint(job.Id)), "completed", `coast/petrel`, `petrel\[`)
+	home.sh.shows(home.run(0, "usage", "--by", "cluster"), "coast/petrel", "hill/ash")
+
+	// The host has charged its own account, by its own clock, and keeps nothing.
+	coast.eventually("the guest to end", func() bool { return len(coast.guests()) == 0 })
+	charged := must(coast.client.Jobs(coast.ctx, client.Search{}))(t)
+	if len(charged) != 1 || charged[0].User != guest.Username || charged[0].Account != "guests" || charged[0].State != tuttiv1.State_STATE_COMPLETED ||
+		math.Abs(charged[0].NodeSeconds-job.Uses[1].NodeSeconds) > 0.1 || math.Abs(charged[0].Start-job.Start-coast.ahead.Seconds()) > startWindow.Seconds() {
+		t.Errorf("home has %v, and coast %v", job, charged)
+	}
+	coast.sh.shows(coast.run(0, "partner", "list"), "connected", "0 of 10")
+
+	home.sh.shows(home.run(2, "submit", "-t", "1m", "-M", "coast/petrel", "-N", "5"), `coast/petrel has 4`)
+	home.sh.shows(home.run(2, "submit", "-t", "1m", "-M", "coast/petrl"), `"petrel"`)
+	home.sh.shows(home.run(2, "submit", "-t", "1m", "-M", "coast/petrel", "--user", "mallory"), `given mallory no account`)
+	home.sh.shows(home.run(2, "submit", "-t", "1m", "-M", "coast/petrel", "--book", "--begin", "+1h"), `book does not work`)
+	over := home.submit(&tuttiv1.JobSpec{Limit: 3 * 3600, Pieces: []*tuttiv1.Piece{{Cluster: "coast/petrel", Nodes: 4}}})
+	home.sh.shows(home.finish(over.Id, tuttiv1.State_STATE_FAILED).Summary.Reason, "quota of 10")
+}
+
+func TestEitherSiteCanEndAWorkflowOrThePartnership(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
+	join(coast, home, 0)
+	coast.offer(home)
+	const sleeper = "echo $$ > pid; exec sleep 600"
+	for _, c := range []struct {
+		end    func(id uint64)
+		reason string
+	}{
+		{func(id uint64) { home.run(0, "cancel", fmt.Sprint(id)) }, "cancelled by"},
+		{func(uint64) {
+			guest := fmt.Sprint(coast.guests()[0].Id)
+			coast.sh.shows(coast.run(0, "show", guest), "running", "a guest")
+			coast.sh.shows(coast.run(1, "hold", guest), "can only cancel")
+			coast.run(0, "cancel", guest)
+		}, "by coast"},
+		{func(uint64) { coast.run(0, "partner", "end", "home") }, "by coast"},
+	} {
+		id := home.submit(home.across(coast, sleeper, sleeper)).Id
+		scripts := pids{home.read("pid"), coast.read("pid")}
+		home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+		c.end(id)
+		home.sh.shows(home.finish(id, tuttiv1.State_STATE_CANCELLED).Summary.Reason, c.reason)
+		home.eventually("both scripts to end", func() bool { return !scripts[:1].alive() && !scripts[1:].alive() })
+		coast.eventually("the guest to end", func() bool { return strings.Contains(coast.run(0, "queue", "--json"), "[]") })
+		check(t, os.Remove(filepath.Join(home.work, "pid")))
+		check(t, os.Remove(filepath.Join(coast.work, "pid")))
+	}
+	home.sh.shows(home.run(2, "submit", "-t", "1m", "-M", "coast/petrel"), "does not offer")
+}
+
+func TestAPromiseAcrossSitesOutlivesBothLeadersAndEndsWithTheLink(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", -2*time.Minute)
+	road := join(home, coast, 30*time.Millisecond)
+	coast.offer(home)
+	promised := home.promise(home.across(coast, "true", "true"), 15*time.Second)
+	home.kill(parent, "leader")
+	coast.kill(parent, "leader")
+	if job := home.finish(promised.Id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 {
+		t.Errorf("the promise was not kept: %v", job)
+	}
+
+	home.promise(home.across(coast, "true", "true"), 2*time.Minute)
+	holds := func(f *facility) int32 { return must(f.client.Status(f.ctx, f.Config.Clusters[0].Name))(t).Held }
+	if holds(coast) != 1 {
+		t.Fatal("the host holds nothing")
+	}
+	road.cut.Store(true)
+	cut := time.Now()
+	home.finish(home.submit(home.spec(1, time.Second, "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	gone := home.eventually("the holds to go", func() bool { return holds(coast)+holds(home) == 0 })
+	home.within("dropping the holds", cut, gone, aloneLimit)
+	if gone.Sub(cut) < core.LinkLease-time.Second {
+		t.Errorf("the holds went after only %v", gone.Sub(cut))
+	}
+	road.cut.Store(false)
+	home.eventually("a new promise", func() bool { return holds(coast)+holds(home) == 2 })
+}

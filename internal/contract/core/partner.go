@@ -1,0 +1,28 @@
+package core
+
+import "time"
+
+// MaxReplicas is the most that a group has.
+const MaxReplicas = 5
+
+// MaxOffsetError is how far off a home may be in converting a time for a partner, if there is to be a start.
+const MaxOffsetError = 250 * time.Millisecond
+
+// A Partner is another site, with whose parent this site's has a session.
+type Partner struct {
+	// Number counts from 1.
+	Number int
+	Name   string
+	// Authority and Addresses are those of its card.
+	Authority []byte
+	Addresses []string
+}
+
+// PartnerPeer returns the other end of the session with a partner.
+func PartnerPeer(number int) Peer { return Peer{Group: -number} }
+
+// Partner returns the number of the partner whose parent p is, or 0 if p is of this site.
+func (p Peer) Partner() int { return max(0, -p.Group) }
+
+// Remote reports whether a group is a partner's cluster, as the parent numbers those.
+func Remote(group int) bool { return group >= MaxGroups }

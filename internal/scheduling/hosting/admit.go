@@ -1,0 +1,165 @@
+package hosting
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/crossing"
+	"tutti/internal/scheduling/jobspec"
+)
+
+var errMalformed = errors.New("the order is malformed")
+
+// grant returns who one of the home's users is on the link's cluster.
+func (l *link) grant(homeUser string) (user, account string, _ error) {
+	granted := l.users[homeUser]
+	switch {
+	case !slices.Contains(l.partnership.Offer.GetClusters(), l.cluster.Name):
+		return "", "", errors.New("it is no longer offered to your site")
+	case granted == nil:
+		return "", "", fmt.Errorf("its admin has given %.80q no account there", homeUser)
+	}
+	return granted.Ours, cmp.Or(granted.Account, l.partnership.Offer.Account, l.site.HomeAccount(granted.Ours)), nil
+}
+
+func (l *link) specOf(part *wire.Part) *tuttiv1.JobSpec {
+	return &tuttiv1.JobSpec{Limit: time.Duration(part.Limit).Seconds(), Begin: core.Time(part.Begin).Seconds(), Pieces: part.Pieces}
+}
+
+// vet builds a part anew from what a home has sent, as far as that needs no guest.
+func (l *link) vet(sent *wire.Part) (_ *wire.Part, err error) {
+	if sent == nil {
+		return nil, errMalformed
+	}
+	part := crossing.Copy(l.rules, sent, crossing.Conversion{})
+	if part.User, part.Account, err = l.grant(sent.User); err != nil {
+		return nil, err
+	}
+	for _, piece := range part.Pieces {
+		piece.Cluster = l.cluster.Name
+	}
+	part.Slack = min(part.Slack, int64(core.Slack))
+	badLimit := func(limit int64) bool { return limit <= 0 || limit > part.Limit }
+	switch {
+	case part.Way >= mostCandidates, badLimit(part.Limit), slices.ContainsFunc(part.Limits, badLimit), len(part.Limits) != 0 && len(part.Limits) != len(part.Pieces):
+		return nil, errMalformed
+	case part.AtOnce && l.cluster.Slurm != nil:
+		return nil, jobspec.OnlyWorkflows(l.cluster)
+	}
+	return part, jobspec.CheckGuest(l.site, l.cluster, l.specOf(part))
+}
+
+// wellNumbered reports whether a part has a workflow's id, or that of one of its candidates.
+func wellNumbered(part *wire.Part) bool {
+	if of := part.CandidateOf; of != 0 {
+		return of == owner(of) && part.Job == of-mostCandidates+uint64(part.Way)
+	}
+	return part.Job != 0 && part.Job == owner(part.Job)
+}
+
+// admit returns the way that a part has here, and its guest. Both may be new.
+func (l *link) admit(sent *wire.Part) (*guest, *way, error) {
+	part, err := l.vet(sent)
+	if err != nil {
+		return nil, nil, err
+	} else if !wellNumbered(part) {
+		return nil, nil, errMalformed
+	}
+	g := l.guests[owner(part.Job)]
+	if g != nil && g.row.HomeUser != sent.User && len(g.attempts) == 0 {
+		// The home had asked about a submission that it then lost, and has given its id to another.
+		g.withdrawn = true
+		g.dequeue()
+		g.closeIfOver()
+		g = nil
+	}
+	switch {
+	case g == nil:
+		err = l.affords(nil, part, true)
+	case g.row.HomeUser != sent.User:
+		err = errMalformed
+	case g.row.Dismissed != "":
+		err = errors.New(dismissedByHost)
+	default:
+		err = l.affords(g, part, part.CandidateOf != 0 && g.ways[l.localID(part.Job)] == nil)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	if g == nil {
+		g = l.newGuest(sent.User, part)
+	}
+	return g, g.queue(part), nil
+}
+
+func (l *link) newGuest(homeUser string, part *wire.Part) *guest {
+	l.spend(guestEffort)
+	row := &rows.Guest{
+		Id: l.parent.NewGuestID(), Partner: int32(l.number), Group: int32(l.cluster.Group), HomeJob: owner(part.Job), HomeUser: homeUser, Part: proto.CloneOf(part),
+	}
+	row.Part.Job, row.Part.CandidateOf, row.Part.Submitted = row.Id, 0, int64(l.env.Now())
+	g := l.add(row)
+	g.withdrawn = true
+	g.save()
+	return g
+}
+
+// queue takes a vetted part. The guest's own cannot change while an attempt has a claim for it.
+func (g *guest) queue(part *wire.Part) *way {
+	part.Job, part.CandidateOf, part.Submitted = g.localID(part.Job), g.localID(part.CandidateOf), g.row.Part.Submitted
+	if part.CandidateOf == 0 {
+		g.withdrawn, g.mentioned = false, true
+		if g.bound() == 0 && !proto.Equal(part, g.row.Part) {
+			g.row.Part = part
+			g.save()
+		}
+		part = g.row.Part
+	}
+	w := g.ways[part.Job]
+	if w == nil || !proto.Equal(w.part, part) {
+		w = &way{part: part}
+		g.ways[part.Job] = w
+	}
+	g.reckon()
+	return w
+}
+
+// vetTasks gives an order's tasks the guest's user and account, and reports whether they suit a part.
+func (l *link) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
+	if len(tasks) != len(part.Pieces) {
+		return false
+	}
+	spec, last := l.specOf(proto.CloneOf(part)), int32(-1)
+	for i, task := range tasks {
+		limit := part.Limit
+		if len(part.Limits) > 0 {
+			limit = part.Limits[i]
+		}
+		spec.Name, spec.Array, spec.ExitCode, spec.Pieces[i].Script = task.Name, task.Array, task.ExitCode, task.Script
+		// Its folder is checked as that of any remote piece.
+		spec.Pieces[i].Cluster = l.partnership.Name + "/" + l.cluster.Name
+		sized := len(task.Sizes) == 0 || len(task.Sizes) <= jobspec.MaxPieces && int(task.Piece) < len(task.Sizes)
+		switch {
+		case task.Piece <= last, task.Piece >= jobspec.MaxPieces, task.Limit <= 0, task.Limit > limit, !sized, len(task.Where) > jobspec.MaxPath,
+			jobspec.CheckWords(task.Names...) != nil, strings.ContainsFunc(task.Where, unicode.IsControl), jobspec.CheckGuest(l.site, l.cluster, spec) != nil:
+			return false
+		}
+		spec.Pieces[i].Script, last = nil, task.Piece
+		task.User, task.Account, task.NoRequeue = part.User, part.Account, part.NoRequeue
+		if task.Script != nil {
+			task.Script.Guest = true
+		}
+	}
+	return true
+}

@@ -1,0 +1,162 @@
+package hosting
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+const mostCandidates = jobspec.MaxCombinations
+
+// A guest is a partner's workflow on one cluster. It lasts from the first mention of it until its
+// home has withdrawn it and has had the child forget its attempts.
+type guest struct {
+	*link
+	row *rows.Guest
+	// unsaved counts the changes to the row that are not yet on disk.
+	unsaved int
+	// counts is what it adds to its home's use.
+	counts use
+
+	// ways has its part and its candidates, by their ids here, while the child may have them in its queue.
+	ways     map[uint64]*way
+	attempts map[uint32]*attempt
+	// withdrawn is set while the home wants nothing more of its own part.
+	withdrawn bool
+	// mentioned is set once the link's present opening has had it watched or asked about.
+	mentioned bool
+}
+
+// A way is a part as the child has been told of it.
+type way struct {
+	part *wire.Part
+	// asked is the id of the last ask. Quote is its answer, if the turn had come, until a hold uses it or it expires.
+	asked   uint64
+	quote   *wire.Quote
+	expires core.Time
+	// tier is that of its last openings.
+	tier int64
+}
+
+// An attempt is one that the child may know.
+type attempt struct {
+	// tentative and committed are revisions, or zero.
+	tentative, committed uint32
+	doubt                core.Time
+	released             bool
+	// report is the child's last, or nil.
+	report *wire.Report
+}
+
+func (a *attempt) ended() bool { return a.report.GetPhase() == wire.Phase_PHASE_ENDED }
+
+// binds reports whether the attempt has nodes, or a claim on some, that it has not been told to give up.
+func (a *attempt) binds() bool { return !a.released && !a.ended() }
+
+func (g *guest) attemptNumbers() []uint32 { return slices.Sorted(maps.Keys(g.attempts)) }
+
+// bound returns the number of the attempt that binds, or 0. There is at most one.
+func (g *guest) bound() uint32 {
+	for _, number := range g.attemptNumbers() {
+		if g.attempts[number].binds() {
+			return number
+		}
+	}
+	return 0
+}
+
+func (g *guest) save() {
+	g.env.Put(core.NumberKey(Table, g.row.Id), g.row)
+	g.unsaved++
+	g.env.WhenSaved(func() {
+		g.unsaved--
+		g.flush()
+	})
+}
+
+// follow takes the child's report.
+func (g *guest) follow(report *wire.Report) {
+	if a := g.attempts[report.Attempt]; a != nil {
+		a.report, a.committed = report, max(a.committed, report.Revision)
+	}
+	if report.Phase == wire.Phase_PHASE_ENDED {
+		g.charge(report)
+	}
+}
+
+func (g *guest) withdraw(id uint64) {
+	delete(g.ways, id)
+	g.pass(&wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: id}}})
+	g.reckon()
+}
+
+func (g *guest) dropCandidates() {
+	for _, id := range slices.Sorted(maps.Keys(g.ways)) {
+		if id != g.row.Id {
+			g.withdraw(id)
+		}
+	}
+}
+
+// dequeue takes the guest out of the child's queue. It has the same place there when it is next watched.
+func (g *guest) dequeue() {
+	g.dropCandidates()
+	g.withdraw(g.row.Id)
+}
+
+// dismiss cancels the guest for good, on this site's own word.
+func (g *guest) dismiss(reason string) {
+	if g.row.Dismissed == "" {
+		g.row.Dismissed = reason
+		g.save()
+		g.evict()
+	}
+}
+
+// evict ends whatever a dismissed guest has, and tells its home.
+func (g *guest) evict() {
+	for _, number := range g.attemptNumbers() {
+		g.attempts[number].released = true
+		release := &wire.Release{Job: g.row.Id, Attempt: number, Outcome: wire.Outcome_OUTCOME_CANCELLED}
+		g.pass(&wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
+	}
+	g.dequeue()
+	if g.state == open {
+		dismissal := &wire.News_Dismissal{Job: g.row.HomeJob, Reason: dismissedByHost}
+		g.env.Send(g.peer(), g.wrap(&wire.News{Body: &wire.News_Dismissal_{Dismissal: dismissal}}))
+	}
+}
+
+// dismissedByHost is all that a home is told. The row's reason may name one of this site's admins.
+const dismissedByHost = "its site has cancelled its part there"
+
+// forgetIfGone does for a home whose partnership has ended what that would have done.
+func (g *guest) forgetIfGone() {
+	if !g.gone() {
+		return
+	}
+	for _, number := range g.attemptNumbers() {
+		if g.attempts[number].ended() {
+			delete(g.attempts, number)
+			g.pass(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: g.row.Id, Attempt: number}}})
+		}
+	}
+	g.withdrawn = true
+	g.closeIfOver()
+}
+
+// closeIfOver ends a guest of which nothing is left. The parent answers any later word of its id, as of any that it does not know.
+func (g *guest) closeIfOver() {
+	if !g.counted || !g.withdrawn || len(g.ways)+len(g.attempts) > 0 || g.byID[g.row.Id] != g {
+		return
+	}
+	delete(g.guests, g.row.HomeJob)
+	delete(g.byID, g.row.Id)
+	g.used = g.used.minus(g.counts)
+	g.env.Delete(core.NumberKey(Table, g.row.Id))
+	g.parent.GuestEnded(g.finalJob(), len(g.row.Charges) > 0 || g.row.Dismissed != "")
+}

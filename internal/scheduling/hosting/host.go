@@ -1,0 +1,139 @@
+// Package hosting runs partners' workflows on this site's clusters. It is a state machine beside the parent's, and shares
+// the parent's sessions with the children, to which a guest is a part like any other.
+//
+// It decides nothing about an attempt. It checks each order, and can refuse it or end its own part. The invariants:
+//  1. Only a home's go and leases start a piece or keep it running.
+//  2. A link's orders reach the child in the order in which they came, and no hold before its guest's row is saved.
+//  3. A link opens with an inventory that the child made after all earlier orders, and closes with either hop.
+//  4. A guest's user, account, rank and id are the host's own choice, whatever an order says.
+//  5. All that a partner has queued, held or running counts against its quota, and each hold follows a quote whose turn had come.
+package hosting
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/crossing"
+)
+
+// Table has the guests' rows.
+const Table = 'g'
+
+// A Parent is what the host needs of the scheduler that it runs beside.
+type Parent interface {
+	// NewGuestID gives out an id that no workflow of the site's will have.
+	NewGuestID() uint64
+	// GuestEnded is told of a guest that is no longer live. It archives the job, if keep is set.
+	GuestEnded(job *tuttiv1.Job, keep bool)
+}
+
+// A Host has a site's guests.
+type Host struct {
+	env    core.SchedulerEnv
+	site   *site.Site
+	timers *timers.Queue
+	parent Parent
+	rules  *crossing.Rules
+
+	// children[i] is group i+1.
+	children []child
+	// homes are by their partners' numbers.
+	homes map[int]*home
+	byID  map[uint64]*guest
+	// loaded has the rows from Load until Start.
+	loaded []*rows.Guest
+	// openings counts those of all links.
+	openings uint64
+}
+
+// A child is what the host knows of one of the site's clusters.
+type child struct {
+	// up lasts from a session's inventory to its end.
+	up     bool
+	traits *wire.Traits
+	// links has one for each partner to which it has been offered.
+	links []*link
+}
+
+// New returns a host that offers nothing. The caller runs the timers.
+func New(env core.SchedulerEnv, s *site.Site, queue *timers.Queue, rules *crossing.Rules, parent Parent) *Host {
+	return &Host{
+		env: env, site: s, timers: queue, rules: rules, parent: parent,
+		children: make([]child, len(s.Clusters)), homes: map[int]*home{}, byID: map[uint64]*guest{},
+	}
+}
+
+// Load restores a guest's row.
+func (h *Host) Load(value []byte) error {
+	row := &rows.Guest{}
+	if err := proto.Unmarshal(value, row); err != nil {
+		return err
+	}
+	if h.site.Group(int(row.Group)) == nil {
+		return fmt.Errorf("guest %d is on a cluster that is not in the site file", row.Id)
+	}
+	h.loaded = append(h.loaded, row)
+	return nil
+}
+
+// Start follows the last Load. Follow must then be called for each partnership.
+func (h *Host) Start() {
+	for _, row := range h.loaded {
+		h.home(int(row.Partner)).linkTo(h.site.Group(int(row.Group))).add(row)
+	}
+	h.loaded = nil
+}
+
+// Connected begins a partner's session.
+func (h *Host) Connected(partner int) {
+	o := h.home(partner)
+	o.presence = greeting
+	o.sendTerms()
+}
+
+// Disconnected ends it.
+func (h *Host) Disconnected(partner int) {
+	o := h.home(partner)
+	if o.presence == present {
+		o.lose(core.LostSince(h.env, o.peer()))
+	}
+	o.presence = away
+	o.forgetIfEnded()
+}
+
+// ChildLost follows the end of the parent's session with a cluster.
+func (h *Host) ChildLost(group int) {
+	c := &h.children[group-1]
+	c.up = false
+	for _, l := range c.links {
+		l.close()
+		l.outbox = nil
+	}
+}
+
+// Use returns how many guests a partner has, and what they count for against its quota.
+func (h *Host) Use(partner int) (guests int, nodeHours float64) {
+	o := h.home(partner)
+	for _, l := range o.links {
+		guests += len(l.guests)
+	}
+	return guests, float64(o.used.nodeSeconds) / hour
+}
+
+func sorted[K cmp.Ordered, V any](m map[K]V) []V {
+	values := make([]V, 0, len(m))
+	for _, key := range slices.Sorted(maps.Keys(m)) {
+		values = append(values, m[key])
+	}
+	return values
+}

@@ -1,0 +1,56 @@
+package jobspec
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
+)
+
+// Remote reports whether a piece is for a partner's cluster, which is named as SITE/CLUSTER.
+func Remote(piece *tuttiv1.Piece) bool { return strings.Contains(piece.GetCluster(), "/") }
+
+// Crosses reports whether any option of some pieces is remote.
+func Crosses(pieces []*tuttiv1.Piece) bool {
+	for option := range EveryOption(pieces) {
+		if Remote(option) {
+			return true
+		}
+	}
+	return false
+}
+
+// CheckGuest is Check for a partner's pieces on one cluster, with the limit, begin and runtime of their job.
+func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec) error {
+	if n := len(spec.Pieces); n == 0 || n > MaxPieces {
+		return fmt.Errorf("a part needs from 1 to %d pieces, not %d", MaxPieces, n)
+	}
+	err := cmp.Or(checkText("the name", spec.Name, MaxName), checkNumbers(spec, s.Policy.MaxLimit), checkSize("the job", proto.Size(spec), MaxSize))
+	for _, piece := range spec.Pieces {
+		err = cmp.Or(err, checkOptions(piece, s.Policy.MaxLimit), CheckWords(piece.Name, piece.GpuType), CheckWords(piece.Features...))
+	}
+	if err == nil && spec.Array != nil {
+		_, err = Indices(spec.Array.Indices)
+	}
+	if err != nil || c.Slurm != nil {
+		return err
+	}
+	return FitOn(c, spec.Pieces)
+}
+
+// CheckWords refuses names from a partner that are unfit for a script's variables, or for a terminal.
+func CheckWords(words ...string) error {
+	if len(words) > MaxPieces {
+		return errors.New("it has too many names")
+	}
+	if i := slices.IndexFunc(words, func(word string) bool { return checkWord("", word) != nil }); i >= 0 {
+		return checkWord("the name", words[i])
+	}
+	return nil
+}

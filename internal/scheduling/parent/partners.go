@@ -1,0 +1,136 @@
+package parent
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
+)
+
+// served is the parent as a partners.Parent.
+type served struct{ *Parent }
+
+// addLink makes a closed link.
+func (g *registry) addLink(cluster *site.Cluster) {
+	none := &sentHold{}
+	g.links = append(g.links, &link{
+		cluster: cluster, index: len(g.links), parts: map[uint64]*part{}, ways: map[uint64][]*part{}, lastHold: none, lastGone: none,
+	})
+}
+
+// remoteLink returns the link to a partner's cluster.
+func (g *registry) remoteLink(group int) *link { return g.links[g.remotes[group]] }
+
+// clusterNamed returns one of the site's clusters or of its partners', or nil.
+func (g *registry) clusterNamed(name string) *site.Cluster {
+	return cmp.Or(g.site.Cluster(name), g.partners.Cluster(name))
+}
+
+func (l *link) remote() bool { return core.Remote(l.cluster.Group) }
+
+// unneeded marks a link whose being closed is no news.
+func (l *link) unneeded() bool { return l.remote() && len(l.workflows) == 0 }
+
+func (p served) AddRemote(cluster *site.Cluster) {
+	p.remotes[cluster.Group] = len(p.links)
+	p.addLink(cluster)
+}
+
+func (p served) Hear(group int, m *wire.ToParent) { p.hear(p.link(group), m) }
+
+func (p served) Lose(group int) { p.lose(p.link(group)) }
+
+func (p served) Unfinished(job uint64) bool { return p.live[job] != nil }
+
+func (p served) StartOf(job uint64, attempt, revision uint32) (core.Time, bool) {
+	if w := p.live[job]; w != nil && w.decided() && w.row.Attempt == attempt && w.row.Revision == revision {
+		return w.start(), true
+	}
+	return 0, false
+}
+
+func (p served) MayRun(job uint64, piece int32, cluster string) bool {
+	var pieces []*tuttiv1.Piece
+	if w := p.live[job]; w != nil {
+		pieces = w.asked.Pieces
+	} else if stored := p.stored(job); stored == nil {
+		return true // Nothing will be made of it.
+	} else if pieces = stored.Asked; pieces == nil {
+		pieces = stored.Spec.Pieces
+	}
+	there := func(option *tuttiv1.Piece) bool { return option.Cluster == cluster }
+	return int(piece) < len(pieces) && slices.ContainsFunc(jobspec.Options(pieces[piece]), there)
+}
+
+func (p served) CancelOn(group int, job uint64, reason string) {
+	l := p.link(group)
+	if job != 0 {
+		if l.parts[job] != nil || l.ways[job] != nil {
+			host(p).Cancel(job, reason)
+		}
+		return
+	}
+	for id := l.workflows.after(0); id != 0; id = l.workflows.after(id) {
+		host(p).Cancel(id, reason)
+	}
+}
+
+func (p served) NewGuestID() uint64 { return p.lobby.NewID() }
+
+func (p served) GuestEnded(job *tuttiv1.Job, keep bool) {
+	if keep {
+		archive.Put(p.env, job.Summary.Id, job)
+	}
+	p.lobby.Ended(job.Summary.Id, lobby.Job{State: job.Summary.State})
+}
+
+// guest describes a partner's workflow that this site hosts, or returns nil.
+func (g *registry) guest(id uint64) *tuttiv1.Job { return g.partners.Host.Job(id) }
+
+func (g *registry) guestForLobby(id uint64) (lobby.Job, bool) {
+	s := g.guest(id).GetSummary()
+	return lobby.Job{User: s.GetUser(), State: s.GetState()}, s != nil
+}
+
+func (g *registry) refuseGuest(id uint64) error {
+	if g.guest(id) != nil {
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is a partner's guest, which this site can only cancel", id)
+	}
+	return nil
+}
+
+// guestsIn returns the guests that a listing shows, given the ids that it names.
+func (g *registry) guestsIn(ls *listing, ids []uint64) []*tuttiv1.Summary {
+	return g.partners.Host.Summaries(func(id uint64, user string) bool {
+		_, named := slices.BinarySearch(ids, id)
+		return (named || len(ls.request.Ids) == 0) && ls.admits(user)
+	})
+}
+
+// forgottenRuns stands for the pieces of an attempt that had go, and that a partner no longer knows. Only a restore does
+// that, and nobody here was told of it. So they may have completed, or still be running, and no attempt follows by itself.
+func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus) {
+	if !pt.link.remote() || !w.begun() {
+		return nil
+	}
+	known := w.runs()
+	for _, piece := range pt.pieces {
+		run := known[piece]
+		if run.GetEnded() == 0 || unheard(run) {
+			run = &wire.RunStatus{
+				Piece: int32(piece), Nodes: run.GetNodes(), Started: run.GetStarted(), Ended: int64(max(pt.link.closedAt, core.Time(run.GetStarted()), 1)),
+				Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Untold: true, Basis: wire.Basis_BASIS_TWO_READINGS,
+				Detail: "its site no longer knows of it, and may have been restored from a backup",
+			}
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}

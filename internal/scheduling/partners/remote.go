@@ -1,0 +1,171 @@
+package partners
+
+import (
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/crossing"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A remote is the link to a partner's cluster.
+type remote struct {
+	*partner
+	// cluster has the name SITE/CLUSTER, and name is the partner's own for it.
+	cluster *site.Cluster
+	name    string
+	// opening is zero while the link is closed.
+	opening uint64
+	// steady says that the cluster's clock is in step with its site's, and heard is when that last had all its news.
+	steady bool
+	heard  core.Time
+}
+
+func toPartner(m *wire.ToPartner) *wire.Message {
+	return &wire.Message{Body: &wire.Message_ToPartner{ToPartner: m}}
+}
+
+// Env returns the parent's environment, in which partners' clusters are peers too.
+func (d *Desk) Env() core.SchedulerEnv { return env{d.env, d} }
+
+type env struct {
+	core.SchedulerEnv
+	desk *Desk
+}
+
+func (e env) Send(peer core.Peer, msg *wire.Message) {
+	if core.Remote(peer.Group) {
+		e.desk.remotes[peer.Group].order(e.SchedulerEnv.Send, msg.GetToChild())
+	} else {
+		e.SchedulerEnv.Send(peer, msg)
+	}
+}
+
+func (e env) Advise(peer core.Peer, msg *wire.Message) {
+	if core.Remote(peer.Group) {
+		e.desk.remotes[peer.Group].order(e.SchedulerEnv.Advise, msg.GetToChild())
+	} else {
+		e.SchedulerEnv.Advise(peer, msg)
+	}
+}
+
+func (e env) InStep(group int) bool {
+	if core.Remote(group) {
+		return e.desk.remotes[group].inStep()
+	}
+	return e.SchedulerEnv.InStep(group)
+}
+
+func (e env) LastHeard(peer core.Peer) core.Time {
+	if !core.Remote(peer.Group) {
+		return e.SchedulerEnv.LastHeard(peer)
+	}
+	r := e.desk.remotes[peer.Group]
+	heard := e.SchedulerEnv.LastHeard(r.peer())
+	if r.steady && !e.Faultless() {
+		return min(heard, r.heard)
+	}
+	return heard
+}
+
+func (r *remote) inStep() bool { return r.opening != 0 && r.steady && r.doubt() <= mostDoubt }
+
+func (r *remote) order(send func(core.Peer, *wire.Message), m *wire.ToChild) {
+	if r.opening == 0 {
+		return
+	}
+	order := crossing.Copy(&r.rules, m, crossing.Conversion{Shift: r.clock.offset})
+	if order.Body == nil {
+		return
+	}
+	send(r.peer(), toPartner(&wire.ToPartner{Body: &wire.ToPartner_Order{Order: &wire.Order{Cluster: r.name, Opening: r.opening, Order: order}}}))
+	if forget := order.GetForget(); forget != nil {
+		// A host keeps a guest until it is withdrawn, and a child needs no word that an attempt was the last.
+		r.timers.Set(&timers.Timer{}, r.env.Now(), func() {
+			if !r.parent.Unfinished(forget.Job) {
+				r.order(r.env.Send, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: forget.Job}}})
+			}
+		})
+	}
+}
+
+func (r *remote) close() {
+	if r.opening != 0 {
+		r.opening = 0
+		r.parent.Lose(r.cluster.Group)
+	}
+}
+
+func (r *remote) hear(m *wire.News) {
+	if m.GetNews().GetInventory() != nil && r.clock.measured != 0 {
+		r.close()
+		r.opening = m.Opening
+		if !r.steady {
+			r.askTimeSoon()
+		}
+	}
+	if r.opening == 0 || m.Opening != r.opening {
+		return
+	}
+	switch body := m.Body.(type) {
+	case *wire.News_Closed:
+		r.close()
+	case *wire.News_Dismissal_:
+		if job := body.Dismissal.GetJob(); job != 0 {
+			r.parent.CancelOn(r.cluster.Group, job, "cancelled on "+r.cluster.Name+" by "+r.row.Name)
+		}
+	case *wire.News_News:
+		news := crossing.Copy(&r.rules, body.News, crossing.Conversion{Shift: -r.clock.offset})
+		if r.vet(news) {
+			r.parent.Hear(r.cluster.Group, news)
+		}
+	}
+}
+
+// vet reports whether the parent can be given some news. A faulty host can then be wrong only about its own pieces.
+func (r *remote) vet(m *wire.ToParent) bool {
+	unsound := func(q *wire.Quote) bool { return len(q.From) != len(q.Room) || !slices.IsSorted(q.From) }
+	switch news := crossing.Body(m).(type) {
+	case *wire.Inventory:
+		for _, report := range news.Reports {
+			r.vetReport(report)
+		}
+	case *wire.Report:
+		r.vetReport(news)
+	case *wire.Quote:
+		news.Reason = cut(news.Reason)
+		return !unsound(news)
+	case *wire.Estimates:
+		return !slices.ContainsFunc(news.Quotes, unsound)
+	}
+	return true
+}
+
+// cut bounds the text that a partner can have this site keep.
+func cut(text string) string {
+	if runes := []rune(text); len(runes) > jobspec.MaxComment {
+		return string(runes[:jobspec.MaxComment])
+	}
+	return text
+}
+
+func (r *remote) vetReport(report *wire.Report) {
+	report.Reason = cut(report.Reason)
+	last := int32(-1)
+	for _, run := range report.Pieces {
+		if run.Piece <= last || !r.parent.MayRun(report.Job, run.Piece, r.cluster.Name) {
+			report.Pieces = nil
+			break
+		}
+		last, run.Detail = run.Piece, cut(run.Detail)
+	}
+	// The host keeps a start by its own clock, which may have drifted or been put right since.
+	start, decided := r.parent.StartOf(report.Job, report.Attempt, report.Revision)
+	waits := report.Phase == wire.Phase_PHASE_COMMITTED || report.Phase == wire.Phase_PHASE_READY
+	if decided && waits && start.Sub(core.Time(report.Start)).Abs()+min(r.doubt(), mostDoubt) > core.MaxOffsetError {
+		report.Phase, report.Reason = wire.Phase_PHASE_COMMITTED, "its site's clock has moved against this one's since the start was agreed"
+	}
+}

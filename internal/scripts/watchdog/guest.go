@@ -1,0 +1,92 @@
+package watchdog
+
+import (
+	"fmt"
+	"os"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+)
+
+// A guest's script comes from a partner's site, which knows nothing of its account here. So it gets the account's own
+// login environment, in which its folder and its variables are expanded.
+
+func refuseRoot(task *wire.Task, owner *user.User) error {
+	if task.Script.GetGuest() && owner.Uid == "0" {
+		return fmt.Errorf("%q has root's id, and a guest never runs as root", owner.Username)
+	}
+	return nil
+}
+
+// expand replaces a leading ~, $NAME and ${NAME}, and $$ by $. It reports whether env has every name.
+func expand(text string, env []string) (_ string, whole bool) {
+	if text == "~" || strings.HasPrefix(text, "~/") {
+		text = "${HOME}" + text[1:]
+	}
+	whole = true
+	return os.Expand(text, func(name string) string {
+		if name == "$" {
+			return name
+		}
+		value := jobenv.Value(env, name)
+		whole = whole && value != ""
+		return value
+	}), whole
+}
+
+// expandAll expands each entry's value in some variables, and in the entries before it.
+func expandAll(entries, env []string) (expanded []string) {
+	for _, entry := range entries {
+		name, value, _ := strings.Cut(entry, "=")
+		value, _ = expand(value, append(env[:len(env):len(env)], expanded...))
+		expanded = append(expanded, name+"="+value)
+	}
+	return expanded
+}
+
+// placeGuest makes a guest's folder an absolute path. The profile may be slow, so it is run this early only if the folder needs it.
+func placeGuest(spec *rows.WatchdogSpec, owner *user.User, mayLogIn bool) error {
+	task := spec.Order.Task
+	if !task.Script.GetGuest() {
+		return nil
+	}
+	task.Script.Login = true
+	dir, whole := expand(task.Script.Dir, jobenv.OfOwner(owner))
+	switch {
+	case whole:
+	case !mayLogIn:
+		dir = ""
+	default:
+		launcher.enter("running its account's profile, for the variables in its folder's name")
+		env := append(jobenv.OfOwner(owner), guestsLogin(spec, owner)...)
+		if dir, whole = expand(task.Script.Dir, append(env, expandAll(task.Script.Env, env)...)); !whole {
+			return fmt.Errorf("%w: its name has a variable that is not set", errNoFolder)
+		}
+	}
+	task.Script.Dir = jobenv.Within(owner.HomeDir, dir)
+	return nil
+}
+
+// guestsLogin makes no complaint about an account that has no login shell, as a guest's may well not.
+func guestsLogin(spec *rows.WatchdogSpec, owner *user.User) []string {
+	if fields := passwdEntry(owner.Username); fields != nil && slices.Contains([]string{"nologin", "false"}, filepath.Base(strings.TrimSpace(fields[6]))) {
+		return nil
+	}
+	return loginEnvironment(spec, owner)
+}
+
+// overLogin returns a script's variables, laid over those of its owner's login shell.
+func overLogin(spec *rows.WatchdogSpec, owner *user.User, dir string) []string {
+	script := spec.Order.Task.Script
+	if !script.Guest {
+		return append(loginEnvironment(spec, owner), script.Env...)
+	}
+	named := script.Env
+	script.Env = guestsLogin(spec, owner)
+	return append(script.Env, expandAll(named, environment(spec, owner, dir))...)
+}
