@@ -104,3 +104,31 @@ func TestAHetjobKeepsItsOtherNodesUnchargedUntilItsScriptsMachineIsDeclaredDead(
 		t.Errorf("it ran for %v, and is %v", ran, job)
 	}
 }
+
+func TestAHetjobIsSettledWhileItsScriptsMachineIsSilent(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	spec := s.spec(1, time.Hour, "sleep 600", "sleep 600")
+	spec.NoRequeue = true
+	for _, piece := range spec.Pieces {
+		piece.Script.Hetjob = true
+	}
+	job := s.running(spec)
+	id, next := job.Summary.Id, simulated(int32(len(s.Config.Cluster("birch").Nodes)), 0, "birch")
+	next.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: id}}
+	dependent := s.submit(next).Id
+	time.Sleep(3 * time.Second) // Its lease grows.
+	resume := s.pauseAgentOf(job)
+	s.eventually("a settlement", func() bool {
+		_, err := s.client.Settle(s.ctx, id, true)
+		return err == nil
+	})
+	time.Sleep(time.Second)
+	if got := must(s.client.Peek(s.ctx, dependent))(t); got.Summary.State != tuttiv1.State_STATE_PENDING {
+		t.Errorf("its dependent has not waited for its script: %v", got)
+	}
+	resume()
+	s.finish(dependent, tuttiv1.State_STATE_COMPLETED)
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 {
+		t.Errorf("it is %v", job)
+	}
+}

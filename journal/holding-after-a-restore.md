@@ -59,3 +59,5 @@ A cluster lifts it when a digest of its agents' machines equals the one that it 
 The price is 12 minutes after a restore onto other machines, with a node down, or from a backup of formats 1 to 5, unless the admin gives `--machines-are-off`. Jobs with no script do not wait.
 
 A site that is restored into an empty folder cannot fence one that still runs: the two share no authority, and the old one goes on renewing its fences. Such a copy looks the same whether the other is alive or not.
+
+A machine that is heard may still have such a script, which was killed only when its job next ran on that cluster. A workflow with alternatives might run on another. So it is also killed when the cluster is asked to watch any way of running that workflow.

@@ -31,3 +31,17 @@ For 622724980, we could have let the lease grow by steps, as a workflow's does. 
 
 Forged records then passed four of the newest excuses, which are now narrower. A window excuses a booking's refusal only if it lies in the booking's time. A refused cancel shortens no charge.
 A booking that takes a promise's nodes must share a cluster with it, and have met a drain or window itself. A killed slurmctld excuses only the drains that its log blames on a duplicate id.
+
+## Eight commits that nobody had read
+
+A model that had not written them read each for a record that failed before it and passes after.
+
+| Commit | Finding |
+| --- | --- |
+| bcb3703a, 3d771769, d435e318, 666a4afc | Each only adds conditions to an excuse, so each is at least as strict |
+| 5c8706e7 | It adds a rule, and loosens none |
+| 1aad76ad | Stricter but for one corner. A GPU node that was known at the promise to be kept by a silent script no longer counted against what could be expected, so a promise that could never be kept was excused. That is put back, with no forged record |
+| fb40b170 | Wider as text: a booking that a drain has left short may take the holds of a workflow of higher priority. The list of appointments already let a drain cost a start. No judge changed |
+| 4f40846f | Other users' later jobs could take the room that a declared death had made, for up to ten minutes. Now anyone's later job or workflow counts as idle nodes, unless it has a higher admin priority or had been promised. A forged record shows it |
+
+The last is still wider than the first rule, which demanded a start in 30 s even on a full cluster. It may now blame a later job that passed by a better fair-share, which cannot be seen from outside. The first rule did too.

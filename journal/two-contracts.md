@@ -53,3 +53,5 @@ A hetjob's refund was sent at most once, and was lost with its link. Saving what
 machine is heard, and every report of it is answered with the time up to which it counts. That can be repeated and can move both ways, so it also covers a false start that is learnt of late. It costs a small row on each cluster for a machine that never returns.
 
 A new parent still charges a cancelled workflow nothing for a cluster until it hears that. The piece may have ended at any time, and the correction is billed in its own period. Runs that an earlier version requeued have no saved end, so none can be shown.
+
+If the script's cluster lost its data, it never reported the attempt again, and the others kept their rows for good. Each report of theirs now also sends it a release, which a cluster that lacks the attempt answers with its end.

@@ -43,3 +43,8 @@ None was built. The manual states the limit, and `TestAProcessOfTheOwnersThatThe
 ## Scripts that run through an upgrade
 
 A watchdog of format 5 speaks as today's does, and is taken over. The code for earlier ones is gone. To stop such a script would lose its work, so the agent names the job and does not start until it has ended.
+
+## A folder that is closed to new files
+
+There the first run could leave no notice. It now holds a lock on one byte far past the file's end instead. A later attempt cannot take a new file there, so if it finds the lock it is not launched, and says why.
+Never emptying such a file would be safe too, but would leave another job's output in front of every run's, to guard against a stall of microseconds. A file system with no locks has neither guard.

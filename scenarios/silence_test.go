@@ -302,7 +302,7 @@ func TestADeadMachineIsChargedToItsLastWord(t *testing.T) {
 	s.send(5, j)
 	s.RunUntil(105)
 	s.silence(trace.Die, s.nodeOf("j", 0), 0)
-	s.wantAt(15*minute, "j", pending)
+	s.wantAt(15*minute, "j", unknown)
 	ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: s.Number("j"), Settle: tuttiv1.State_STATE_FAILED})
 	s.wantAt(s.Now(), "j", tuttiv1.State_STATE_FAILED)
 	s.wantCharge("j", 100, 1)

@@ -28,7 +28,7 @@ func (t *trial) shortOfGPUs(j *job, promise record.Event, lostAt float64) bool {
 			if !silent {
 				left++
 			}
-			if !silent || promise.At <= since+unnoticed {
+			if (!silent || promise.At <= since+unnoticed) && !t.knownToBeKept(node, promise, lostAt) {
 				expected++
 			}
 		}
@@ -37,6 +37,17 @@ func (t *trial) shortOfGPUs(j *job, promise record.Event, lostAt float64) bool {
 		}
 	}
 	return false
+}
+
+// knownToBeKept reports whether a node was kept until T by the script of a silent agent, which could be foreseen at the promise.
+func (t *trial) knownToBeKept(node string, promise record.Event, at float64) bool {
+	owner, script := t.lastScriptOn(node, at)
+	if script == nil {
+		return false
+	}
+	since, silent := t.silentSince(t.agentOf(script), at)
+	return silent && since <= script.Last+blur && promise.T <= since+unnoticed+cleanup &&
+		(since+unnoticed < promise.At || promise.T < script.Launch+owner.Limit)
 }
 
 // silentSince gives the start of an agent's silence. One that is slow, or is only recovering, is not silent.
@@ -68,9 +79,10 @@ func (t *trial) lastScriptOn(node string, by float64) (owner *job, last *record.
 // waitedForRoom reports whether a workflow was promised a start within 30 s of the beginning of a wait,
 // and its clusters at no time in it left enough nodes idle for 30 s.
 func (t *trial) waitedForRoom(j *job, wait span) bool {
-	// Its owner's later jobs rank below it, so they may start only on nodes that are too few for it.
+	// Anyone's later jobs may start only on nodes that are too few for it, unless an admin has put them first or they had been promised.
 	behind := func(other *job, script *record.Note) bool {
-		return script.Start > wait.from+slack && !other.Workflow() && other.owner == j.owner && other.Account == j.Account &&
+		promised := slices.ContainsFunc(other.end.History, func(event record.Event) bool { return event.T != 0 && event.At <= wait.from+slack })
+		return script.Start > wait.from+slack && !promised &&
 			other.end.Submitted > j.end.Submitted && other.Priority <= j.Priority && other.firstSent(record.Priority) == never
 	}
 	for from := wait.from; from+cleanup <= wait.to; from++ {

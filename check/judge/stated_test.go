@@ -130,6 +130,14 @@ func TestAJobWhoseMachineIsDeclaredDeadWaitsOnlyForRoom(t *testing.T) {
 		"a later job takes the room": func(f *forge) {
 			f.note(next).Start, f.end(next).Submitted = 135, 134
 		},
+		"another's later job takes it": func(f *forge) {
+			f.note(next).Start, f.end(next).Submitted = 135, 134
+			for i := range f.Calls {
+				if ask := f.Calls[i].Ask; ask != nil && ask.Name == f.end(next).Name {
+					ask.Account = "another"
+				}
+			}
+		},
 		"a late promise": func(f *forge) { f.end(flow).History[3].At = 165 },
 		"it waits for the fence": func(f *forge) {
 			f.Notes = f.Notes[:len(f.Notes)-2]

@@ -81,7 +81,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{},
 	}
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
-	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, estimate: c.answerEstimates}
+	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}
 	return c
 }
 

@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/planner"
 	"tutti/internal/scheduling/uplink"
@@ -32,6 +33,7 @@ type link struct {
 	state   *rows.ChildState
 	planner *planner.Planner
 	lobby   *lobby.Lobby
+	fleet   *fleet.Fleet
 	// estimate answers an AskEstimates.
 	estimate func(*wire.AskEstimates)
 
@@ -89,6 +91,9 @@ func (l *link) saveLoss(at core.Time) {
 
 func (l *link) Watch(part *wire.Part) {
 	l.renumber(part)
+	if part.CandidateOf != 0 {
+		l.fleet.KillStrays(part.CandidateOf)
+	}
 	l.planner.Watch(part)
 }
 

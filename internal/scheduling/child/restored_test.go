@@ -2,11 +2,13 @@ package child
 
 import (
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/lobby"
 )
 
@@ -22,5 +24,26 @@ func TestATaskThatIsMadeAfterARestoreMayHaveRun(t *testing.T) {
 		if r.submitJob(id, spec("u", 1, 100, 1), nil, r.env.Now()); r.findJob(id).Attempt != want {
 			t.Errorf("job %d begins with attempt %d, want %d", id, r.findJob(id).Attempt, want)
 		}
+	}
+}
+
+func TestAMissedPieceIsKilledOnceItsWorkflowMayRunOnAnotherCluster(t *testing.T) {
+	const workflow = 5000
+	r := newRig(t)
+	missed := &wire.StartShare{
+		Share: 7, Job: workflow, Nodes: []int32{0}, Task: &wire.Task{Limit: int64(time.Hour), Runtime: int64(time.Hour)},
+		Window: &wire.Window{Closes: at(4), Incarnation: r.fleet.Clock(1).Incarnation},
+	}
+	r.agent.Receive(core.Peer{Group: 1}, &wire.Message{Body: &wire.Message_ToAgent{ToAgent: &wire.ToAgent{Body: &wire.ToAgent_Start{Start: missed}}}})
+	r.settle()
+	r.lead(r.site)
+	if !r.fleet.State(0).Busy {
+		t.Fatal("it is not running")
+	}
+	candidate := r.partOf(workflow-1, "u", 1, time.Hour)
+	candidate.CandidateOf = workflow
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: candidate}}})
+	if r.fleet.State(0).Busy {
+		t.Error("it runs on")
 	}
 }

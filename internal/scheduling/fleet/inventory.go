@@ -176,10 +176,25 @@ func (f *Fleet) killDoubles(p *peer) {
 		switch s := p.strays[id]; {
 		case !s.going || p.lost[id] != nil:
 		case f.hasRun(s.job):
-			order := &wire.KillShare{Share: id, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: true}
-			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
+			f.killStray(p, id)
 		case !slices.Contains(f.strayOn[s.job], p):
 			f.strayOn[s.job] = append(f.strayOn[s.job], p)
+		}
+	}
+}
+
+func (f *Fleet) killStray(p *peer, id uint64) {
+	order := &wire.KillShare{Share: id, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, AtOnce: true}
+	f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
+}
+
+// KillStrays is for a workflow that waits, and whose next run may be on other clusters.
+func (f *Fleet) KillStrays(job uint64) {
+	for _, p := range f.strayOn[job] {
+		for _, id := range slices.Sorted(maps.Keys(p.strays)) {
+			if p.strays[id].job == job && p.lost[id] == nil {
+				f.killStray(p, id)
+			}
 		}
 	}
 }

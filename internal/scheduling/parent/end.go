@@ -50,6 +50,10 @@ func (r *runner) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wi
 		r.sendForget(l, job, attempt, chargedUntil)
 	case standby != nil:
 		r.sendStandby(l, &wire.Standby{Job: job, Attempt: attempt}, standby)
+		if home := r.link(int(standby.Groups[0])); home != l && !standby.Heard {
+			// If it has lost its data, it says so only when asked.
+			r.sendRelease(home, job, attempt, wire.Outcome_OUTCOME_KILLED_ALONE)
+		}
 	}
 }
 

@@ -2,9 +2,11 @@ package parent
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -153,4 +155,24 @@ func TestAWorkflowThatANewLeaderCancelsIsChargedForEachClusterOnceThatIsHeard(t 
 	r.open(a, stopped(a, completed, 102, 0))
 	r.open(b, stopped(b, completed, 108, 0))
 	r.wantUses(t, 10*2, 10*8)
+}
+
+func TestAHetjobsOtherClusterMayForgetItIfTheScriptsHasLostItsData(t *testing.T) {
+	r := stoodBy(t, false, toldLate())
+	r.cut(a)
+	r.open(a)
+	r.cut(b)
+	r.drain()
+	r.open(b, toldLate())
+	for _, sent := range r.drain() {
+		if m := sent.Message.GetToChild().GetRelease(); sent.To.Group == a && m != nil {
+			r.report(a, &wire.Report{Job: m.Job, Attempt: m.Attempt, Phase: wire.Phase_PHASE_ENDED})
+		}
+	}
+	r.report(b, toldLate())
+	if !slices.ContainsFunc(r.drain(), func(sent coretest.Sent) bool {
+		return sent.To.Group == b && sent.Message.GetToChild().GetForget() != nil
+	}) {
+		t.Error("it must keep the attempt for good")
+	}
 }

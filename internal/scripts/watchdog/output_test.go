@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"cmp"
+	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -29,4 +30,34 @@ func TestALauncherThatStallsAsItEmptiesTheOutputSparesALaterAttempts(t *testing.
 	if got := r.file("out"); got != "results\n" {
 		t.Errorf("the output has %q", got)
 	}
+}
+
+func TestALauncherThatStallsAndCanLeaveNoNoticeKeepsALaterAttemptFromStarting(t *testing.T) {
+	r := newRig(t, "echo >began")
+	r.order.Task.Script.Output = "out"
+	r.write("out", "another job's\n")
+	info, err := os.Stat(filepath.Join(r.work, "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Root can write in any folder, so the notice's name is taken while the launcher tries it.
+	notice := noticeFor(r.order, filepath.Join(r.work, "out"), info)
+	first := folder(filepath.Join(t.TempDir(), "first"))
+	stalled := r.traced("-e trace=ftruncate -e inject=ftruncate:delay_enter=2s", string(first), launchWord)
+	if err := cmp.Or(os.Mkdir(notice, 0o700), first.create(r.scripts.newSpec(r.order)), stalled.Start()); err != nil {
+		t.Fatal(err)
+	}
+	defer stalled.Process.Kill() //nolint:errcheck // It has ended, unless the test has failed.
+	r.eventually("the launcher is in the call", func() bool { return strings.Contains(r.file("calls"), "ftruncate") })
+	r.send(syscall.SIGSTOP, stalled.Process.Pid)
+	if err := os.Remove(notice); err != nil {
+		t.Fatal(err)
+	}
+	r.order.Attempt++
+	r.scripts.Start(r.order)
+	if end := r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_ENDED }); !strings.Contains(end.Detail, "has stalled") {
+		t.Errorf("it ended as %v", end)
+	}
+	r.send(syscall.SIGCONT, stalled.Process.Pid)
+	_ = stalled.Wait() // With no watchdog, it gets no further than its files.
 }
