@@ -198,6 +198,8 @@ func TestBridgeRunsAPreemptedPieceAgainUnlessItExitsWithZero(t *testing.T) {
 				t.Fatalf("it is %v", job.Summary)
 			} else if held {
 				s.read("whole")
+				must(s.client.Settle(s.ctx, id, true))(t)
+				s.finish(id, tuttiv1.State_STATE_COMPLETED)
 			}
 		})
 	}

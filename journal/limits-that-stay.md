@@ -31,3 +31,7 @@ Their records were not kept, so no run can now show their causes. A run that pas
 | [15](bugs/bug-015-one-start-of-two-on-slurm.md), a piece that started once more than its partner | 112 workflows, with room on the disk | It does not come without a full disk at that size. A full node gives just that count, within promise 1 |
 | [29](bugs/bug-029-start-moved-for-busy-nodes.md), a start that moved | 1,547 promised starts under faults, and 7,600 explorer seeds. 600 more seeds now | By the rule of three, under 1 start in 500 on one machine. Nothing about 126 machines, where it was seen |
 | [31](bugs/bug-031-slow-throttled-ensemble.md), an array that did not finish | Its seed twice, of 1,868 and 2,150 jobs | Little: it failed one run in three, so two passes would come 4 times in 9 with the cause still there |
+
+## Types of GPU on Slurm
+
+A pending Slurm job that named a type was guessed onto every node with GPUs. That had no argument, and the type is now read. Counts still are not, which can only make a workflow wait.

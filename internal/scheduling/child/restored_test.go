@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -45,5 +46,23 @@ func TestAMissedPieceIsKilledOnceItsWorkflowMayRunOnAnotherCluster(t *testing.T)
 	r.tell(&wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: candidate}}})
 	if r.fleet.State(0).Busy {
 		t.Error("it runs on")
+	}
+}
+
+func TestARestoredScriptStartsAtItsFenceOrOnceTheBackupsMachinesAreHeard(t *testing.T) {
+	for machine, start := range map[uint64]float64{0: 1, 7: 730} {
+		r := newRig(t)
+		scripted := spec("u", 1, 1000, 1000)
+		scripted.Held, scripted.Pieces[0].Script = true, &tuttiv1.Script{Text: "true", Dir: "/"}
+		id := r.submit(scripted)
+		r.Checkpoint()
+		r.host.Put(lobby.FenceKey, &rows.RestoreFence{Last: r.state.Jobs, Span: int64(730 * time.Second)})
+		r.settle()
+		r.agent.SetMachine(machine)
+		r.lead(r.site)
+		r.until(1)
+		call[*tuttiv1.UpdateResponse](r, &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
+		r.until(800)
+		r.want(id, "completed", start)
 	}
 }

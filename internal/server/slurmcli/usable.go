@@ -31,6 +31,8 @@ type request struct {
 	named, like     string
 	cpus, mebibytes int64
 	gpus            bool
+	// gpuTypes has those that it names, each after a colon and before a comma.
+	gpuTypes string
 }
 
 // A usable has the places of the nodes that suit a request, in order, and says whether it may use others outside the partition.
@@ -46,14 +48,19 @@ func (u usable) has(n int32) bool {
 
 var (
 	wantsGPUs = regexp.MustCompile(`(?:^|,)(?:gres[:/])?gpu(?::[^:=,]*[a-zA-Z][^:=,]*)?(?:[:=][1-9]\d*)?(?:$|,)`)
+	gpuType   = regexp.MustCompile(`(?:^|,)(?:gres[:/])?gpu:([^:=,]*[a-zA-Z][^:=,]*)`)
 	// amount matches a size such as 500M or 1.50G.
 	amount = regexp.MustCompile(`^([\d.]+)([MGT])$`)
 )
 
 func readRequest(r record) request {
+	resources := r["tres-per-node"] + "," + r["tres-per-job"] + "," + r["tres-per-task"]
 	q := request{
 		partitions: r["Partition"], excluded: r.text("ExcNodes"), features: r.text("Feature"), cpus: r.number("MinCpus"),
-		gpus: wantsGPUs.MatchString(r["tres-per-node"] + "," + r["tres-per-job"] + "," + r["tres-per-task"]),
+		gpus: wantsGPUs.MatchString(resources),
+	}
+	for _, match := range gpuType.FindAllStringSubmatch(resources, -1) {
+		q.gpuTypes += ":" + match[1] + ","
 	}
 	if match := amount.FindStringSubmatch(r["MinMemory"]); match != nil {
 		size, _ := strconv.ParseFloat(match[1], 64)
@@ -80,6 +87,8 @@ func (q request) suits(class site.Class) bool {
 	has := func(feature string) bool { return slices.Contains(class.Features, feature) }
 	switch {
 	case int64(class.CPUs) < q.cpus || class.Memory < q.mebibytes*mebibyte || q.gpus && class.GPUs == 0:
+		return false
+	case q.gpus && q.gpuTypes != "" && class.GPUType != "" && !strings.Contains(q.gpuTypes, ":"+class.GPUType+","):
 		return false
 	case q.features == "" || strings.ContainsAny(q.features, "*[("):
 		return true

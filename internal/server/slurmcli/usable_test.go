@@ -3,6 +3,8 @@ package slurmcli
 import (
 	"fmt"
 	"testing"
+
+	"tutti/internal/contract/site"
 )
 
 func TestScanSaysWhichNodesAPendingJobCanUse(t *testing.T) {
@@ -61,6 +63,15 @@ n3¦idle¦4¦1000¦0¦gpu:a100:2¦nvme¦none¦n3¦`
 		}
 		if got != want {
 			t.Errorf("with %q the job can use %s, want %s", fields, got, want)
+		}
+	}
+}
+
+func TestAPendingJobCanUseOnlyTheTypeOfGPUThatItNames(t *testing.T) {
+	q := readRequest(record{"tres-per-node": "gres:gpu:a100:2"})
+	for kind, want := range map[string]bool{"a100": true, "a10": false, "": true} {
+		if got := q.suits(site.Class{GPUs: 2, GPUType: kind}); got != want {
+			t.Errorf("a node with GPUs of type %q suits it: %v", kind, got)
 		}
 	}
 }
