@@ -2,6 +2,7 @@ package site
 
 import (
 	"iter"
+	"slices"
 
 	"tutti/internal/contract/core"
 )
@@ -10,8 +11,9 @@ import (
 type excerpt struct {
 	agents int
 	own    Agent
-	// names are those of own.Nodes.
-	names []string
+	// names and classes are those of own.Nodes.
+	names   []string
+	classes []int
 	// removed has the names of the cluster's removed nodes, by number.
 	removed map[int]string
 }
@@ -26,8 +28,8 @@ func (s *Site) ForAgent(agent core.Peer) *Site {
 		c.Nodes, c.Agents, c.excerpt = nil, nil, &excerpt{agents: len(whole.Agents), removed: whole.RemovedNodes()}
 		if c.Group == agent.Group {
 			c.excerpt.own = whole.Agents[agent.Agent-1]
-			for _, name := range whole.NodesOf(agent.Agent) {
-				c.excerpt.names = append(c.excerpt.names, name)
+			for i, name := range whole.NodesOf(agent.Agent) {
+				c.excerpt.names, c.excerpt.classes = append(c.excerpt.names, name), append(c.excerpt.classes, whole.Nodes[i].Class)
 			}
 		}
 		narrow.Clusters = append(narrow.Clusters, &c)
@@ -63,6 +65,14 @@ func (c *Cluster) HostOf(agent int) string {
 		return c.excerpt.own.Host
 	}
 	return c.Agents[agent-1].Host
+}
+
+// GPUsOf returns how many GPUs one of the cluster's nodes has. For an agent, that must be one of its own.
+func (c *Cluster) GPUsOf(name string) int {
+	if c.excerpt != nil {
+		return c.Classes[c.excerpt.classes[slices.Index(c.excerpt.names, name)]].GPUs
+	}
+	return c.Classes[c.Nodes[slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == name })].Class].GPUs
 }
 
 // NodesOf yields the numbers and names of an agent's nodes.

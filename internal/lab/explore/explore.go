@@ -70,6 +70,8 @@ func Run(seed uint64, log io.Writer) Result {
 	result := Result{Seed: seed, Aimed: r.aimed}
 	play := r.playFaults
 	switch {
+	case seed&powerSeeds != 0:
+		play = r.playPower
 	case seed&togetherSeeds == togetherSeeds:
 		play = r.playTogether
 	case seed&focusedSeeds != 0:

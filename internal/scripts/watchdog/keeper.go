@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"os/signal"
 	"path/filepath"
 	"syscall"
 	"time"
@@ -42,16 +41,18 @@ func keep(f folder) error {
 	if err := errors.Join(err, bootErr, becomeSubreaper(), f.read(specFile, k.spec), f.write(reportFile, report, false)); err != nil {
 		return err
 	}
-	output, failure := k.run()
+	told, wasTold := notifyShutdown(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	output, failure := k.run(told)
+	if failure != nil && wasTold() {
+		return errStopped // Its machine is shutting down, which is no fault of the program's.
+	}
 	if report.Ended = true; failure != nil {
 		report.Words, report.Output = lastWords(output, failure), output
 	}
 	return f.write(reportFile, report, false)
 }
 
-func (k *keeper) run() (output []byte, _ error) {
-	told := make(chan os.Signal, 1)
-	signal.Notify(told, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+func (k *keeper) run(told <-chan os.Signal) (output []byte, _ error) {
 	if err := checkProgram(k.spec.Path); err != nil {
 		return nil, err
 	}
@@ -90,13 +91,13 @@ func (k *keeper) await(program int, told <-chan os.Signal) error {
 			}
 			return nil
 		case <-told:
-			return k.stop(exits, errors.New("stopped by a signal"))
+			return k.stop(exits, errStopped)
 		case <-naps:
 		}
 		if Now() >= deadline {
 			return k.stop(exits, errors.New("killed at its limit of "+units.FormatDuration(limit)))
 		}
-		if !k.folder.has(specFile) || k.folder.has(stoppedFile) {
+		if !k.folder.has(specFile) {
 			return k.stop(exits, errStopped)
 		}
 	}

@@ -75,9 +75,6 @@ func (r programRun) report() (*rows.ProgramReport, error) {
 	if report := r.lastReport(); report.Ended {
 		return report, nil
 	}
-	if r.folder.has(stoppedFile) {
-		return nil, errStopped
-	}
 	if err := r.folder.write(specFile, r.spec, false); err != nil {
 		return nil, fmt.Errorf("cannot write in %s: %w", r.folder, rootCause(err))
 	}
@@ -119,6 +116,27 @@ func (r programRun) lastReport() *rows.ProgramReport {
 		}
 	}
 	return report
+}
+
+// discard waits for the run to end, if there is one, and removes its record.
+func (r programRun) discard() {
+	if !r.folder.has(".") {
+		return
+	}
+	if lock, err := r.lock(); err == nil {
+		r.lastReport()
+		_ = r.folder.remove() // Then the next run cannot write there either.
+		lock.Close()
+	}
+}
+
+// abandon is discard, but has the program killed first. The record of one that has ended stays.
+func (r programRun) abandon() {
+	report := &rows.ProgramReport{}
+	if r.folder.read(reportFile, report) != nil || !report.Ended {
+		_ = os.Remove(r.folder.path(specFile)) // There may be no such run.
+		r.discard()
+	}
 }
 
 func bootID() (string, error) {

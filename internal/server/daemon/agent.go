@@ -52,6 +52,9 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		stateMachine.SetMachine(d.credential.Generation)
 		stateMachine.SetPlace(place)
 		stateMachine.SetNoCgroup(noCgroup)
+		if !d.hooks.faults().Simulated {
+			stateMachine.UseHealthCheck(d.healthCheck(w))
+		}
 		return stateMachine
 	})
 	w.mayOversleep = stateMachine.Empty
