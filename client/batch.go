@@ -35,6 +35,9 @@ func (c *Client) SubmitBatch(ctx context.Context, specs []*tuttiv1.JobSpec) []Re
 		if results[i].Err = encodable(spec); results[i].Err != nil {
 			continue
 		}
+		if spec, results[i].Err = c.completed(ctx, spec); results[i].Err != nil {
+			continue
+		}
 		s := route(spec)
 		queues[s] = append(queues[s], entry{spec: keyedSpec(spec), result: &results[i]})
 	}

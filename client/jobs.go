@@ -26,6 +26,10 @@ func (c *Client) Submit(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.Su
 // SubmitFrom is Submit for a spec that is worked out afresh for each try. Origin is a digest of what
 // it is worked out from. Tries with one key and one origin are the same job, even if their specs differ.
 func (c *Client) SubmitFrom(ctx context.Context, spec *tuttiv1.JobSpec, origin uint64) (*tuttiv1.Summary, error) {
+	spec, err := c.completed(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
 	for spec = keyedSpec(spec); ; {
 		response, err := call(ctx, c.route(ctx)(spec), writes, api.Submit, &tuttiv1.SubmitRequest{Spec: spec, Origin: origin})
 		failure, failed := errors.AsType[*Error](err)
@@ -106,6 +110,10 @@ func keyedSpec(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 
 // Plan says when a job would start, and saves nothing.
 func (c *Client) Plan(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.PlanResponse, error) {
+	spec, err := c.completed(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
 	return call(ctx, c.route(ctx)(spec), reads, api.Plan, &tuttiv1.PlanRequest{Spec: spec})
 }
 

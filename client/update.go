@@ -12,11 +12,14 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// Update holds or releases a job that has not started, or sets its limit or priority. With
+// Update holds or releases a job that has not started, or sets its limit, priority or dependencies. With
 // an array's id, it does so for every task. However often it is retried, it takes
 // effect once, and so do Drain and Maintain.
 func (c *Client) Update(ctx context.Context, request *tuttiv1.UpdateRequest) (*tuttiv1.Summary, error) {
 	s, err := c.forJob(ctx, request.GetId())
+	if after := request.GetAfter().GetAfter(); err == nil && len(after) > 0 {
+		err = c.checkCircle(ctx, request.Id, after)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -251,6 +251,11 @@ const (
 	Dependency_KIND_AFTER_ANY Dependency_Kind = 2
 	// It ended in any way but completing.
 	Dependency_KIND_AFTER_NOT_OK Dependency_Kind = 3
+	// Each task of an array waits until the other array's task with its index has completed. Otherwise it is KIND_AFTER_OK.
+	Dependency_KIND_AFTER_CORR Dependency_Kind = 4
+	// With no job, this waits for the end of the owner's earlier jobs with the same name at the parent, to which it must
+	// be sent. The sender adds one with a job for each such that a cluster has, as the Go client does.
+	Dependency_KIND_SINGLETON Dependency_Kind = 5
 )
 
 // Enum value maps for Dependency_Kind.
@@ -260,12 +265,16 @@ var (
 		1: "KIND_AFTER_OK",
 		2: "KIND_AFTER_ANY",
 		3: "KIND_AFTER_NOT_OK",
+		4: "KIND_AFTER_CORR",
+		5: "KIND_SINGLETON",
 	}
 	Dependency_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":  0,
 		"KIND_AFTER_OK":     1,
 		"KIND_AFTER_ANY":    2,
 		"KIND_AFTER_NOT_OK": 3,
+		"KIND_AFTER_CORR":   4,
+		"KIND_SINGLETON":    5,
 	}
 )
 
@@ -345,7 +354,7 @@ func (x Signal_Target) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Signal_Target.Descriptor instead.
 func (Signal_Target) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // A change to the jobs of several schedulers takes two rounds. Each scheduler gets its own ids
@@ -399,7 +408,7 @@ func (x ChangeRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeRequest_Step.Descriptor instead.
 func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37, 0}
 }
 
 type Partner_State int32
@@ -452,7 +461,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -498,7 +507,9 @@ type JobSpec struct {
 	Refusals uint32 `protobuf:"varint,101,opt,name=refusals,proto3" json:"refusals,omitempty"`
 	// FreshKey says that the sender has just drawn the key, and so knows of every try with it. No refusal is
 	// then saved, and the sender must take none as final once a try has had no answer.
-	FreshKey      bool `protobuf:"varint,110,opt,name=fresh_key,json=freshKey,proto3" json:"fresh_key,omitempty"`
+	FreshKey bool `protobuf:"varint,110,opt,name=fresh_key,json=freshKey,proto3" json:"fresh_key,omitempty"`
+	// KeepWaiting has a job wait on, and not be cancelled, when a dependency can never be met. It needs new ones then.
+	KeepWaiting   bool `protobuf:"varint,240,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +684,13 @@ func (x *JobSpec) GetFreshKey() bool {
 	return false
 }
 
+func (x *JobSpec) GetKeepWaiting() bool {
+	if x != nil {
+		return x.KeepWaiting
+	}
+	return false
+}
+
 // StaleTry is the detail of an error for a try that may be older than a refusal of its key.
 type StaleTry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -777,9 +795,13 @@ func (x *Array) GetThrottle() int32 {
 
 // Dependency waits for the end of a job, workflow or array, on any scheduler.
 type Dependency struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Kind          Dependency_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tutti.v1.Dependency_Kind" json:"kind,omitempty"`
-	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Dependency_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=tutti.v1.Dependency_Kind" json:"kind,omitempty"`
+	Job   uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	// Indices are those of the other array, which an array's KIND_AFTER_CORR needs. The Go client fills them in.
+	Indices string `protobuf:"bytes,3,opt,name=indices,proto3" json:"indices,omitempty"`
+	// Failed is only for the scheduler. It marks one that can never be met.
+	Failed        bool `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -826,6 +848,64 @@ func (x *Dependency) GetJob() uint64 {
 		return x.Job
 	}
 	return 0
+}
+
+func (x *Dependency) GetIndices() string {
+	if x != nil {
+		return x.Indices
+	}
+	return ""
+}
+
+func (x *Dependency) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+type Dependencies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         []*Dependency          `protobuf:"bytes,1,rep,name=after,proto3" json:"after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Dependencies) Reset() {
+	*x = Dependencies{}
+	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Dependencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Dependencies) ProtoMessage() {}
+
+func (x *Dependencies) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Dependencies.ProtoReflect.Descriptor instead.
+func (*Dependencies) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Dependencies) GetAfter() []*Dependency {
+	if x != nil {
+		return x.After
+	}
+	return nil
 }
 
 // Piece is whole nodes on one cluster. Each amount is a least value per node.
@@ -879,7 +959,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +971,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[4]
+	mi := &file_tutti_v1_api_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +984,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{4}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Piece) GetCluster() string {
@@ -1115,7 +1195,7 @@ type Script struct {
 
 func (x *Script) Reset() {
 	*x = Script{}
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1207,7 @@ func (x *Script) String() string {
 func (*Script) ProtoMessage() {}
 
 func (x *Script) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[5]
+	mi := &file_tutti_v1_api_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1220,7 @@ func (x *Script) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Script.ProtoReflect.Descriptor instead.
 func (*Script) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{5}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Script) GetText() string {
@@ -1290,7 +1370,7 @@ type Signal struct {
 
 func (x *Signal) Reset() {
 	*x = Signal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1382,7 @@ func (x *Signal) String() string {
 func (*Signal) ProtoMessage() {}
 
 func (x *Signal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[6]
+	mi := &file_tutti_v1_api_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1395,7 @@ func (x *Signal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Signal.ProtoReflect.Descriptor instead.
 func (*Signal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Signal) GetNumber() int32 {
@@ -1351,7 +1431,7 @@ type Warning struct {
 
 func (x *Warning) Reset() {
 	*x = Warning{}
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1443,7 @@ func (x *Warning) String() string {
 func (*Warning) ProtoMessage() {}
 
 func (x *Warning) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[7]
+	mi := &file_tutti_v1_api_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1456,7 @@ func (x *Warning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Warning.ProtoReflect.Descriptor instead.
 func (*Warning) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{7}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Warning) GetSignal() *Signal {
@@ -1406,7 +1486,7 @@ type ResourceLimit struct {
 
 func (x *ResourceLimit) Reset() {
 	*x = ResourceLimit{}
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1498,7 @@ func (x *ResourceLimit) String() string {
 func (*ResourceLimit) ProtoMessage() {}
 
 func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[8]
+	mi := &file_tutti_v1_api_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1511,7 @@ func (x *ResourceLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResourceLimit.ProtoReflect.Descriptor instead.
 func (*ResourceLimit) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{8}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResourceLimit) GetName() string {
@@ -1461,7 +1541,7 @@ type Silence struct {
 
 func (x *Silence) Reset() {
 	*x = Silence{}
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1553,7 @@ func (x *Silence) String() string {
 func (*Silence) ProtoMessage() {}
 
 func (x *Silence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[9]
+	mi := &file_tutti_v1_api_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1566,7 @@ func (x *Silence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Silence.ProtoReflect.Descriptor instead.
 func (*Silence) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{9}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Silence) GetNodes() string {
@@ -1561,7 +1641,7 @@ type Summary struct {
 
 func (x *Summary) Reset() {
 	*x = Summary{}
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1653,7 @@ func (x *Summary) String() string {
 func (*Summary) ProtoMessage() {}
 
 func (x *Summary) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[10]
+	mi := &file_tutti_v1_api_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1666,7 @@ func (x *Summary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Summary.ProtoReflect.Descriptor instead.
 func (*Summary) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Summary) GetId() uint64 {
@@ -1811,7 +1891,7 @@ type ClusterUse struct {
 
 func (x *ClusterUse) Reset() {
 	*x = ClusterUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1903,7 @@ func (x *ClusterUse) String() string {
 func (*ClusterUse) ProtoMessage() {}
 
 func (x *ClusterUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[11]
+	mi := &file_tutti_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1916,7 @@ func (x *ClusterUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterUse.ProtoReflect.Descriptor instead.
 func (*ClusterUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ClusterUse) GetPiece() int32 {
@@ -1872,7 +1952,7 @@ type Correction struct {
 
 func (x *Correction) Reset() {
 	*x = Correction{}
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1964,7 @@ func (x *Correction) String() string {
 func (*Correction) ProtoMessage() {}
 
 func (x *Correction) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[12]
+	mi := &file_tutti_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +1977,7 @@ func (x *Correction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Correction.ProtoReflect.Descriptor instead.
 func (*Correction) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Correction) GetAt() float64 {
@@ -1933,7 +2013,7 @@ type Forecast struct {
 
 func (x *Forecast) Reset() {
 	*x = Forecast{}
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2025,7 @@ func (x *Forecast) String() string {
 func (*Forecast) ProtoMessage() {}
 
 func (x *Forecast) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[13]
+	mi := &file_tutti_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2038,7 @@ func (x *Forecast) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forecast.ProtoReflect.Descriptor instead.
 func (*Forecast) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Forecast) GetLikely() float64 {
@@ -1988,7 +2068,7 @@ type PieceUse struct {
 
 func (x *PieceUse) Reset() {
 	*x = PieceUse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2080,7 @@ func (x *PieceUse) String() string {
 func (*PieceUse) ProtoMessage() {}
 
 func (x *PieceUse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[14]
+	mi := &file_tutti_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2093,7 @@ func (x *PieceUse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceUse.ProtoReflect.Descriptor instead.
 func (*PieceUse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PieceUse) GetEnded() float64 {
@@ -2054,7 +2134,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2146,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[15]
+	mi := &file_tutti_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2159,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Job) GetSummary() *Summary {
@@ -2179,7 +2259,7 @@ type PieceRun struct {
 
 func (x *PieceRun) Reset() {
 	*x = PieceRun{}
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2271,7 @@ func (x *PieceRun) String() string {
 func (*PieceRun) ProtoMessage() {}
 
 func (x *PieceRun) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[16]
+	mi := &file_tutti_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2284,7 @@ func (x *PieceRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRun.ProtoReflect.Descriptor instead.
 func (*PieceRun) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PieceRun) GetNodes() string {
@@ -2320,7 +2400,7 @@ type Event struct {
 
 func (x *Event) Reset() {
 	*x = Event{}
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2412,7 @@ func (x *Event) String() string {
 func (*Event) ProtoMessage() {}
 
 func (x *Event) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[17]
+	mi := &file_tutti_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2425,7 @@ func (x *Event) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Event.ProtoReflect.Descriptor instead.
 func (*Event) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Event) GetAt() float64 {
@@ -2422,7 +2502,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2514,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[18]
+	mi := &file_tutti_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2527,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SubmitRequest) GetSpec() *JobSpec {
@@ -2489,7 +2569,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2581,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[19]
+	mi := &file_tutti_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2594,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubmitResponse) GetJob() *Summary {
@@ -2540,7 +2620,7 @@ type SubmitBatchRequest struct {
 
 func (x *SubmitBatchRequest) Reset() {
 	*x = SubmitBatchRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2632,7 @@ func (x *SubmitBatchRequest) String() string {
 func (*SubmitBatchRequest) ProtoMessage() {}
 
 func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[20]
+	mi := &file_tutti_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2645,7 @@ func (x *SubmitBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchRequest.ProtoReflect.Descriptor instead.
 func (*SubmitBatchRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubmitBatchRequest) GetSpecs() []*JobSpec {
@@ -2584,7 +2664,7 @@ type SubmitBatchResponse struct {
 
 func (x *SubmitBatchResponse) Reset() {
 	*x = SubmitBatchResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2676,7 @@ func (x *SubmitBatchResponse) String() string {
 func (*SubmitBatchResponse) ProtoMessage() {}
 
 func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[21]
+	mi := &file_tutti_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2689,7 @@ func (x *SubmitBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubmitBatchResponse) GetResults() []*SubmitBatchResponse_Result {
@@ -2628,7 +2708,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2720,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[22]
+	mi := &file_tutti_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2733,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PlanRequest) GetSpec() *JobSpec {
@@ -2681,7 +2761,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2773,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[23]
+	mi := &file_tutti_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2786,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PlanResponse) GetStart() float64 {
@@ -2762,7 +2842,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2854,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[24]
+	mi := &file_tutti_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2867,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRequest) GetId() uint64 {
@@ -2813,7 +2893,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2825,7 +2905,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[25]
+	mi := &file_tutti_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2838,7 +2918,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetResponse) GetJob() *Job {
@@ -2869,7 +2949,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2961,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[26]
+	mi := &file_tutti_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2974,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListRequest) GetUser() string {
@@ -2948,7 +3028,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2960,7 +3040,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[27]
+	mi := &file_tutti_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2973,7 +3053,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListResponse) GetJobs() []*Summary {
@@ -2995,7 +3075,7 @@ type DetailsRequest struct {
 
 func (x *DetailsRequest) Reset() {
 	*x = DetailsRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3087,7 @@ func (x *DetailsRequest) String() string {
 func (*DetailsRequest) ProtoMessage() {}
 
 func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[28]
+	mi := &file_tutti_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3100,7 @@ func (x *DetailsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsRequest.ProtoReflect.Descriptor instead.
 func (*DetailsRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DetailsRequest) GetIds() []uint64 {
@@ -3040,7 +3120,7 @@ type DetailsResponse struct {
 
 func (x *DetailsResponse) Reset() {
 	*x = DetailsResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3132,7 @@ func (x *DetailsResponse) String() string {
 func (*DetailsResponse) ProtoMessage() {}
 
 func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[29]
+	mi := &file_tutti_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3145,7 @@ func (x *DetailsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetailsResponse.ProtoReflect.Descriptor instead.
 func (*DetailsResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DetailsResponse) GetJobs() []*Details {
@@ -3095,7 +3175,7 @@ type Details struct {
 
 func (x *Details) Reset() {
 	*x = Details{}
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3187,7 @@ func (x *Details) String() string {
 func (*Details) ProtoMessage() {}
 
 func (x *Details) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[30]
+	mi := &file_tutti_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3200,7 @@ func (x *Details) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Details.ProtoReflect.Descriptor instead.
 func (*Details) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Details) GetId() uint64 {
@@ -3203,7 +3283,7 @@ type Paths struct {
 
 func (x *Paths) Reset() {
 	*x = Paths{}
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3295,7 @@ func (x *Paths) String() string {
 func (*Paths) ProtoMessage() {}
 
 func (x *Paths) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[31]
+	mi := &file_tutti_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3308,7 @@ func (x *Paths) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Paths.ProtoReflect.Descriptor instead.
 func (*Paths) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Paths) GetDir() string {
@@ -3288,7 +3368,7 @@ type CancelRequest struct {
 
 func (x *CancelRequest) Reset() {
 	*x = CancelRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3380,7 @@ func (x *CancelRequest) String() string {
 func (*CancelRequest) ProtoMessage() {}
 
 func (x *CancelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[32]
+	mi := &file_tutti_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3393,7 @@ func (x *CancelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelRequest.ProtoReflect.Descriptor instead.
 func (*CancelRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CancelRequest) GetId() uint64 {
@@ -3346,7 +3426,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3438,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[33]
+	mi := &file_tutti_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3451,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CancelResponse) GetJob() *Summary {
@@ -3401,14 +3481,16 @@ type UpdateRequest struct {
 	// though its last attempt may still be running on a silent machine.
 	FreeTurn bool `protobuf:"varint,111,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
 	// Rerun goes with a release. Without it, a no_requeue job that may have completed stays held.
-	Rerun         bool `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Rerun bool `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	// After replaces all the dependencies of a job or task that has not started, or of an array that still waits.
+	After         *Dependencies `protobuf:"bytes,240,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateRequest) Reset() {
 	*x = UpdateRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3502,7 @@ func (x *UpdateRequest) String() string {
 func (*UpdateRequest) ProtoMessage() {}
 
 func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[34]
+	mi := &file_tutti_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3515,7 @@ func (x *UpdateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UpdateRequest) GetId() uint64 {
@@ -3499,6 +3581,13 @@ func (x *UpdateRequest) GetRerun() bool {
 	return false
 }
 
+func (x *UpdateRequest) GetAfter() *Dependencies {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
 type UpdateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -3508,7 +3597,7 @@ type UpdateResponse struct {
 
 func (x *UpdateResponse) Reset() {
 	*x = UpdateResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3609,7 @@ func (x *UpdateResponse) String() string {
 func (*UpdateResponse) ProtoMessage() {}
 
 func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[35]
+	mi := &file_tutti_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3622,7 @@ func (x *UpdateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateResponse.ProtoReflect.Descriptor instead.
 func (*UpdateResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UpdateResponse) GetJob() *Summary {
@@ -3568,7 +3657,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3580,7 +3669,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[36]
+	mi := &file_tutti_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3593,7 +3682,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ChangeRequest) GetIds() []uint64 {
@@ -3691,7 +3780,7 @@ type ChangeResponse struct {
 
 func (x *ChangeResponse) Reset() {
 	*x = ChangeResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3703,7 +3792,7 @@ func (x *ChangeResponse) String() string {
 func (*ChangeResponse) ProtoMessage() {}
 
 func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[37]
+	mi := &file_tutti_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3716,7 +3805,7 @@ func (x *ChangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse.ProtoReflect.Descriptor instead.
 func (*ChangeResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeResponse) GetJobs() []*Summary {
@@ -3749,7 +3838,7 @@ type SignalRequest struct {
 
 func (x *SignalRequest) Reset() {
 	*x = SignalRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3761,7 +3850,7 @@ func (x *SignalRequest) String() string {
 func (*SignalRequest) ProtoMessage() {}
 
 func (x *SignalRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[38]
+	mi := &file_tutti_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3774,7 +3863,7 @@ func (x *SignalRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalRequest.ProtoReflect.Descriptor instead.
 func (*SignalRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SignalRequest) GetId() uint64 {
@@ -3814,7 +3903,7 @@ type SignalResponse struct {
 
 func (x *SignalResponse) Reset() {
 	*x = SignalResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3826,7 +3915,7 @@ func (x *SignalResponse) String() string {
 func (*SignalResponse) ProtoMessage() {}
 
 func (x *SignalResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[39]
+	mi := &file_tutti_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3839,7 +3928,7 @@ func (x *SignalResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalResponse.ProtoReflect.Descriptor instead.
 func (*SignalResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SignalResponse) GetJob() *Summary {
@@ -3870,7 +3959,7 @@ type HistoryRequest struct {
 
 func (x *HistoryRequest) Reset() {
 	*x = HistoryRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3882,7 +3971,7 @@ func (x *HistoryRequest) String() string {
 func (*HistoryRequest) ProtoMessage() {}
 
 func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[40]
+	mi := &file_tutti_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3895,7 +3984,7 @@ func (x *HistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryRequest.ProtoReflect.Descriptor instead.
 func (*HistoryRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HistoryRequest) GetUser() string {
@@ -3958,7 +4047,7 @@ type HistoryResponse struct {
 
 func (x *HistoryResponse) Reset() {
 	*x = HistoryResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4059,7 @@ func (x *HistoryResponse) String() string {
 func (*HistoryResponse) ProtoMessage() {}
 
 func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[41]
+	mi := &file_tutti_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4072,7 @@ func (x *HistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryResponse.ProtoReflect.Descriptor instead.
 func (*HistoryResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HistoryResponse) GetJobs() []*Summary {
@@ -4008,7 +4097,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4109,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[42]
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4122,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 type NodesResponse struct {
@@ -4061,7 +4150,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4073,7 +4162,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4086,7 +4175,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -4168,7 +4257,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4269,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4282,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -4279,7 +4368,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4291,7 +4380,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4304,7 +4393,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -4357,7 +4446,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4369,7 +4458,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4382,7 +4471,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -4401,7 +4490,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4502,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4426,7 +4515,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Window) GetName() string {
@@ -4477,7 +4566,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4489,7 +4578,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4502,7 +4591,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -4536,7 +4625,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4637,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4650,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -4589,7 +4678,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4601,7 +4690,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4614,7 +4703,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -4708,7 +4797,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4809,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +4822,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -4756,7 +4845,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4857,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4870,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -4813,7 +4902,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4825,7 +4914,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4838,7 +4927,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -4882,7 +4971,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +4983,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +4996,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -4953,7 +5042,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4965,7 +5054,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4978,7 +5067,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Partner) GetName() string {
@@ -5054,7 +5143,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5155,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5168,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -5116,7 +5205,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5128,7 +5217,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5141,7 +5230,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -5254,7 +5343,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5266,7 +5355,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5279,7 +5368,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -5340,7 +5429,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5352,7 +5441,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5365,7 +5454,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -5384,7 +5473,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5396,7 +5485,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5409,7 +5498,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -5436,7 +5525,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5448,7 +5537,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5550,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Standing) GetAccount() string {
@@ -5520,7 +5609,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5532,7 +5621,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5545,7 +5634,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -5588,7 +5677,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5600,7 +5689,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5613,7 +5702,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -5650,7 +5739,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5662,7 +5751,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5675,7 +5764,7 @@ func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitBatchResponse_Result.ProtoReflect.Descriptor instead.
 func (*SubmitBatchResponse_Result) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{21, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *SubmitBatchResponse_Result) GetJob() *Summary {
@@ -5718,7 +5807,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5730,7 +5819,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5743,7 +5832,7 @@ func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResponse_Refusal.ProtoReflect.Descriptor instead.
 func (*ChangeResponse_Refusal) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{38, 0}
 }
 
 func (x *ChangeResponse_Refusal) GetId() uint64 {
@@ -5780,7 +5869,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5792,7 +5881,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5805,7 +5894,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -5842,7 +5931,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5854,7 +5943,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5867,7 +5956,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -5895,7 +5984,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xc3\x04\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xe7\x04\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -5920,23 +6009,30 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"for_parent\x18d \x01(\bR\tforParent\x12\x1a\n" +
 	"\brefusals\x18e \x01(\rR\brefusals\x12\x1b\n" +
-	"\tfresh_key\x18n \x01(\bR\bfreshKeyB\n" +
+	"\tfresh_key\x18n \x01(\bR\bfreshKey\x12\"\n" +
+	"\fkeep_waiting\x18\xf0\x01 \x01(\bR\vkeepWaitingB\n" +
 	"\n" +
 	"\b_runtime\"&\n" +
 	"\bStaleTry\x12\x1a\n" +
 	"\brefusals\x18\x01 \x01(\rR\brefusals\"=\n" +
 	"\x05Array\x12\x18\n" +
 	"\aindices\x18\x01 \x01(\tR\aindices\x12\x1a\n" +
-	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\"\xa9\x01\n" +
+	"\bthrottle\x18\x02 \x01(\x05R\bthrottle\"\x85\x02\n" +
 	"\n" +
 	"Dependency\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.tutti.v1.Dependency.KindR\x04kind\x12\x10\n" +
-	"\x03job\x18\x02 \x01(\x04R\x03job\"Z\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x18\n" +
+	"\aindices\x18\x03 \x01(\tR\aindices\x12\x16\n" +
+	"\x06failed\x18\x04 \x01(\bR\x06failed\"\x83\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rKIND_AFTER_OK\x10\x01\x12\x12\n" +
 	"\x0eKIND_AFTER_ANY\x10\x02\x12\x15\n" +
-	"\x11KIND_AFTER_NOT_OK\x10\x03\"\xa1\x05\n" +
+	"\x11KIND_AFTER_NOT_OK\x10\x03\x12\x13\n" +
+	"\x0fKIND_AFTER_CORR\x10\x04\x12\x12\n" +
+	"\x0eKIND_SINGLETON\x10\x05\":\n" +
+	"\fDependencies\x12*\n" +
+	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xa1\x05\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -6163,7 +6259,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05piece\x18\xc8\x01 \x01(\x05H\x00R\x05piece\x88\x01\x01B\b\n" +
 	"\x06_piece\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\x9d\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xcc\x02\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
@@ -6173,7 +6269,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bas_owner\x18d \x01(\bR\aasOwner\x12'\n" +
 	"\x06settle\x18n \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
 	"\tfree_turn\x18o \x01(\bR\bfreeTurn\x12\x14\n" +
-	"\x05rerun\x18p \x01(\bR\x05rerunB\a\n" +
+	"\x05rerun\x18p \x01(\bR\x05rerun\x12-\n" +
+	"\x05after\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05afterB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"5\n" +
@@ -6433,7 +6530,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 69)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(NodeLoss)(0),                      // 0: tutti.v1.NodeLoss
 	(State)(0),                         // 1: tutti.v1.State
@@ -6446,183 +6543,186 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*StaleTry)(nil),                   // 8: tutti.v1.StaleTry
 	(*Array)(nil),                      // 9: tutti.v1.Array
 	(*Dependency)(nil),                 // 10: tutti.v1.Dependency
-	(*Piece)(nil),                      // 11: tutti.v1.Piece
-	(*Script)(nil),                     // 12: tutti.v1.Script
-	(*Signal)(nil),                     // 13: tutti.v1.Signal
-	(*Warning)(nil),                    // 14: tutti.v1.Warning
-	(*ResourceLimit)(nil),              // 15: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 16: tutti.v1.Silence
-	(*Summary)(nil),                    // 17: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 18: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 19: tutti.v1.Correction
-	(*Forecast)(nil),                   // 20: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 21: tutti.v1.PieceUse
-	(*Job)(nil),                        // 22: tutti.v1.Job
-	(*PieceRun)(nil),                   // 23: tutti.v1.PieceRun
-	(*Event)(nil),                      // 24: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 25: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 26: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 27: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 28: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 29: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 30: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 31: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 32: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 33: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 34: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 35: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 36: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 37: tutti.v1.Details
-	(*Paths)(nil),                      // 38: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 39: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 40: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 41: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 42: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 43: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 44: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 45: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 46: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 47: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 48: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 49: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 50: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 51: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 52: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 53: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 54: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 55: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 56: tutti.v1.MaintainResponse
-	(*PartnersRequest)(nil),            // 57: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 58: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 59: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 60: tutti.v1.Offer
-	(*Terms)(nil),                      // 61: tutti.v1.Terms
-	(*Partner)(nil),                    // 62: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 63: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 64: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 65: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 66: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 67: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 68: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 69: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 70: tutti.v1.VisitResponse
-	(*SubmitBatchResponse_Result)(nil), // 71: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 72: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 73: tutti.v1.NodesResponse.MovedFromEntry
-	(*Offer_User)(nil),                 // 74: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 75: tutti.v1.Terms.Cluster
+	(*Dependencies)(nil),               // 11: tutti.v1.Dependencies
+	(*Piece)(nil),                      // 12: tutti.v1.Piece
+	(*Script)(nil),                     // 13: tutti.v1.Script
+	(*Signal)(nil),                     // 14: tutti.v1.Signal
+	(*Warning)(nil),                    // 15: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 16: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 17: tutti.v1.Silence
+	(*Summary)(nil),                    // 18: tutti.v1.Summary
+	(*ClusterUse)(nil),                 // 19: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 20: tutti.v1.Correction
+	(*Forecast)(nil),                   // 21: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 22: tutti.v1.PieceUse
+	(*Job)(nil),                        // 23: tutti.v1.Job
+	(*PieceRun)(nil),                   // 24: tutti.v1.PieceRun
+	(*Event)(nil),                      // 25: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 26: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 27: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 28: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 29: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 30: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 31: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 32: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 33: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 34: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 35: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 36: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 37: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 38: tutti.v1.Details
+	(*Paths)(nil),                      // 39: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 40: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 41: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 42: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 43: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 44: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 45: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 46: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 47: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 48: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 49: tutti.v1.HistoryResponse
+	(*NodesRequest)(nil),               // 50: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 51: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 52: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 53: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 54: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 55: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 56: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 57: tutti.v1.MaintainResponse
+	(*PartnersRequest)(nil),            // 58: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 59: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 60: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 61: tutti.v1.Offer
+	(*Terms)(nil),                      // 62: tutti.v1.Terms
+	(*Partner)(nil),                    // 63: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 64: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 65: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 66: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 67: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 68: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 69: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 70: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 71: tutti.v1.VisitResponse
+	(*SubmitBatchResponse_Result)(nil), // 72: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 73: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 74: tutti.v1.NodesResponse.MovedFromEntry
+	(*Offer_User)(nil),                 // 75: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 76: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	11, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	12, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
 	9,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
 	10, // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	3,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	12, // 4: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	11, // 5: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
-	0,  // 6: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
-	15, // 7: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	14, // 8: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	4,  // 9: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	13, // 10: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
-	1,  // 11: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	20, // 12: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	2,  // 13: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	19, // 14: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	16, // 15: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	11, // 16: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	21, // 17: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	18, // 18: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	17, // 19: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	7,  // 20: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	23, // 21: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	24, // 22: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	11, // 23: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	1,  // 24: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	7,  // 25: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	17, // 26: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	7,  // 27: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	71, // 28: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	7,  // 29: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	2,  // 30: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	20, // 31: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	22, // 32: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	17, // 33: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	37, // 34: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	11, // 35: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	38, // 36: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	9,  // 37: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	10, // 38: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	17, // 39: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	1,  // 40: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	17, // 41: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	5,  // 42: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	17, // 43: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	72, // 44: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	13, // 45: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	17, // 46: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	17, // 47: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	51, // 48: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	54, // 49: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	51, // 50: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	73, // 51: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	11, // 52: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	54, // 53: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	59, // 54: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	60, // 55: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	62, // 56: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	74, // 57: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	75, // 58: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	6,  // 59: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	59, // 60: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	61, // 61: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	60, // 62: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	65, // 63: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	11, // 64: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	68, // 65: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	17, // 66: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	8,  // 67: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	11, // 68: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	25, // 69: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	27, // 70: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	29, // 71: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	31, // 72: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	33, // 73: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	35, // 74: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	39, // 75: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	63, // 76: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	66, // 77: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	41, // 78: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	43, // 79: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	45, // 80: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	69, // 81: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	47, // 82: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	49, // 83: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	52, // 84: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	55, // 85: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	57, // 86: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	26, // 87: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	28, // 88: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	30, // 89: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	32, // 90: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	34, // 91: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	36, // 92: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	40, // 93: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	64, // 94: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	67, // 95: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	42, // 96: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	44, // 97: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	46, // 98: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	70, // 99: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	48, // 100: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	50, // 101: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	53, // 102: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	56, // 103: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	58, // 104: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	87, // [87:105] is the sub-list for method output_type
-	69, // [69:87] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	10, // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
+	13, // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	12, // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	0,  // 7: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
+	16, // 8: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	15, // 9: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	4,  // 10: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	14, // 11: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	1,  // 12: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	21, // 13: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	2,  // 14: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	20, // 15: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	17, // 16: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	12, // 17: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	22, // 18: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	19, // 19: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	18, // 20: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	7,  // 21: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	24, // 22: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	25, // 23: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	12, // 24: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	1,  // 25: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	7,  // 26: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	18, // 27: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	7,  // 28: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	72, // 29: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	7,  // 30: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	2,  // 31: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	21, // 32: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	23, // 33: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	18, // 34: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	38, // 35: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	12, // 36: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	39, // 37: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	9,  // 38: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	10, // 39: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	18, // 40: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	1,  // 41: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	11, // 42: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	18, // 43: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	5,  // 44: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	18, // 45: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	73, // 46: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	14, // 47: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	18, // 48: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	18, // 49: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	52, // 50: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	55, // 51: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	52, // 52: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	74, // 53: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	12, // 54: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	55, // 55: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	60, // 56: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	61, // 57: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	63, // 58: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	75, // 59: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	76, // 60: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	6,  // 61: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	60, // 62: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	62, // 63: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	61, // 64: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	66, // 65: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	12, // 66: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	69, // 67: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	18, // 68: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	8,  // 69: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	12, // 70: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	26, // 71: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	28, // 72: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	30, // 73: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	32, // 74: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	34, // 75: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	36, // 76: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	40, // 77: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	64, // 78: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	67, // 79: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	42, // 80: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	44, // 81: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	46, // 82: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	70, // 83: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	48, // 84: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	50, // 85: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	53, // 86: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	56, // 87: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	58, // 88: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	27, // 89: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	29, // 90: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	31, // 91: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	33, // 92: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	35, // 93: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	37, // 94: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	41, // 95: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	65, // 96: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	68, // 97: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	43, // 98: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	45, // 99: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	47, // 100: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	71, // 101: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	49, // 102: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	51, // 103: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	54, // 104: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	57, // 105: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	59, // 106: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	89, // [89:107] is the sub-list for method output_type
+	71, // [71:89] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -6631,13 +6731,13 @@ func file_tutti_v1_api_proto_init() {
 		return
 	}
 	file_tutti_v1_api_proto_msgTypes[0].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[5].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[16].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[32].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[34].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[36].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[38].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[50].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[33].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
+	file_tutti_v1_api_proto_msgTypes[51].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
@@ -6649,7 +6749,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      7,
-			NumMessages:   69,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ var verbs = []verb{
 	{"release", newReleaseCommand},
 	{"settle", newSettleCommand},
 	{"limit", newLimitCommand},
+	{"after", newAfterCommand},
 	{"priority", newPriorityCommand},
 	{"wait", newWaitCommand},
 	{"output", newOutputCommand},

@@ -101,7 +101,10 @@ type Ticket struct {
 	// Doubted is the attempt whose end the job was last held for. It outlasts a release.
 	Doubted uint32 `protobuf:"varint,73,opt,name=doubted,proto3" json:"doubted,omitempty"`
 	// Restored is the hold that a restore puts on the job, until it is released. One that was under way gets that as it is requeued.
-	Restored      tuttiv1.Cause `protobuf:"varint,120,opt,name=restored,proto3,enum=tutti.v1.Cause" json:"restored,omitempty"`
+	Restored tuttiv1.Cause `protobuf:"varint,120,opt,name=restored,proto3,enum=tutti.v1.Cause" json:"restored,omitempty"`
+	// Asked takes the place of its spec's dependencies, once they have been changed.
+	Asked         *tuttiv1.Dependencies `protobuf:"bytes,240,opt,name=asked,proto3" json:"asked,omitempty"`
+	KeepWaiting   bool                  `protobuf:"varint,241,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,6 +207,20 @@ func (x *Ticket) GetRestored() tuttiv1.Cause {
 		return x.Restored
 	}
 	return tuttiv1.Cause(0)
+}
+
+func (x *Ticket) GetAsked() *tuttiv1.Dependencies {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *Ticket) GetKeepWaiting() bool {
+	if x != nil {
+		return x.KeepWaiting
+	}
+	return false
 }
 
 // RestoreFence keeps a backup's scripts from starting, while a machine that is not heard may be running them.
@@ -748,7 +765,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xcb\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x9e\x03\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -759,7 +776,9 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\blast_try\x18G \x01(\tR\alastTry\x12!\n" +
 	"\ftries_before\x18H \x01(\rR\vtriesBefore\x12\x18\n" +
 	"\adoubted\x18I \x01(\rR\adoubted\x12+\n" +
-	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\"6\n" +
+	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\x12-\n" +
+	"\x05asked\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05asked\x12\"\n" +
+	"\fkeep_waiting\x18\xf1\x01 \x01(\bR\vkeepWaiting\"6\n" +
 	"\fRestoreFence\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x03R\x04span\"\x96\x02\n" +
@@ -838,27 +857,29 @@ var file_tutti_rows_lobby_proto_goTypes = []any{
 	(*Tally)(nil),                 // 8: tutti.rows.Tally
 	(tuttiv1.Cause)(0),            // 9: tutti.v1.Cause
 	(*tuttiv1.Dependency)(nil),    // 10: tutti.v1.Dependency
-	(tuttiv1.State)(0),            // 11: tutti.v1.State
-	(*tuttiv1.ChangeRequest)(nil), // 12: tutti.v1.ChangeRequest
+	(*tuttiv1.Dependencies)(nil),  // 11: tutti.v1.Dependencies
+	(tuttiv1.State)(0),            // 12: tutti.v1.State
+	(*tuttiv1.ChangeRequest)(nil), // 13: tutti.v1.ChangeRequest
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
 	9,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
 	10, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
 	9,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
 	9,  // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
-	10, // 4: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	8,  // 5: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
-	4,  // 6: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
-	0,  // 7: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
-	5,  // 8: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	9,  // 9: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	11, // 10: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	12, // 11: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
+	10, // 5: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	8,  // 6: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	4,  // 7: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
+	0,  // 8: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
+	5,  // 9: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	9,  // 10: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	12, // 11: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	13, // 12: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }

@@ -142,7 +142,7 @@ func TestRefusals(t *testing.T) {
 		"-M tern\n-N 801":              "sbatch:4: --nodes=801: it asks for 801 nodes, and tern has 800",
 		"-M tern -c 49":                "--cpus-per-task=49", "-C nvne": `did you mean "nvme"?`, "-C [a*2&b]": "counts", "-C a&": "features joined",
 		"-M corvd": `did you mean "corvid"?`, "-p corvd": `did you mean "corvid"?`, "-M basalt -p corvid": "another cluster",
-		"-d singleton": "by name", "-d after:1001": "afterok", "-d afterok:1001?afterok:2001": "any one", "-a 5-1": "upward",
+		"-d singleton:1001": "afterok", "-d after:1001": "afterok", "-d afterok:1001?afterok:2001": "any one", "-a 5-1": "upward",
 		"-a 1-3\nhetjob": "cannot be an array", "-A a\nhetjob\n-A b": "one account", strings.Repeat("hetjob ", 64): "over the limit of 64",
 		"--open-mode=x": "append or truncate", "-b soon": "--begin", "--export==1": "no name",
 	} {

@@ -61,9 +61,7 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 			spec.NoRequeue = s.name == "no-requeue"
 		}
 	}
-	if s := whole["kill-on-invalid-dep"]; s.option != nil && !strings.EqualFold(s.value, "yes") {
-		r.warn(s.at, "%s is ignored: a job whose dependency can never be met is cancelled", s)
-	}
+	spec.KeepWaiting = strings.EqualFold(whole["kill-on-invalid-dep"].value, "no")
 	// The parts start together, so each waits for what any of them does.
 	for _, p := range parts {
 		for _, after := range value(r, p, "dependency", r.parseAfter) {

@@ -174,8 +174,12 @@ func parseArray(text string) (*tuttiv1.Array, error) {
 	return jobspec.ParseArray(indices)
 }
 
-// parseAfter differs from Tutti's own form in that a bare id means afterany.
 func (r *reader) parseAfter(text string) ([]*tuttiv1.Dependency, error) {
+	return ParseDependency(text, r.Site.Resolve)
+}
+
+// ParseDependency differs from Tutti's own form in that a bare id means afterany.
+func ParseDependency(text string, resolve func(string) (uint64, error)) ([]*tuttiv1.Dependency, error) {
 	for clause := range strings.SplitSeq(text, ",") {
 		words := strings.Fields(clause)
 		for i := 1; i < len(words); i++ {
@@ -188,7 +192,7 @@ func (r *reader) parseAfter(text string) ([]*tuttiv1.Dependency, error) {
 	items := list(text)
 	for i, item := range items {
 		if strings.EqualFold(item, "singleton") {
-			return nil, errors.New("a job cannot wait for others by name; give afterany and their ids")
+			continue
 		}
 		items[i] = strings.ReplaceAll(item, "_*", "")
 		if !strings.Contains(item, ":") {
@@ -198,7 +202,7 @@ func (r *reader) parseAfter(text string) ([]*tuttiv1.Dependency, error) {
 	if len(items) == 0 {
 		return nil, nil
 	}
-	return jobspec.ParseAfterWith(strings.Join(items, ","), r.Site.Resolve)
+	return jobspec.ParseAfterWith(strings.Join(items, ","), resolve)
 }
 
 // ParseTime reads Tutti's times and Slurm's.

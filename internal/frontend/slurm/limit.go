@@ -44,7 +44,7 @@ func parseUpdate(words []string) (jobs list, change limitChange, _ error) {
 				return nil, change, fmt.Errorf("Invalid TimeLimit value %.40q", word) //nolint:staticcheck // Slurm's words
 			}
 		default:
-			return nil, change, fmt.Errorf("only a job's TimeLimit can be updated, not %.40q", key)
+			return nil, change, fmt.Errorf("only a job's TimeLimit and Dependency can be updated, not %.40q", key)
 		}
 	}
 	if change.amount == 0 {

@@ -115,6 +115,8 @@ func (r *row) reason() string {
 		return "NonZeroExitCode"
 	case r.state() == timedOut:
 		return "TimeLimit"
+	case r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY && strings.HasPrefix(r.Reason, jobspec.NeverMet):
+		return "DependencyNeverSatisfied"
 	case r.state() == pending && int(r.Cause) < len(causeWords):
 		return causeWords[r.Cause]
 	}

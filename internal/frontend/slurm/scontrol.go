@@ -42,7 +42,7 @@ func (c *command) scontrol(ctx context.Context) error {
 			return c.change(ctx, &tuttiv1.ChangeRequest{Ids: ids, Held: new(verb != "release"), AsOwner: verb == "uhold"}, updateError)
 		})
 	case "update":
-		return c.updateLimits(ctx, &s, args[1:])
+		return c.updateJobs(ctx, &s, args[1:])
 	case "show job", "show jobs", "show jobid":
 		s.jobs, s.stateWords = operands, list{"all"}
 		return c.connected(ctx, func(ctx context.Context) error { return c.showJobs(ctx, &s, *oneLine) })

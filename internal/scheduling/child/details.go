@@ -23,7 +23,7 @@ func (c *Child) liveFacts(id uint64) (lobby.Facts, bool) {
 }
 
 func factsOf(row *rows.ChildJob) lobby.Facts {
-	f := lobby.Facts{Spec: row.Spec, Array: row.Ticket.GetArray(), Attempt: row.Attempt, FalseStarts: row.FalseStarts, ScriptApart: row.HasScript}
+	f := lobby.Facts{Spec: lobby.Asked(row.Spec, row.Ticket), Array: row.Ticket.GetArray(), Attempt: row.Attempt, FalseStarts: row.FalseStarts, ScriptApart: row.HasScript}
 	if row.Run != nil {
 		f.Runs = []*tuttiv1.PieceRun{jobspec.PieceRun(row.Spec.Pieces[0].Nodes, row.Run)}
 	}

@@ -78,7 +78,7 @@ func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
 	row := &rows.ChildJob{}
 	err := proto.Unmarshal(value, row)
 	over := jobspec.Finished(row.State)
-	return lobby.Waits{Job: row.Id, Asked: row.Spec.GetAfter(), Unfinished: !over, Unmet: row.Ticket.GetAfter(), Ran: over && row.Run != nil}, err
+	return lobby.Waits{Job: row.Id, Asked: lobby.Asked(row.Spec, row.Ticket).GetAfter(), Unfinished: !over, Unmet: row.Ticket.GetAfter(), Ran: over && row.Run != nil}, err
 }
 
 // Checkpoint implements core.Checkpointer.

@@ -121,7 +121,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 		spec.Pieces[0].Script = script
 	}
 	job := &tuttiv1.Job{
-		Spec: spec, Attempt: row.Attempt, FalseStarts: row.FalseStarts,
+		Spec: lobby.Asked(spec, row.Ticket), Attempt: row.Attempt, FalseStarts: row.FalseStarts,
 		Ended: core.Time(row.Ended).Seconds(), ExitCode: row.Run.GetExitCode(),
 	}
 	job.History = append([]*tuttiv1.Event{{At: core.Time(row.Submitted).Seconds(), Text: "submitted"}}, row.History...)

@@ -1,6 +1,7 @@
 package jobspec
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -12,8 +13,14 @@ import (
 // MaxAfter is the most dependencies that a job may have.
 const MaxAfter = 1000
 
+// maxChanged is the most that a change may give it, or that each task may have. Those are not counted against its owner's share of memory.
+const maxChanged = 16
+
+// NeverMet begins the reason of a job that keeps waiting in vain.
+const NeverMet = "it can never have "
+
 // kindWords is indexed by kind.
-var kindWords = []string{"", "afterok", "afterany", "afternotok"}
+var kindWords = []string{"", "afterok", "afterany", "afternotok", "aftercorr", "singleton"}
 
 // ParseAfter reads dependencies that must all be met, as "afterok:1:2,afterany:3".
 // An id with no kind means afterok.
@@ -28,11 +35,15 @@ func ParseAfterWith(text string, id func(string) (uint64, error)) ([]*tuttiv1.De
 	}
 	var after []*tuttiv1.Dependency
 	for item := range strings.SplitSeq(text, ",") {
+		if strings.EqualFold(strings.TrimSpace(item), "singleton") {
+			after = append(after, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_SINGLETON})
+			continue
+		}
 		kind, ids := tuttiv1.Dependency_KIND_AFTER_OK, item
 		if word, rest, ok := strings.Cut(item, ":"); ok {
 			kind, ids = tuttiv1.Dependency_Kind(slices.Index(kindWords, strings.ToLower(strings.TrimSpace(word)))), rest
-			if kind <= 0 {
-				return nil, fmt.Errorf("the dependency %.40q is not afterok, afterany or afternotok", word)
+			if kind <= 0 || kind == tuttiv1.Dependency_KIND_SINGLETON {
+				return nil, fmt.Errorf("the dependency %.40q is not afterok, afterany, afternotok, aftercorr or singleton", word)
 			}
 		}
 		for word := range strings.SplitSeq(ids, ":") {
@@ -70,15 +81,60 @@ func ParseID(word string) (uint64, error) {
 func FormatAfter(after ...*tuttiv1.Dependency) string {
 	items := make([]string, len(after))
 	for i, d := range after {
-		items[i] = kindWords[d.Kind] + ":" + strconv.FormatUint(d.Job, 10)
+		if items[i] = kindWords[d.Kind]; d.Job != 0 {
+			items[i] += ":" + strconv.FormatUint(d.Job, 10)
+		}
 	}
 	return strings.Join(items, ",")
 }
 
 // Meets reports whether an end in the given state meets a dependency.
 func Meets(state tuttiv1.State, kind tuttiv1.Dependency_Kind) bool {
-	return kind == tuttiv1.Dependency_KIND_AFTER_ANY ||
-		(kind == tuttiv1.Dependency_KIND_AFTER_OK) == (state == tuttiv1.State_STATE_COMPLETED)
+	return kind == tuttiv1.Dependency_KIND_AFTER_ANY || kind == tuttiv1.Dependency_KIND_SINGLETON ||
+		(kind == tuttiv1.Dependency_KIND_AFTER_NOT_OK) != (state == tuttiv1.State_STATE_COMPLETED)
+}
+
+// Singleton reports whether a job waits for its owner's earlier ones with its name.
+func Singleton(spec *tuttiv1.JobSpec) bool {
+	return slices.ContainsFunc(spec.GetAfter(), func(d *tuttiv1.Dependency) bool { return d.GetKind() == tuttiv1.Dependency_KIND_SINGLETON })
+}
+
+// TaskByTask reports whether one of a spec's dependencies is its tasks', and not its own.
+func TaskByTask(spec *tuttiv1.JobSpec, d *tuttiv1.Dependency) bool {
+	return spec.GetArray() != nil && d.GetKind() == tuttiv1.Dependency_KIND_AFTER_CORR
+}
+
+// CheckNewAfter checks the dependencies of an update.
+func CheckNewAfter(request *tuttiv1.UpdateRequest) error {
+	after := request.After.After
+	switch {
+	case len(after) > maxChanged:
+		return fmt.Errorf("a change may give a job at most %d dependencies, not %d", maxChanged, len(after))
+	case request.Held != nil || request.Priority != nil || request.Limit != nil || request.Settle != 0:
+		return errors.New("new dependencies go with no other change")
+	case slices.ContainsFunc(after, func(d *tuttiv1.Dependency) bool { return d.GetKind() > tuttiv1.Dependency_KIND_AFTER_NOT_OK }):
+		return errors.New("aftercorr and singleton can be given only at submission")
+	case slices.ContainsFunc(after, func(d *tuttiv1.Dependency) bool { return d.GetJob() == request.Id }):
+		return errors.New("a job cannot wait for itself")
+	}
+	return checkAfter(after)
+}
+
+// checkCounterparts checks what an array's tasks are to wait for.
+func checkCounterparts(spec *tuttiv1.JobSpec) error {
+	count := 0
+	for _, d := range spec.After {
+		if !TaskByTask(spec, d) {
+			continue
+		}
+		if count++; count > maxChanged {
+			return fmt.Errorf("an array may follow at most %d others task by task", maxChanged)
+		}
+		if _, err := Indices(d.Indices); err != nil {
+			return fmt.Errorf("aftercorr needs the indices of array %d: %w", d.Job, err)
+		}
+	}
+	return nil
 }
 
 func checkAfter(after []*tuttiv1.Dependency) error {
@@ -86,7 +142,7 @@ func checkAfter(after []*tuttiv1.Dependency) error {
 		return fmt.Errorf("the job has %d dependencies, over the limit of %d; an array counts as one", len(after), MaxAfter)
 	}
 	for _, d := range after {
-		if d.GetKind() <= 0 || int(d.Kind) >= len(kindWords) {
+		if d.GetKind() <= 0 || int(d.Kind) >= len(kindWords) || d.Failed {
 			return fmt.Errorf("the dependency on job %d needs a kind: after ok, after any or after not ok", d.GetJob())
 		}
 	}

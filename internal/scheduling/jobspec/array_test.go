@@ -48,7 +48,7 @@ func TestDependenciesAreReadOrRefused(t *testing.T) {
 		"after:1":                  "is not afterok",
 		":1":                       "is not afterok",
 		"afterok:":                 "is not a job id",
-		"singleton":                "is not a job id",
+		"singleton:1001":           "or singleton",
 		"afterok:1?afterok:2":      "can only wait for all",
 		"afterok" + strings.Repeat(":1", MaxAfter+1): "over the limit",
 	} {

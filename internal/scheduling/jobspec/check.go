@@ -88,6 +88,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		checkText("the comment", spec.Comment, MaxComment),
 		checkNumbers(spec, s.Policy.MaxLimit),
 		checkAfter(spec.After),
+		checkCounterparts(spec),
 	)
 	if err != nil {
 		return err

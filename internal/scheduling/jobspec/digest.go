@@ -26,6 +26,15 @@ func digested(spec *tuttiv1.JobSpec) *rows.UsedKey {
 func settingsDigest(spec *tuttiv1.JobSpec, account string) uint64 {
 	settings := proto.CloneOf(spec)
 	settings.Key, settings.Comment, settings.Begin, settings.Account = "", "", 0, account
+	// What the sender has looked up may differ between tries.
+	settings.After = slices.DeleteFunc(settings.After, func(d *tuttiv1.Dependency) bool {
+		return d.GetKind() == tuttiv1.Dependency_KIND_SINGLETON && d.Job != 0
+	})
+	for _, d := range settings.After {
+		if d.GetKind() == tuttiv1.Dependency_KIND_AFTER_CORR {
+			d.Kind, d.Indices = tuttiv1.Dependency_KIND_AFTER_OK, ""
+		}
+	}
 	for piece := range EveryOption(settings.Pieces) {
 		slices.Sort(piece.Features)
 		if script := piece.Script; script != nil {

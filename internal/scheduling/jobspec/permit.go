@@ -18,7 +18,7 @@ func MayUpdate(owner, user string, admin bool, request *tuttiv1.UpdateRequest) e
 	if request.Priority != nil && !admin {
 		return denied(onlyAdmins)
 	}
-	if request.Limit != nil {
+	if request.Limit != nil || request.After != nil {
 		return mayChange("change", owner, user, admin)
 	}
 	return mayChange("hold, release or settle", owner, user, admin)

@@ -23,8 +23,9 @@ type array struct {
 	// No task before the place next could be let in.
 	next   int
 	refill timers.Timer
-	// indices are those of tasks that are being created, and waiters wait for the last chore.
+	// indices and afterOf are for the tasks that are being created, and waiters wait for the last chore.
 	indices []uint32
+	afterOf func(index uint32) []*tuttiv1.Dependency
 	waiters []func()
 	// pressing is set while passes wait for its chores.
 	pressing bool
@@ -42,6 +43,9 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 		Id: id, Tasks: int32(len(indices)), Throttle: spec.Array.Throttle, Submitted: int64(l.env.Now()),
 		After: ticket.After, Over: newTally(), User: spec.User, Weight: int64(l.arrayWeight(spec)),
 	}}
+	if jobspec.Singleton(spec) {
+		a.row.Throttle = 1 // Its tasks have one name.
+	}
 	l.arrays[id] = a
 	l.countArray(a, 1)
 	l.env.Put(core.NumberKey(specTable, id), spec)
@@ -81,7 +85,7 @@ func (a *array) full() bool { return a.row.Throttle > 0 && a.inside >= a.row.Thr
 // seat lets in a task that is not inside, if it can, and marks its new ticket to match.
 func (a *array) seat(t *rows.Ticket) {
 	switch {
-	case len(a.row.After) > 0:
+	case len(a.row.After) > 0, len(t.After) > 0:
 		t.Outside = tuttiv1.Cause_CAUSE_DEPENDENCY
 	case t.Hold != 0 || a.full():
 		t.Outside = tuttiv1.Cause_CAUSE_THROTTLE
@@ -104,7 +108,7 @@ func (l *Lobby) reseat(a *array, id uint64, job Job) {
 		}
 		a.seat(t)
 	}
-	if t.Outside != 0 && t.Hold == 0 {
+	if t.Outside != 0 && t.Hold == 0 && len(t.After) == 0 {
 		a.next = min(a.next, int((id-a.row.Id)/core.MaxGroups)-1)
 	}
 	l.host.SetTicket(id, t)
@@ -124,7 +128,7 @@ func (l *Lobby) fill(a *array) {
 
 func (l *Lobby) letInNext(a *array) {
 	id := jobspec.TaskID(a.row.Id, a.next)
-	if job, ok := l.changeable(id); ok && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 {
+	if job, ok := l.changeable(id); ok && job.Ticket.Outside != 0 && job.Ticket.Hold == 0 && len(job.Ticket.After) == 0 {
 		l.reseat(a, id, job)
 	}
 }

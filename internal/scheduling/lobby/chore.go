@@ -84,7 +84,7 @@ func (l *Lobby) workOn(place int) {
 	if len(a.row.Chores) == 0 {
 		l.chores.line = slices.Delete(l.chores.line, place, place+1)
 		waiters := a.waiters
-		a.waiters, a.indices, a.pressing = nil, nil, false
+		a.waiters, a.indices, a.afterOf, a.pressing = nil, nil, nil, false
 		for _, done := range waiters {
 			done()
 		}
@@ -136,10 +136,12 @@ func (l *Lobby) doer(a *array, chore *rows.Chore) func(n int) {
 func (l *Lobby) creator(a *array, chore *rows.Chore) func(place int) {
 	if a.indices == nil {
 		a.indices, _ = jobspec.Indices(l.specOf(a).Array.Indices) // the spec has been checked
+		a.afterOf = l.counterparts(l.specOf(a))
 	}
 	task := jobspec.TaskSpec(l.specOf(a))
 	return func(place int) {
-		t := &rows.Ticket{Array: a.row.Id, Index: a.indices[place], Hold: chore.Change.GetHold()}
+		t := &rows.Ticket{Array: a.row.Id, Index: a.indices[place], Hold: chore.Change.GetHold(), KeepWaiting: task.KeepWaiting}
+		t.After = a.afterOf(t.Index)
 		if a.has(rows.Chore_KIND_RESEAT) {
 			// It must not pass the earlier tasks, which are still outside.
 			t.Outside = tuttiv1.Cause_CAUSE_DEPENDENCY
@@ -147,6 +149,7 @@ func (l *Lobby) creator(a *array, chore *rows.Chore) func(place int) {
 			a.seat(t)
 		}
 		l.host.Create(jobspec.TaskID(a.row.Id, place), task, t, core.Time(a.row.Submitted))
+		l.awaitAll(jobspec.TaskID(a.row.Id, place), t.After)
 	}
 }
 

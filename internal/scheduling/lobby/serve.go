@@ -94,7 +94,7 @@ func (l *Lobby) describe(a *array) *tuttiv1.Job {
 	}
 	if next != nil && !Open(next.Ticket) {
 		t := revised(next.Ticket)
-		t.After = a.row.After
+		t.After = slices.Concat(a.row.After, t.After)
 		cause, reason := why(t)
 		s.Cause, s.Reason = cause, reason+"; "+s.Reason
 	}

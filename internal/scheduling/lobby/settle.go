@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -103,28 +104,26 @@ func (l *Lobby) settle(id uint64) (work int) {
 	if !ok || len(after) == 0 {
 		return 1
 	}
-	switch rest, failure := l.cross(after, l.sweeps.canceller(id, job.User)); {
+	switch rest, failure := l.cross(id, after, l.sweeps.canceller(id, job.User), job.Ticket.KeepWaiting); {
 	case failure != "":
 		l.host.Cancel(id, failure)
-	case len(rest) < len(after):
-		t := revised(job.Ticket)
-		t.After = rest
-		l.host.SetTicket(id, t)
+	case !slices.Equal(rest, after):
+		job.Ticket = revised(job.Ticket)
+		job.Ticket.After = rest
+		l.retick(id, job)
 	}
 	return afterPerJob + len(after)
 }
 
 func (l *Lobby) settleArray(a *array) (work int) {
 	work = afterPerJob + len(a.row.After)
-	switch rest, failure := l.cross(a.row.After, l.sweeps.canceller(a.row.Id, l.specOf(a).User)); {
+	switch rest, failure := l.cross(a.row.Id, a.row.After, l.sweeps.canceller(a.row.Id, l.specOf(a).User), l.specOf(a).KeepWaiting); {
 	case failure != "":
 		l.cancelArray(a, failure)
 		return work + afterPerJob*int(a.row.Tasks)
-	case len(rest) < len(a.row.After):
-		a.row.After = rest
-		l.save(a)
+	case !slices.Equal(rest, a.row.After):
+		l.setArrayAfter(a, rest)
 		if len(rest) == 0 {
-			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
 			work += afterPerJob * int(a.row.Tasks)
 		}
 	}
@@ -136,15 +135,19 @@ func (l *Lobby) settleArray(a *array) (work int) {
 //
 // A canceller has named the job in a cancel that has not been made here. It may have been made
 // elsewhere, so an end that it could have caused meets nothing.
-func (l *Lobby) cross(after []*tuttiv1.Dependency, canceller string) (rest []*tuttiv1.Dependency, failure string) {
+func (l *Lobby) cross(id uint64, after []*tuttiv1.Dependency, canceller string, keepWaiting bool) (rest []*tuttiv1.Dependency, failure string) {
 	for _, d := range after {
 		switch w := l.watches[d.Job]; {
-		case w == nil || w.end == nil:
+		case w == nil || w.end == nil || d.Failed:
 			rest = append(rest, d)
+		case !meets(w.end.State, d) && keepWaiting:
+			rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true})
 		case !meets(w.end.State, d):
 			return nil, whyCancelled(d, w.end.State)
 		case canceller != "" && w.end.Cancelled:
 			return nil, cancelledBy(canceller)
+		case d.Kind == tuttiv1.Dependency_KIND_SINGLETON && core.GroupOf(d.Job) == l.group:
+			rest = append(rest, l.nextNamesake(id)...)
 		}
 	}
 	for _, d := range rest {

@@ -2,6 +2,7 @@ package lobby
 
 import (
 	"cmp"
+	"math"
 
 	"connectrpc.com/connect/v2"
 
@@ -68,13 +69,13 @@ func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err e
 	if err := l.refusal(spec); err != nil {
 		return false, err
 	}
-	ticket := l.ticketFor(spec)
+	ticket := l.ticketFor(math.MaxUint64, spec)
 	if Open(ticket) {
 		return true, nil
 	}
 	cause, reason := why(ticket)
 	for _, d := range ticket.After {
-		if state, over := l.outcome(d.Job); over {
+		if state, over := l.outcome(d.Job); over && !spec.KeepWaiting {
 			cause, reason = tuttiv1.Cause_CAUSE_DEPENDENCY, "it would be "+whyCancelled(d, state)
 			break
 		}
@@ -96,11 +97,11 @@ func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 }
 
 // ticketFor returns nil for a plain job.
-func (l *Lobby) ticketFor(spec *tuttiv1.JobSpec) *rows.Ticket {
-	if spec.Array == nil && len(spec.After) == 0 && !spec.Held {
+func (l *Lobby) ticketFor(id uint64, spec *tuttiv1.JobSpec) *rows.Ticket {
+	if spec.Array == nil && len(spec.After) == 0 && !spec.Held && !spec.KeepWaiting {
 		return nil
 	}
-	ticket := &rows.Ticket{After: l.unmet(spec.After)}
+	ticket := &rows.Ticket{After: l.firstAfter(id, spec), KeepWaiting: spec.KeepWaiting}
 	if spec.Held {
 		ticket.Hold = tuttiv1.Cause_CAUSE_HELD
 	}
@@ -108,7 +109,8 @@ func (l *Lobby) ticketFor(spec *tuttiv1.JobSpec) *rows.Ticket {
 }
 
 func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
-	id, ticket := l.newID(spec), l.ticketFor(spec)
+	id := l.newID(spec)
+	ticket := l.ticketFor(id, spec)
 	if spec.Array == nil {
 		l.host.Create(id, jobspec.AsBooked(spec), ticket, l.env.Now())
 	} else {

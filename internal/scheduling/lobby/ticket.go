@@ -2,6 +2,7 @@ package lobby
 
 import (
 	"fmt"
+	"slices"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
@@ -40,7 +41,7 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 	if untold(t) {
 		doubt = "; it may have completed, and tutti release --rerun runs it again; " + t.LastTry
 	}
-	switch {
+	switch failed := slices.IndexFunc(t.After, (*tuttiv1.Dependency).GetFailed); {
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD:
 		return t.Hold, "it is held" + doubt
 	case t.Hold == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES:
@@ -49,6 +50,8 @@ func why(t *rows.Ticket) (tuttiv1.Cause, string) {
 		return t.Hold, "it is held after a restore, since it may have finished or been cancelled after the backup: release it to run it, or cancel it"
 	case t.Hold != 0:
 		return t.Hold, "an admin holds it" + doubt
+	case failed >= 0:
+		return tuttiv1.Cause_CAUSE_DEPENDENCY, jobspec.NeverMet + jobspec.FormatAfter(t.After[failed]) + ": change that with tutti after, or cancel it"
 	case len(t.After) > maxNamed:
 		return tuttiv1.Cause_CAUSE_DEPENDENCY,
 			fmt.Sprintf("it waits for %s and %d more", jobspec.FormatAfter(t.After[:maxNamed]...), len(t.After)-maxNamed)
@@ -65,5 +68,6 @@ func revised(t *rows.Ticket) *rows.Ticket {
 	return &rows.Ticket{
 		Array: t.GetArray(), Index: t.GetIndex(), Hold: t.GetHold(), After: t.GetAfter(), Outside: t.GetOutside(),
 		Tries: t.GetTries(), LastTry: t.GetLastTry(), TriesBefore: t.GetTriesBefore(), Doubted: t.GetDoubted(), Restored: t.GetRestored(),
+		Asked: t.GetAsked(), KeepWaiting: t.GetKeepWaiting(),
 	}
 }

@@ -18,6 +18,9 @@ func (l *Lobby) Update(call *core.Call, request *tuttiv1.UpdateRequest, done fun
 	if l.Busy(request.Id, func() { l.host.Serve(call) }) {
 		return nil
 	}
+	if ok, err := l.vetAfter(call, request); !ok {
+		return err
+	}
 	err := jobspec.ChangeOnce(l.env, call, request.Key, func() error { return carryOut(l.vetUpdate(callerOf(call), request)) })
 	if err == nil && !l.Busy(request.Id, done) {
 		done()
@@ -33,13 +36,15 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 	}
 	change := &rows.Change{By: by.user, Admin: by.admin, Hold: holdOf(request, by.user == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
 	change.Settle, change.FreeTurn, change.Rerun = request.Settle, request.FreeTurn, request.Rerun
-	err := cmp.Or(l.MayUpdate(request), jobspec.MayUpdate(owner, by.user, by.admin, request),
+	err := cmp.Or(l.MayUpdate(request), jobspec.MayUpdate(owner, by.user, by.admin, request), l.checkAfter(request),
 		l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids), l.checkRerun(change, request.Id, ids))
 	if err != nil {
 		return nil, err
 	}
 	return func() {
-		if a := l.arrays[request.Id]; a != nil {
+		if request.After != nil {
+			l.setAfter(request.Id, request.After.After, by.user)
+		} else if a := l.arrays[request.Id]; a != nil {
 			l.setArrayLimit(a, request.Limit)
 			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: change})
 		} else if job, ok := l.changeable(request.Id); ok {

@@ -39,6 +39,7 @@ func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error)
 	for _, d := range spec.After {
 		end, told := ln.told[d.Job]
 		switch owner := core.GroupOf(d.Job); {
+		case d.Job == 0 && d.Kind == tuttiv1.Dependency_KIND_SINGLETON:
 		case d.Job < core.MaxGroups, l.site.GroupName(owner) == "", owner == l.group && l.neverGave(d.Job), end != nil && end.State == 0:
 			return false, noSuchJob(d.Job)
 		case owner == l.group, told:

@@ -14,6 +14,8 @@ type Waits struct {
 	Job uint64
 	// Asked has all its dependencies, if the row has its spec.
 	Asked []*tuttiv1.Dependency
+	// Changed takes its place, unless it is nil.
+	Changed *tuttiv1.Dependencies
 	// Unfinished is set if the row shows that. Unmet then has those that it still waits for.
 	Unfinished bool
 	Unmet      []*tuttiv1.Dependency

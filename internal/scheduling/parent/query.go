@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // unreachable turns away a query that needs a closed link. If the link is
@@ -133,7 +134,7 @@ func (p *Parent) lookUp(id uint64) *tuttiv1.Job {
 }
 
 func (w *workflow) job() *tuttiv1.Job {
-	job := &tuttiv1.Job{Summary: w.summary, Spec: w.spec, Attempt: w.row.Attempt, FalseStarts: w.row.FalseStarts, History: slices.Clone(w.row.History)}
+	job := &tuttiv1.Job{Summary: w.summary, Spec: lobby.Asked(w.spec, w.row.Ticket), Attempt: w.row.Attempt, FalseStarts: w.row.FalseStarts, History: slices.Clone(w.row.History)}
 	if w.menu != nil {
 		for _, piece := range w.asked.Pieces {
 			job.Asked = append(job.Asked, jobspec.WithoutScript(piece))

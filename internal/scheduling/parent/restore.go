@@ -126,7 +126,7 @@ func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
 	case progressTable:
 		row := &rows.ParentProgress{}
 		err := proto.Unmarshal(value, row)
-		return lobby.Waits{Job: row.Job, Unfinished: true, Unmet: row.Ticket.GetAfter()}, err
+		return lobby.Waits{Job: row.Job, Unfinished: true, Unmet: row.Ticket.GetAfter(), Changed: row.Ticket.GetAsked()}, err
 	case finishedTable:
 		job := &tuttiv1.Job{}
 		err := proto.Unmarshal(value, job)

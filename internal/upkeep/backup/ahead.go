@@ -29,6 +29,9 @@ func (b *Backup) findEnded() error {
 				if row, err = read(core.Key(batch[i].Key), batch[i].Value); len(row.Asked) > 0 {
 					asked[row.Job] = row.Asked
 				}
+				if row.Changed != nil {
+					asked[row.Job] = row.Changed.After
+				}
 				if row.Unfinished {
 					unmet[row.Job] = row.Unmet
 				}
@@ -50,7 +53,7 @@ func (b *Backup) findEnded() error {
 		}
 		for _, d := range all {
 			_, unfinished := unmet[d.Job]
-			if unfinished && !slices.ContainsFunc(waiting, func(w *tuttiv1.Dependency) bool { return w.Job == d.Job }) {
+			if unfinished && d.Indices == "" && !slices.ContainsFunc(waiting, func(w *tuttiv1.Dependency) bool { return w.Job == d.Job }) {
 				b.ended[d.Job] = true
 			}
 		}

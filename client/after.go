@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// completed returns a spec with what its dependencies need, and its own scheduler cannot know: the indices of
+// each array that it follows task by task, and the clusters' jobs that a singleton must wait for.
+func (c *Client) completed(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1.JobSpec, error) {
+	lacksIndices := func(d *tuttiv1.Dependency) bool { return jobspec.TaskByTask(spec, d) && d.Indices == "" }
+	if !jobspec.Singleton(spec) && !slices.ContainsFunc(spec.GetAfter(), lacksIndices) {
+		return spec, nil
+	}
+	spec = proto.CloneOf(spec)
+	for _, d := range spec.After {
+		if !lacksIndices(d) {
+			continue
+		}
+		other, err := c.Peek(ctx, d.Job)
+		if err != nil {
+			return nil, err
+		}
+		if d.Indices = other.Spec.GetArray().GetIndices(); d.Indices == "" {
+			d.Kind = tuttiv1.Dependency_KIND_AFTER_OK
+		}
+	}
+	if !jobspec.Singleton(spec) {
+		return spec, nil
+	}
+	jobs, err := c.List(ctx, Filter{User: cmp.Or(spec.User, c.User()), Schedulers: c.AllClusters(ctx), SkipEstimates: true})
+	named := map[uint64]bool{}
+	for _, job := range jobs {
+		if id := cmp.Or(job.ArrayId, job.Id); job.Name == spec.Name && !named[id] {
+			named[id], spec.After = true, append(spec.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_SINGLETON, Job: id})
+		}
+	}
+	return spec, err
+}
+
+// checkCircle refuses dependencies by which a job would wait for itself. No one scheduler sees all of such a circle.
+func (c *Client) checkCircle(ctx context.Context, id uint64, after []*tuttiv1.Dependency) error {
+	own, err := c.Peek(ctx, id)
+	if err != nil {
+		return err
+	}
+	seen := map[uint64]bool{0: true}
+	for _, first := range after {
+		for line := []uint64{first.GetJob()}; len(line) > 0; line = line[1:] {
+			if seen[line[0]] {
+				continue
+			}
+			seen[line[0]] = true
+			job, err := c.Peek(ctx, line[0])
+			if err != nil {
+				return err
+			}
+			if line[0] == id || line[0] == own.Summary.ArrayId && line[0] == first.Job || job.Summary.ArrayId == id {
+				return refusal(connect.CodeInvalidArgument, "job %d cannot wait for job %d, which cannot end before it does", id, first.Job)
+			}
+			if !jobspec.Finished(job.Summary.State) && !jobspec.Underway(job.Summary.State) {
+				line = append(line, job.Summary.ArrayId)
+				for _, d := range job.Spec.GetAfter() {
+					line = append(line, d.Job)
+				}
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
+)
+
+func TestSingletonsTakeTurnsAcrossClustersAndLeaders(t *testing.T) {
+	s := newSite(t)
+	run := s.slurmShell()
+	// The lock fails one that overlaps another.
+	submit := func(label, options string) uint64 {
+		out, _ := run(fmt.Sprintf(`sbatch --parsable -t 5 %s --wrap 'mkdir lock || exit 1; echo %s >> order; %s; rmdir lock'`, options, label, untilEnd))
+		return must(s.client.Resolve(s.ctx, strings.TrimSpace(out)))(t)
+	}
+	submit("plain", "-J model -p ash")
+	submit("second", "-J model -p birch -d singleton")
+	dropped := submit("dropped", "-J model -p ash -d singleton")
+	submit("task", "-J model -p ash -d singleton -a 1-2")
+	last := submit("last", "-J model -p birch -d singleton")
+	if _, code := run("sbatch --wait -t 5 -J other -p birch -d singleton --wrap true"); code != 0 {
+		t.Errorf("a singleton with another name gave %d", code)
+	}
+	s.read("order")
+	must(s.client.Cancel(s.ctx, dropped))(t)
+	s.kill(parent, trace.Leader)
+	s.touch("end")
+	s.finish(last, tuttiv1.State_STATE_COMPLETED)
+	if order := s.read("order"); order != "plain\nsecond\ntask\ntask\nlast" {
+		t.Errorf("they ran in the order %q", order)
+	}
+}
+
+func TestEachTaskFollowsItsCounterpartOnAnotherCluster(t *testing.T) {
+	s := newSite(t)
+	first := s.spec(1, time.Minute, `case $SLURM_ARRAY_TASK_ID in 2) `+untilEnd+`;; 4) exit 1;; esac`)
+	first.Array = &tuttiv1.Array{Indices: "2,4,6"}
+	second := s.spec(1, time.Minute, "echo $SLURM_ARRAY_TASK_ID >> followed")
+	second.Pieces[0].Cluster, second.Array = "birch", &tuttiv1.Array{Indices: "2,4,5,6", Throttle: 1}
+	second.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_CORR, Job: s.submit(first).Id}}
+	id := s.submit(second).Id
+	if got := s.read("followed"); got != "6" {
+		t.Errorf("these followed while task 2 ran: %q", got)
+	}
+	s.kill(birch, trace.Leader)
+	s.touch("end")
+	// Task 5 has no counterpart, so it waits for the whole array, which fails.
+	s.finish(id, tuttiv1.State_STATE_CANCELLED)
+	if got := s.read("followed"); got != "6\n2" {
+		t.Errorf("these followed: %q", got)
+	}
+}
+
+func TestAChainGoesOnFromASecondTryAtASegment(t *testing.T) {
+	s := newSite(t)
+	run := s.slurmShell()
+	segment := func(script string, pieces int, after uint64) uint64 {
+		spec := s.spec(1, time.Minute, slices.Repeat([]string{script}, pieces)...)
+		if spec.KeepWaiting = true; after != 0 {
+			spec.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: after}}
+		}
+		return s.submit(spec).Id
+	}
+	for _, pieces := range []int{1, 2} {
+		failed := segment("exit 1", 1, 0)
+		next := segment("true", pieces, failed)
+		last := segment("true", 1, next)
+		s.eventually("the next segment to be stuck", func() bool {
+			reason, _ := run(fmt.Sprint("squeue -h -o %r -j ", next))
+			return strings.HasPrefix(reason, "DependencyNeverSatisfied")
+		})
+		s.wantFrom(s.visitor("after", "--to", last, next), 2, "cannot end before it does")
+		s.wantFrom(s.visitor("after", "--to", last+1000000, next), 4, "no job")
+		s.wantFrom(s.visitor("after", "--credential", must(s.IssueUser(fmt.Sprint("stranger", pieces), false))(t), "--to", "none", next), 3, "only its owner")
+		again := segment(fmt.Sprintf("until [ -e end-%d ]; do sleep 0.05; done", pieces), 2, 0)
+		if _, code := run(fmt.Sprintf("scontrol update JobId=%d Dependency=afterok:%d", next, again)); code != 0 {
+			t.Fatalf("scontrol exited with %d", code)
+		}
+		restart := s.kill(int(next%1000), trace.Leader)
+		s.wantFrom(s.visitor("show", next), 0, fmt.Sprint("it waits for afterok:", again))
+		check(t, restart())
+		s.touch(fmt.Sprint("end-", pieces))
+		s.finish(last, tuttiv1.State_STATE_COMPLETED)
+		job := s.finish(next, tuttiv1.State_STATE_COMPLETED)
+		if job.Spec.After[0].Job != again || job.Summary.Start < s.finish(again, tuttiv1.State_STATE_COMPLETED).Ended-1 {
+			t.Errorf("the next segment was %v", job)
+		}
+		s.wantFrom(s.visitor("after", "--to", "none", next), 1, "too late")
+	}
+}

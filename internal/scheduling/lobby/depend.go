@@ -1,0 +1,147 @@
+package lobby
+
+import (
+	"cmp"
+	"slices"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Asked returns a job's spec, with the dependencies that it was last given. The ticket may be nil.
+func Asked(spec *tuttiv1.JobSpec, t *rows.Ticket) *tuttiv1.JobSpec {
+	if t.GetAsked() != nil {
+		spec = proto.CloneOf(spec)
+		spec.After = t.Asked.After
+	}
+	return spec
+}
+
+// vetAfter is vet for a request that may change dependencies.
+func (l *Lobby) vetAfter(call *core.Call, request *tuttiv1.UpdateRequest) (ok bool, err error) {
+	if request.After == nil {
+		return true, nil
+	}
+	if err := jobspec.CheckNewAfter(request); err != nil {
+		return false, connect.NewError(connect.CodeInvalidArgument, err.Error())
+	}
+	return l.vet(call, &tuttiv1.JobSpec{After: request.After.After})
+}
+
+// checkAfter refuses new dependencies for what may have started.
+func (l *Lobby) checkAfter(request *tuttiv1.UpdateRequest) error {
+	if request.After == nil {
+		return nil
+	}
+	if a := l.arrays[request.Id]; a != nil {
+		if len(a.row.After) == 0 {
+			return connect.Errorf(connect.CodeFailedPrecondition, "array %d no longer waits as a whole: change its tasks, as in %[1]d_4", request.Id)
+		}
+	} else if job, ok := l.changeable(request.Id); !ok || job.Begun || job.Fenced {
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is starting, running or finished, so it is too late to change what it waits for", request.Id)
+	}
+	return nil
+}
+
+// setAfter replaces all the dependencies of a job, a task or an array.
+func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
+	unmet := l.unmet(after)
+	if a := l.arrays[id]; a != nil {
+		a.spec = proto.CloneOf(l.specOf(a))
+		a.spec.After = append(slices.DeleteFunc(a.spec.After, func(d *tuttiv1.Dependency) bool { return !jobspec.TaskByTask(a.spec, d) }), after...)
+		l.env.Put(core.NumberKey(specTable, id), a.spec)
+		l.setArrayAfter(a, unmet)
+	} else {
+		job, _ := l.host.Live(id)
+		job.Ticket = revised(job.Ticket)
+		job.Ticket.After, job.Ticket.Asked = unmet, &tuttiv1.Dependencies{After: after}
+		l.host.Note(id, "set to wait for "+cmp.Or(jobspec.FormatAfter(after...), "nothing")+" by "+by)
+		l.retick(id, job)
+	}
+	l.awaitAll(id, unmet)
+}
+
+// retick saves a job's ticket after a change of its dependencies.
+func (l *Lobby) retick(id uint64, job Job) {
+	if a := l.arrays[job.Ticket.Array]; a != nil {
+		l.reseat(a, id, job)
+		l.fillSoon(a)
+	} else {
+		l.host.SetTicket(id, job.Ticket)
+	}
+}
+
+func (l *Lobby) setArrayAfter(a *array, unmet []*tuttiv1.Dependency) {
+	a.row.After = unmet
+	l.save(a)
+	if len(unmet) == 0 {
+		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_RESEAT})
+	}
+}
+
+// counterparts returns what gives each task of an array its own dependencies. As in Slurm,
+// a task that has no counterpart waits for the whole of the other array.
+func (l *Lobby) counterparts(spec *tuttiv1.JobSpec) func(index uint32) []*tuttiv1.Dependency {
+	others := slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool { return !jobspec.TaskByTask(spec, d) })
+	indices := make([][]uint32, len(others))
+	for i, d := range others {
+		indices[i], _ = jobspec.Indices(d.Indices) // the spec has been checked
+	}
+	return func(index uint32) (after []*tuttiv1.Dependency) {
+		for i, d := range others {
+			own := &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_AFTER_OK, Job: d.Job}
+			if place, found := slices.BinarySearch(indices[i], index); found {
+				own.Job = jobspec.TaskID(d.Job, place)
+			}
+			after = append(after, own)
+		}
+		return l.unmet(after)
+	}
+}
+
+// A Registrar is the Host of singletons. They all go to the parent, so that two cannot miss each other.
+type Registrar interface {
+	// Namesake returns the highest id below the given one of a user's live jobs with that name, or zero. It leaves out tasks.
+	Namesake(user, name string, below uint64) uint64
+}
+
+// namesake returns the dependency of a singleton on the last of this scheduler's earlier jobs with its
+// owner and name, if there is one. It looks again when that ends, so a chain costs one dependency a job.
+func (l *Lobby) namesake(id uint64, user, name string) []*tuttiv1.Dependency {
+	last := l.host.(Registrar).Namesake(user, name, id)
+	for other, a := range l.arrays { //nolint:gocritic // only the highest is kept
+		if last < other && other < id && a.row.User == user && l.specOf(a).Name == name {
+			last = other
+		}
+	}
+	if last == 0 {
+		return nil
+	}
+	return []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_SINGLETON, Job: last}}
+}
+
+// nextNamesake follows the end of the one that a live job or array waited for.
+func (l *Lobby) nextNamesake(id uint64) []*tuttiv1.Dependency {
+	var next []*tuttiv1.Dependency
+	if a := l.arrays[id]; a != nil {
+		next = l.namesake(id, a.row.User, l.specOf(a).Name)
+	} else if job, _ := l.host.Summary(id); job != nil {
+		next = l.namesake(id, job.User, job.Name)
+	}
+	l.awaitAll(id, next)
+	return next
+}
+
+// firstAfter returns the unmet dependencies of a new job or array, as a whole.
+func (l *Lobby) firstAfter(id uint64, spec *tuttiv1.JobSpec) []*tuttiv1.Dependency {
+	after := l.unmet(slices.DeleteFunc(slices.Clone(spec.After), func(d *tuttiv1.Dependency) bool { return d.Job == 0 || jobspec.TaskByTask(spec, d) }))
+	if jobspec.Singleton(spec) {
+		after = append(after, l.namesake(id, spec.User, spec.Name)...)
+	}
+	return after
+}
