@@ -41,7 +41,7 @@ each. The slowest status answer meanwhile took 25 ms.
 Slurm's `--dependency=singleton` waits for the owner's earlier jobs of the same name. Within one scheduler it could be turned into
 `afterany`. But such jobs may be on any cluster, or be hetjobs at the parent, and a script that names no cluster does not choose.
 Every submission would have to ask all the schedulers, and two at once could each miss the other. Keeping to one scheduler would
-silently run together what the owner meant to keep apart. So it is still refused.
+silently run together what the owner meant to keep apart. So it was refused, until [a way was found](mending-chains.md).
 
 ## A cancelled workflow has not ended
 

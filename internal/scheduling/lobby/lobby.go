@@ -6,7 +6,7 @@
 //  1. A job competes for nodes only while its ticket is [Open].
 //  2. A task is inside from when its array lets it in until it has ended for good, or
 //     is held with no attempt that may be running. No more tasks are inside than the throttle.
-//  3. A job depends only on jobs that existed before it, so there are no cycles.
+//  3. A job depends only on jobs that exist. The client refuses a change that closes a circle, whose jobs would only wait.
 //  4. Tickets and arrays are saved. Who waits for whom is rebuilt from them by each
 //     leader, and told again in each session.
 //  5. A pass sees all of a change to many jobs, or none: the host runs none while [Lobby.Midway],
