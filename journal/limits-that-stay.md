@@ -19,8 +19,8 @@ a site with another authority, which may still be giving out more, so even a rig
 **All of a group's folders going back whole.** The disks equal those of a group that was switched off at that moment, which must serve without its parent. No rule can bring the later jobs back, since no copy is left.
 With the parent in reach the loss could be reported late. [That is possible](data-that-has-gone-back.md#what-nothing-can-see), and is not built.
 
-**A backup of formats 1 to 4, or of a very slow site.** Its running workflows now wait behind [the restore's fence](holding-after-a-restore.md#one-fence-for-all-of-a-backups-scripts), and their bills come from the parent's row. Their clusters' fair-share lacks that attempt.
-This has no such argument: the restore could add it to the clusters' rows. It is not built.
+**A backup of formats 1 to 4, or of a very slow site.** Its running workflows now wait behind [the restore's fence](holding-after-a-restore.md#one-fence-for-all-of-a-backups-scripts), and their bills come from the parent's row.
+That their clusters' fair-share lacked the attempt had no argument, so the restore now adds it. It goes by each cluster's own rows, and not the parent's, which would count twice a piece that had ended between the copies. A bridge's fair-share is Slurm's.
 
 ## Three failures with no cause
 

@@ -3,6 +3,11 @@ package fleet
 import (
 	"encoding/binary"
 	"hash/fnv"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 )
 
 // Machines digests where each agent that has nodes was last heard to run.
@@ -24,4 +29,13 @@ func (f *Fleet) AllPresent() bool {
 		}
 	}
 	return true
+}
+
+// RunOf returns the run that a row is, or nil.
+func RunOf(key core.Key, value []byte) (*rows.FleetRun, error) {
+	if key.Table() != runTable {
+		return nil, nil
+	}
+	row := &rows.FleetRun{}
+	return row, proto.Unmarshal(value, row)
 }

@@ -73,14 +73,18 @@ func opened(t *testing.T, groups [2][]*wire.RowChange) (*Backup, *site.Site) {
 // restored reads one row of a replica that the backup has seeded.
 func restored(t *testing.T, b *Backup, s *site.Site, table byte, id uint64, row proto.Message) {
 	t.Helper()
-	config := replica.Config{Site: s, Addr: folder.Replicas(s, core.GroupOf(id))[0], FS: vfs.NewMem(), Dir: "data"}
+	restoredAt(t, b, s, core.GroupOf(id), []byte(core.NumberKey(table, id)), row)
+}
+
+func restoredAt(t *testing.T, b *Backup, s *site.Site, group int, key []byte, row proto.Message) {
+	t.Helper()
+	config := replica.Config{Site: s, Addr: folder.Replicas(s, group)[0], FS: vfs.NewMem(), Dir: "data"}
 	seedErr := b.Seed(config)
 	data, err := store.Inspect(config.FS, config.Dir)
 	if err = errors.Join(seedErr, err); err != nil {
 		t.Fatal(err)
 	}
 	defer data.Close()
-	key := []byte(core.NumberKey(table, id))
 	if found, _, err := data.View().ReadRange(key, store.After(key), 1<<20); len(found) != 1 || proto.Unmarshal(found[0].Value, row) != nil {
 		t.Fatal(found, err)
 	}
@@ -101,6 +105,29 @@ func TestABackupOfSeveralMomentsChargesARunningWorkflowAndKeepsWhatItFollowedFro
 	// Releasing all that the restore holds leaves it out.
 	if restored(t, b, s, 'j', 1001, job); job.Ticket.GetHold() != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
 		t.Errorf("the job is %v", job)
+	}
+}
+
+func TestABackupOfSeveralMomentsKeepsRunningPiecesInFairShare(t *testing.T) {
+	hourAgo := time.Now().Add(-time.Hour).UnixNano()
+	hold := func(job uint64, user string) *wire.RowChange {
+		change := row(t, 'h', job, &rows.ChildHold{
+			Attempt: 1, Tasks: []*wire.Task{{Piece: 1}}, Part: &wire.Part{Job: job, User: user, Pieces: []*tuttiv1.Piece{{Nodes: 2}}},
+		})
+		change.Key = []byte(core.NumberKey('h', job, 1))
+		return change
+	}
+	run := func(job uint64, ended int64) *wire.RowChange {
+		return row(t, 'm', job, &rows.FleetRun{Job: job, Attempt: 1, Piece: 1, Status: &wire.RunStatus{Started: hourAgo, Ended: ended}})
+	}
+	past := row(t, 'u', 0, &rows.ChildUsage{User: "ann", NodeSeconds: 7200, At: hourAgo, HalfLife: int64(time.Hour)})
+	past.Key = []byte(core.TextKey('u', "", "ann"))
+	b, s := opened(t, [2][]*wire.RowChange{nil, {hold(1000, "ann"), hold(2000, "bob"), hold(3000, "bob"), run(1000, 0), run(2000, 0), run(3000, hourAgo+1), past}})
+	for user, hours := range map[string]float64{"ann": 3, "bob": 2} {
+		usage := &rows.ChildUsage{}
+		if restoredAt(t, b, s, 1, []byte(core.TextKey('u', "", user)), usage); math.Abs(usage.NodeSeconds/3600-hours) > 0.01 {
+			t.Errorf("%s has used %v", user, usage)
+		}
 	}
 }
 

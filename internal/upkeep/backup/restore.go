@@ -2,6 +2,7 @@ package backup
 
 import (
 	"archive/zip"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -175,6 +176,10 @@ func (b *Backup) Seed(config replica.Config) error {
 	} else if config.Site.Group(group).Slurm != nil {
 		counter, restore = bridge.StateKey, b.restoreBridge
 	}
+	arrears := child.NewArrears(core.Time(b.Begun.UnixNano()), cmp.Or(config.Site.FirstHalfLife, config.Site.Policy.HalfLife))
+	if group != core.ParentGroup && config.Site.Group(group).Slurm == nil {
+		restore = charging(arrears, restore)
+	}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
@@ -195,8 +200,23 @@ func (b *Backup) Seed(config replica.Config) error {
 		if err := b.read(group, take); err != nil {
 			return err
 		}
-		return b.fence(config.Site, group, save)
+		owed, err := arrears.Rest()
+		return cmp.Or(err, save(owed), b.fence(config.Site, group, save))
 	})
+}
+
+type restorer = func(core.Key, []byte, lobby.Restoration) (_ []byte, keep bool, _ error)
+
+// charging adds to a cluster's fair-share what the runs that are dropped had used.
+func charging(arrears *child.Arrears, restore restorer) restorer {
+	return func(key core.Key, value []byte, r lobby.Restoration) ([]byte, bool, error) {
+		restored, keep, err := restore(key, value, r)
+		if err != nil || !keep {
+			return nil, false, cmp.Or(err, arrears.Drop(key, value))
+		}
+		restored, err = arrears.Keep(key, restored)
+		return restored, true, err
+	}
 }
 
 // fence saves the row by which a scheduler's scripts wait for machines that may be running them.
