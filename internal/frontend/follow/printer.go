@@ -102,7 +102,7 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 				p.add(path, to, job)
 			}
 		}
-		output := cmp.Or(piece.Script.Output, jobenv.UsualOutput(job.Summary.Id, i, len(pieces)))
+		output := cmp.Or(piece.Script.Output, jobenv.UsualOutput(job.Summary.Id, jobspec.PieceWord(pieces, i), len(pieces)))
 		add(output, p.Stdout)
 		add(cmp.Or(piece.Script.Error, output), p.Stderr)
 	}

@@ -84,6 +84,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 		if group != own {
 			env = environmentIn(group.Environment, env)
 		}
+		line.Shared = own.SharesWorld()
 		line.SharedDir = "." // As in Slurm, --chdir moves only the files that tasks have to themselves.
 		if line.Umask, err = sbatch.ReadUmask(own.Environment); err != nil {
 			return badInput, err

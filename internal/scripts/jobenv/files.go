@@ -108,10 +108,10 @@ func ExpectedName(pattern string, job *tuttiv1.Summary, restarts uint32) string 
 	return FileName(pattern, &wire.StartShare{Job: job.Id, Attempt: restarts + 1, Task: task}, Place{Step: -1, Node: "%N"})
 }
 
-// UsualOutput names the output file of a script that names none.
-func UsualOutput(job uint64, piece, pieces int) string {
+// UsualOutput names the output file of a script that names none. Piece is its name or index.
+func UsualOutput(job uint64, piece string, pieces int) string {
 	if pieces > 1 {
-		return fmt.Sprintf("tutti-%d-%d.out", job, piece)
+		return fmt.Sprintf("tutti-%d-%s.out", job, piece)
 	}
 	return fmt.Sprintf("tutti-%d.out", job)
 }

@@ -45,6 +45,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		"TUTTI_RENDEZVOUS=" + rendezvous(order),
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
+	own = append(own, ofNamedPieces(order)...)
 	if task.Where != "" {
 		own = append(own, "TUTTI_WHERE="+task.Where, fmt.Sprint("TUTTI_ALTERNATIVE=", task.Alternative))
 	}
@@ -61,11 +62,11 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 	return Merge(env, packNames(env))
 }
 
-// rendezvous returns the word that programs may show to a stranger. In a hetjob
-// the scheduler's word opens the other pieces' endpoints, so they get a digest of it.
+// rendezvous returns the word that programs may show to a stranger. In a hetjob or an
+// MPI world, the scheduler's word opens the other pieces' endpoints, so they get a digest of it.
 func rendezvous(order *wire.StartShare) string {
 	word := order.Setting.GetMeeting().GetRendezvous()
-	if order.Task.Script.GetHetjob() {
+	if order.Task.Script.GetHetjob() || order.Task.World != nil {
 		return fmt.Sprintf("%.16x", sha256.Sum256([]byte(word)))
 	}
 	return word

@@ -13,7 +13,7 @@ const SlurmsCommands = "TUTTI_SLURM_COMMANDS"
 var (
 	// ofSomeRuns are those that a run may lack, and must then not inherit.
 	ofSomeRuns = slices.Concat(
-		prefixed("TUTTI_", "ARRAY_ID ARRAY_INDEX NODE RANK TASKS WHERE ALTERNATIVE"), []string{SlurmsCommands},
+		prefixed("TUTTI_", "ARRAY_ID ARRAY_INDEX NODE RANK TASKS WHERE ALTERNATIVE PIECE_NAME"), []string{SlurmsCommands},
 		prefixed("SLURM_ARRAY_", "JOB_ID TASK_ID TASK_COUNT TASK_MIN TASK_MAX TASK_STEP"),
 		prefixed("SLURM_STEP_", "ID NODELIST NUM_NODES NUM_TASKS TASKS_PER_NODE GPUS LAUNCHER_PORT RESV_PORTS"),
 		prefixed("SLURM_", "STEPID HET_SIZE PACK_SIZE RESTART_COUNT JOB_ACCOUNT WORKING_CLUSTER"))
@@ -41,11 +41,11 @@ func prefixed(prefix, words string) (names []string) {
 // It takes a name, or a whole entry.
 func DescribesRun(entry string) bool {
 	name, _, _ := strings.Cut(entry, "=")
-	return slices.Contains(ofRuns, groupEnding.ReplaceAllString(name, ""))
+	return slices.Contains(ofRuns, groupEnding.ReplaceAllString(name, "")) || leadsToPiece(name)
 }
 
 // describesAnotherRun matches the entries that only some runs have.
 func describesAnotherRun(entry string) bool {
 	name, _, _ := strings.Cut(entry, "=")
-	return PicksGPUs(entry) || WiresUp(entry) || slices.Contains(ofSomeRuns, name)
+	return PicksGPUs(entry) || WiresUp(entry) || slices.Contains(ofSomeRuns, name) || leadsToPiece(name)
 }

@@ -58,8 +58,11 @@ func (j *Job) drive(parts []*Part, tasks []*task) (int, error) {
 	for _, p := range parts {
 		d.taskSets = append(d.taskSets, p.taskSets...)
 	}
-	d.stop = sync.OnceFunc(func() { tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}}) })
-	d.hub = newHub(tasks, d.taskSets, d.collapsed, j.Warn)
+	d.stop = sync.OnceFunc(func() {
+		tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Stop{Stop: true}})
+		j.partners.leave()
+	})
+	d.hub = newHub(tasks, j.partners.with(d.taskSets), d.collapsed, j.Warn)
 	return d.conclude(d.connect())
 }
 
@@ -119,6 +122,7 @@ func (d *driver) run(signals <-chan os.Signal) {
 		launching.Go(func() { f.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: f.launch}}) })
 	}
 	launching.Wait()
+	d.partners.listen(d)
 	for _, f := range d.taskSets {
 		following.Go(func() { d.follow(f) })
 	}
@@ -128,6 +132,7 @@ func (d *driver) run(signals <-chan os.Signal) {
 	finished := make(chan struct{})
 	go func() {
 		following.Wait()
+		d.partners.finish(d.isWell())
 		close(finished)
 	}()
 	var limit, giveUp <-chan time.Time
@@ -208,6 +213,7 @@ func (d *driver) hear(from *taskSet, news *wire.FromTasks) {
 	if news.Rank < 0 || int(news.Rank) >= len(d.codes) {
 		return
 	}
+	d.partners.share(from, news)
 	switch body := news.Body.(type) {
 	case *wire.FromTasks_WireUp:
 		d.hub.hear(from, body.WireUp)
@@ -229,6 +235,13 @@ func (d *driver) exited(rank int32, code int) {
 	if code != 0 && slices.ContainsFunc(d.parts, func(p *Part) bool { return p.KillOnBadExit }) {
 		time.AfterFunc(notice, d.stop)
 	}
+}
+
+// isWell reports whether the step has had no trouble of its own so far.
+func (d *driver) isWell() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.errs == nil && d.collapse == nil && d.caught == 0
 }
 
 // collapsed stops the step, whose ranks would otherwise wait for ever. If it is already

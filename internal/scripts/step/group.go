@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"sync"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -23,6 +24,10 @@ type Group struct {
 	link      *Link
 	layout    *wire.Layout
 	names     []string
+	// hosts takes the place of all that in a piece with a step of its own.
+	hosts []string
+	// cancelled reports whether another group has been, once it has been lost.
+	cancelled func() bool
 	// start is that of the run, and from end on another group may have ended while the job goes on.
 	start, end core.Time
 }
@@ -67,6 +72,10 @@ func (j *Job) Reach(piece int) (*Group, error) {
 	}
 	order := j.own.layout.Order
 	g := &Group{endpoint: EndpointOfPiece(order, piece), start: core.Time(order.Window.GetOpens()), end: j.endOf(piece)}
+	if slices.Contains(j.own.layout.Cancelled, int32(piece)) {
+		return nil, fmt.Errorf("cannot run tasks in het group %d: it has been cancelled", piece)
+	}
+	g.cancelled = sync.OnceValue(func() bool { return awaitCancel(piece) })
 	if err := g.enter(); err != nil {
 		return nil, fmt.Errorf("cannot run tasks in het group %d: %w", piece, g.explain(err, g.wayTo(&wire.Endpoint{})))
 	}
@@ -134,6 +143,9 @@ const loopback = "localhost"
 
 // hostOf returns the host of a node's agent.
 func (g *Group) hostOf(node int32) string {
+	if g.hosts != nil {
+		return g.hosts[node]
+	}
 	roster := g.layout.Roster
 	host, _, err := net.SplitHostPort(roster.Endpoints[roster.Endpoint[node]].Address)
 	if err != nil {

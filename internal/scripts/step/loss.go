@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,8 +21,25 @@ type lostError struct {
 	waited bool
 }
 
-// errPartEnded is no loss: the job goes on without a het group whose limit is shorter than its script's.
-var errPartEnded = errors.New("its het group has reached its time limit")
+// errPartEnded is no loss: the job goes on without a het group that is cancelled, or whose limit is shorter than its script's.
+var errPartEnded = errors.New("its het group has reached its time limit, or has been cancelled")
+
+// awaitCancel asks the script's watchdog whether a het group has been cancelled. Its tasks may have gone
+// a moment before word of that comes.
+func awaitCancel(piece int) bool {
+	for began := time.Now(); time.Since(began) < 4*notice; time.Sleep(redial) {
+		conn, err := DialAllocator(os.Getenv(MarkName))
+		if err != nil {
+			return false
+		}
+		layout := &wire.Layout{}
+		_ = NewLink(conn, conn).Receive(layout) // A job that is ending says nothing.
+		if conn.Close(); slices.Contains(layout.Cancelled, int32(piece)) {
+			return true
+		}
+	}
+	return false
+}
 
 // endOf returns from when a piece may have reached a limit that ends nothing else.
 func (j *Job) endOf(piece int) core.Time {
@@ -39,7 +57,7 @@ func (g *Group) explain(err error, way []*wire.Endpoint) error {
 	switch {
 	case !isLost:
 		return err
-	case g.endpoint != nil && Now() >= g.end:
+	case g.endpoint != nil && (Now() >= g.end || g.cancelled()):
 		return errPartEnded
 	}
 	return lostError{err, way, lost.waited}

@@ -40,6 +40,8 @@ type Request struct {
 	Unjoined func()
 	// Umask, if set, replaces the caller's.
 	Umask *uint32
+	// Shared joins the tasks' world to those of the workflow's other pieces.
+	Shared bool
 }
 
 func (r *Request) umask() uint32 { return *cmp.Or(r.Umask, &jobenv.Self().Umask) }
@@ -60,6 +62,8 @@ type Job struct {
 
 	own      *Group
 	launched bool
+	// partners is nil unless the step shares its world with those of other pieces.
+	partners *partners
 }
 
 // Launched reports whether a step has got as far as sending its tasks to their nodes.
@@ -96,7 +100,14 @@ func (j *Job) Run(parts ...*Part) (int, error) {
 	if err != nil {
 		return j.GiveUp(err)
 	}
-	defaults, common, world := mpiDefaults(parts[0], tasks), j.stepVariables(parts, tasks), worldOf(parts, tasks)
+	world := worldOf(parts, tasks)
+	if parts[0].Shared && world != nil {
+		if world, tasks, err = j.joinWorld(parts[0], tasks); err != nil {
+			return 1, err
+		}
+		defer j.partners.close()
+	}
+	defaults, common := mpiDefaults(parts[0], tasks), j.stepVariables(parts, tasks)
 	for _, p := range parts {
 		if err := p.gather(tasks, p.variables(defaults, common), world); err != nil {
 			return 1, err

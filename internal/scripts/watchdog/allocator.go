@@ -60,7 +60,7 @@ func (a *allocator) serve(conn *net.UnixConn) {
 	caller, err := step.PeerOf(conn)
 	ours, allocates := err == nil && isOurs(caller), a.order.Task.GetScript() != nil
 	if ours && allocates {
-		link.Send(a.layout())
+		link.Send(a.latestLayout())
 	} else {
 		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
 	}
@@ -90,6 +90,15 @@ func (a *allocator) serve(conn *net.UnixConn) {
 		<-gone
 	case <-gone:
 	}
+}
+
+// latestLayout adds which of a hetjob's pieces have been cancelled.
+func (a *allocator) latestLayout() *wire.Layout {
+	layout := a.layout()
+	if !a.order.Task.Script.Hetjob {
+		return layout
+	}
+	return &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Cancelled: findCues(a.folder, a.memory).Cancelled}
 }
 
 func (a *allocator) awaitLayout() *wire.Layout {

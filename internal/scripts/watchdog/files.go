@@ -24,7 +24,7 @@ type stream struct {
 // streamsOf lists a script's streams in the order in which they are opened.
 func streamsOf(order *wire.StartShare, dir string) (streams []stream) {
 	script := order.Task.Script
-	output := cmp.Or(script.Output, jobenv.UsualOutput(order.Job, int(order.Task.Piece), jobenv.Pieces(order)))
+	output := cmp.Or(script.Output, jobenv.UsualOutput(order.Job, jobenv.PieceWord(order.Task, int(order.Task.Piece)), jobenv.Pieces(order)))
 	for _, s := range []stream{
 		{"output", output, []int{syscall.Stdout, syscall.Stderr}},
 		{"error", script.Error, []int{syscall.Stderr}},

@@ -50,6 +50,9 @@ func Main(args []string) error {
 	if err != nil {
 		return err
 	}
+	if len(args) > 1 && args[1] == probeWord {
+		return probe(spec)
+	}
 	if len(args) > 1 && args[1] == rehearseWord {
 		return printRehearsal(spec)
 	}

@@ -15,6 +15,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
 )
 
 // longestArming is ample for the time from a share's Reserve to its Start.
@@ -63,7 +64,7 @@ func (s *Scripts) takePort(order *wire.StartShare) (socket, claim *os.File) {
 	if r == nil {
 		return nil, nil
 	}
-	if l := r.listener; l != nil && portOf(l) == jobenv.Port(order, int(order.Task.Piece)) && addressFor(r.host) == addressFor(order.Setting.GetHost()) {
+	if l := r.listener; l != nil && portOf(l) == jobenv.Port(order, int(order.Task.Piece)) && step.AddressFor(r.host) == step.AddressFor(order.Setting.GetHost()) {
 		socket, _ = l.File() // Without it, the launcher listens afresh.
 	}
 	s.Release(order.Share)
@@ -101,7 +102,7 @@ func reserveFrom(host string, first int) (r *reservation, err error) {
 	for i := range jobenv.Ports {
 		port := jobenv.FirstPort + (first-jobenv.FirstPort+i)%jobenv.Ports
 		if r.claim, err = claimPort(port); err == nil {
-			if r.listener, err = listen(host, port); err != nil {
+			if r.listener, err = step.Listen(host, port); err != nil {
 				r.claim.Close()
 			}
 		}
@@ -120,23 +121,6 @@ func claimPort(port int) (*os.File, error) {
 	}
 	defer socket.Close()
 	return socket.File()
-}
-
-// addressFor stands for every address unless the host is on loopback, because a host's name need
-// not mean the same address on the host as it does to others.
-func addressFor(host string) string {
-	if host != "localhost" && !net.ParseIP(host).IsLoopback() {
-		return ""
-	}
-	return host
-}
-
-func listen(host string, port int) (*net.TCPListener, error) {
-	listener, err := net.Listen("tcp", net.JoinHostPort(addressFor(host), strconv.Itoa(port)))
-	if err != nil {
-		return nil, err
-	}
-	return listener.(*net.TCPListener), nil
 }
 
 func portOf(listener net.Listener) int { return listener.Addr().(*net.TCPAddr).Port }

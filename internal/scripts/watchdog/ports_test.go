@@ -13,6 +13,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
+	"tutti/internal/scripts/step"
 )
 
 const loopback = "127.0.0.1"
@@ -30,7 +31,7 @@ func (r *rig) armAs(piece int32) int {
 }
 
 func isFree(port int) bool {
-	listener, err := listen(loopback, port)
+	listener, err := step.Listen(loopback, port)
 	if err == nil {
 		listener.Close()
 	}
@@ -97,7 +98,7 @@ func TestAnOrdinaryJobIsNotToldAPortThatIsTaken(t *testing.T) {
 	r.order.Setting.Host = loopback
 	for {
 		r.order.Setting.Meeting = &wire.Meeting{Rendezvous: rand.Text()}
-		if taken, err := listen(loopback, jobenv.Port(r.order, 0)); err == nil {
+		if taken, err := step.Listen(loopback, jobenv.Port(r.order, 0)); err == nil {
 			defer taken.Close()
 			break
 		} else if !errors.Is(err, syscall.EADDRINUSE) {

@@ -116,7 +116,7 @@ func openEndpoint(spec *rows.WatchdogSpec) (net.Listener, *wire.Endpoint, []stri
 		defer socket.Close()
 		listener, err = net.FileListener(socket)
 	} else {
-		listener, err = listen(host, port)
+		listener, err = step.Listen(host, port)
 	}
 	if err != nil {
 		return nil, nil, nil, err

@@ -47,6 +47,8 @@ type watchdog struct {
 	events    chan func()
 
 	signaller *signaller
+	wait      wait
+	readiness readiness
 
 	fence  fence
 	timing timing
@@ -95,6 +97,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	if err != nil {
 		return err
 	}
+	w.wait.asked = make(chan struct{}, 1)
 	go func() {
 		for {
 			next, err := readRequest(requests)
@@ -102,6 +105,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 				return
 			}
 			nudge(w.signaller.asked)
+			nudge(w.wait.asked)
 			w.events <- func() { w.grant(next) }
 		}
 	}()
@@ -141,7 +145,7 @@ func (w *watchdog) step() core.Time {
 	case w.emptied != 0:
 		w.finish()
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
-		return min(w.enforce(), w.warn(), w.shareTiming())
+		return min(w.enforce(), w.coordinate(), w.warn(), w.shareTiming())
 	case w.child != nil && now < w.killAt:
 		return min(w.announce(), w.killAt)
 	case w.child != nil:
@@ -199,7 +203,7 @@ func (w *watchdog) enforce() core.Time {
 // hasExited reports whether the script has come to an end by itself, of which word is still on its way.
 // A watchdog that was held up finds that end and its own deadlines together, and the end came first.
 func (w *watchdog) hasExited() bool {
-	if w.child == nil || standsBy(w.order) || w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
+	if w.child == nil || standsBy(w.order) || w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED || w.readiness.exit != nil {
 		return false
 	}
 	var exit unix.Siginfo
@@ -245,7 +249,7 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		w.state.Outcome, w.state.Stopped = verdict, int64(Now())
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		w.witness.refuse()
-		w.state.OutOfMemory = w.state.Ran && w.outOfMemory()
+		w.state.OutOfMemory, w.state.LastWords = w.state.Ran && w.outOfMemory(), w.lastWords()
 		w.state.HadTasks = (verdict == wire.Outcome_OUTCOME_TIMEOUT || verdict == wire.Outcome_OUTCOME_NODE_FAILURE) && standsBy(w.order) && len(glimpse()) > 1
 		if Now() >= w.fence.At {
 			return
@@ -286,11 +290,13 @@ func (w *watchdog) spawn() {
 	defer w.witness.file.Close()
 	w.outOfMemory = watchOOM()
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
+	cue, cueErr := w.openWait()
+	defer cue.Close()
 	said, say, err := os.Pipe()
-	if err == nil {
+	if err = cmp.Or(err, cueErr); err == nil {
 		defer say.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
-		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint, w.witness.file}, &syscall.SysProcAttr{Setpgid: true}
+		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint, w.witness.file, cue}, &syscall.SysProcAttr{Setpgid: true}
 		err = cmd.Start()
 	}
 	if err != nil {
@@ -298,11 +304,14 @@ func (w *watchdog) spawn() {
 		return
 	}
 	w.child = cmd.Process
-	go w.reap(cmd.Process.Pid, said)
+	if err := w.startProber(); err != nil {
+		w.failUnready(jobspec.NotReady + "and could not run its ready command: " + err.Error())
+	}
+	go w.reap(cmd.Process.Pid, w.readiness.pid, said)
 }
 
 // reap turns the life of the script's processes into events, in order.
-func (w *watchdog) reap(script int, said io.Reader) {
+func (w *watchdog) reap(script, prober int, said io.Reader) {
 	news := &wire.ShareState{}
 	data, err := io.ReadAll(said)
 	if err != nil || proto.Unmarshal(data, news) != nil || news.Started == 0 && news.Detail == "" {
@@ -315,6 +324,9 @@ func (w *watchdog) reap(script int, said io.Reader) {
 		case pid == script:
 			script = 0
 			w.events <- func() { w.exited(status) }
+		case pid == prober:
+			prober = 0
+			w.events <- func() { w.probed(status) }
 		case errors.Is(err, syscall.ECHILD):
 			w.tree.cgroup.remove()
 			w.events <- func() { w.emptied = Now() }
@@ -346,7 +358,12 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 		w.blame(wire.Outcome_OUTCOME_NODE_FAILURE, commandsKilled)
 		return
 	}
-	w.state.ExitCode = exitCode(status)
+	if w.exitedUnready(status) {
+		return
+	}
+	if dismissed := w.verdict == wire.Outcome_OUTCOME_COMPLETED; !dismissed && !w.readiness.failed {
+		w.state.ExitCode = exitCode(status)
+	}
 	byItself := w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
 	heldUp := byItself && Now().Sub(w.alive) > stalledFor
 	w.blame(agent.Verdict(w.state.ExitCode), "")

@@ -1,0 +1,217 @@
+package watchdog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+// A prober is the process that repeats a script's ready command, and exits with 0 once that has. It is
+// one of the script's own, so it is frozen and stopped with them. A byte on its standard input tells
+// it to begin, and the end of that to make one last try.
+
+const (
+	probeWord = "probe"
+	// The pause between two tries is a twentieth of the time so far, within these bounds.
+	leastProbePause, longestProbePause = 5 * time.Millisecond, time.Second
+	// keptWords is how much output the tries may pile up, and shownWords how much of its end is reported.
+	keptWords, shownWords = 1 << 20, 300
+)
+
+// A readiness is the watchdog's side of a prober.
+type readiness struct {
+	// pid is zero unless the prober is running. Words has its output.
+	pid           int
+	orders, words *os.File
+	// since is when the script began, less the time for which it had been frozen by then.
+	since core.Time
+	// exit is set while a script's exit with 0 waits for the last try. Until then the script counts as running.
+	exit func()
+	// failed says that the script was stopped for not being ready.
+	failed bool
+}
+
+// startProber follows the launcher's start. Any later, the watchdog might have found itself with no child.
+func (w *watchdog) startProber() error {
+	if w.order.Task.Script.GetReady() == "" {
+		return nil
+	}
+	r, cmd := &w.readiness, step.Self("watchdog", string(w.folder), probeWord)
+	in, orders, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	if r.words, err = inMemory(); err != nil {
+		return err
+	}
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = in, r.words, r.words, &syscall.SysProcAttr{Setpgid: true}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	r.pid, r.orders = cmd.Process.Pid, orders
+	return nil
+}
+
+// coordinate takes a running script through its wait and its readiness, and returns when it must next look.
+func (w *watchdog) coordinate() core.Time {
+	r, terms := &w.readiness, w.order.Task.Readiness
+	if !w.state.Ran || w.state.FrozenAt != 0 || w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED || !w.letGo() || terms == nil || w.state.Ready {
+		return core.Never
+	}
+	if r.since == 0 {
+		r.since = Now() - core.Time(w.state.FrozenFor)
+		if r.pid == 0 {
+			w.becomeReady()
+			return core.Never
+		}
+		_, _ = r.orders.Write([]byte{0}) // A prober that has died is about to be reaped.
+	}
+	due := r.since + core.Time(w.state.FrozenFor+terms.Limit)
+	if Now() >= due {
+		w.failUnready(jobspec.NotReadyWithin(terms))
+	}
+	return due
+}
+
+func (w *watchdog) becomeReady() {
+	w.state.Ready = true
+	w.recorder.publish(w.report)
+}
+
+func (w *watchdog) failUnready(detail string) {
+	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
+		w.readiness.failed, w.state.ExitCode = true, 1
+		w.blame(wire.Outcome_OUTCOME_FAILED, detail)
+	}
+}
+
+// probed takes the prober's exit.
+func (w *watchdog) probed(status syscall.WaitStatus) {
+	r := &w.readiness
+	switch r.pid = 0; {
+	case w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
+	case exitCode(status) == 0:
+		w.becomeReady()
+		if r.exit != nil {
+			r.exit()
+		}
+	case r.exit != nil:
+		w.failUnready(jobspec.NotReadyAtExit)
+	default:
+		w.failUnready(jobspec.NotReady + "and could not go on running its ready command")
+	}
+}
+
+// exitedUnready takes an exit with 0 that came before the ready command had passed, and reports whether it was one.
+// A script may have made its piece ready as its last act, but a service is of no use once it has gone.
+func (w *watchdog) exitedUnready(status syscall.WaitStatus) bool {
+	r := &w.readiness
+	switch {
+	case r.pid == 0 || exitCode(status) != 0 || w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
+		return false
+	case w.order.Task.Service:
+		w.failUnready(jobspec.NotReadyAtServiceExit)
+	default:
+		exited := Now()
+		r.exit = func() {
+			w.alive += Now() - exited // The try held up no look at the script.
+			w.exited(status)
+		}
+		r.orders.Close()
+	}
+	return true
+}
+
+// lastWords returns the last line that the ready command of a piece that is not ready has written.
+func (w *watchdog) lastWords() string {
+	words := w.readiness.words
+	if words == nil || w.state.Ready {
+		return ""
+	}
+	info, err := words.Stat()
+	if err != nil {
+		return ""
+	}
+	tail, _ := io.ReadAll(io.NewSectionReader(words, max(0, info.Size()-shownWords), shownWords)) // It is in memory.
+	tail = bytes.TrimSpace(tail)
+	return strings.ToValidUTF8(string(tail[bytes.LastIndexByte(tail, '\n')+1:]), "")
+}
+
+// probe is the prober.
+func probe(spec *rows.WatchdogSpec) error {
+	takeTag(spec)
+	if err := cgroup(spec.Cgroup).join(); err != nil {
+		return err
+	}
+	_, _ = os.Stdin.Read([]byte{0}) // If the input has ended, the first try is the last.
+	last := make(chan struct{})
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // However it ends, no more tries are wanted.
+		close(last)
+	}()
+	try, err := prepareTry(spec)
+	if err != nil {
+		return err
+	}
+	for began, final := time.Now(), false; try() != nil; {
+		if final {
+			os.Exit(1) // An error would be printed after the command's own words.
+		}
+		select {
+		case <-last:
+			final = true
+		case <-time.After(min(max(time.Since(began)/20, leastProbePause), longestProbePause)):
+		}
+	}
+	return nil
+}
+
+// prepareTry becomes the owner, and returns what runs the ready command once, as the script is run.
+func prepareTry(spec *rows.WatchdogSpec) (try func() error, _ error) {
+	script := spec.Order.Task.Script
+	owner, err := becomeOwner(spec.Order.Task)
+	if err != nil {
+		return nil, err
+	}
+	text, file, dir := clean(script.Ready), filepath.Join(spec.Scratch, "ready"), cmp.Or(script.Dir, owner.HomeDir)
+	if err := cmp.Or(dieWithWatchdog(), os.WriteFile(file, []byte(text), 0o700), os.Chdir(dir)); err != nil {
+		return nil, err
+	}
+	syscall.Umask(jobenv.UmaskOf(script))
+	if script.Login {
+		script.Env = append(loginEnvironment(spec, owner), script.Env...)
+	}
+	env, _ := jobenv.WithTempDir(environment(spec, owner, dir)) // The script is warned.
+	args := append(interpreter(text), file)
+	if err := unix.Access(args[0], unix.X_OK); err != nil {
+		return nil, cannotRun(args, err)
+	}
+	resetSignals()
+	return func() error {
+		if size, _ := os.Stdout.Seek(0, io.SeekCurrent); size > keptWords { // One that cannot be told is left to grow.
+			_, err := os.Stdout.Seek(0, io.SeekStart)
+			if err := errors.Join(err, os.Stdout.Truncate(0)); err != nil {
+				return err
+			}
+		}
+		return (&exec.Cmd{Path: args[0], Args: slices.Clone(args), Env: env, Stdout: os.Stdout, Stderr: os.Stdout}).Run()
+	}, nil
+}
