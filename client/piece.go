@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect/v2"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -27,4 +28,10 @@ func (c *Client) ResolvePiece(ctx context.Context, word string) (id uint64, piec
 		return 0, WholeJob, refusal(connect.CodeInvalidArgument, "job %d has %v", id, err)
 	}
 	return id, piece, nil
+}
+
+// CancelPiece ends one piece of a running workflow, and frees its nodes. The rest runs on, and may complete.
+// If only services would be left running, it cancels the job. A workflow that has not started is refused.
+func (c *Client) CancelPiece(ctx context.Context, id uint64, piece int) (*tuttiv1.Summary, error) {
+	return c.cancel(ctx, &tuttiv1.CancelRequest{Id: id, Piece: new(int32(piece))})
 }

@@ -14,11 +14,18 @@ func newCancelCommand() *cobra.Command {
 		Short: "Cancel jobs",
 		Long: `Cancel jobs of your own, or anyone's if you are an admin. A running script gets
 SIGTERM, and SIGKILL five seconds later. Cancelling a workflow ends every piece,
-and an array every task. Cancelling a finished job changes nothing.`,
+and an array every task. Cancelling a finished job changes nothing.
+
+ID+NAME or ID+1 cancels one piece of a running workflow, which gives its nodes back
+while the rest runs on. If only services would be left, the job is cancelled.`,
 		Example: `  tutti cancel 17000 18001
+  tutti cancel 18000+viewer
   tutti cancel $(tutti queue --me --json | jq '.[].id')`,
 	}
 	return asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
+		if namesPieces(args) {
+			return v.callPieces(ctx, args, "cancelled", v.CancelPiece)
+		}
 		return v.changeJobs(ctx, args, describeCancelled, &tuttiv1.ChangeRequest{Cancel: true})
 	})
 }

@@ -11,11 +11,15 @@ import (
 
 // jobIDs reads ids, or tasks such as 17001_4, that are separated by spaces or commas.
 func (v *userVerb) jobIDs(ctx context.Context, args []string) ([]uint64, error) {
-	words := strings.Fields(strings.ReplaceAll(strings.Join(args, " "), ",", " "))
+	words := jobWords(args)
 	if len(words) == 0 {
 		return nil, badInput(errors.New("give a job id"))
 	}
 	return v.ResolveAll(ctx, words)
+}
+
+func jobWords(args []string) []string {
+	return strings.Fields(strings.ReplaceAll(strings.Join(args, " "), ",", " "))
 }
 
 // aboutJob has an error name its job, unless it does already.

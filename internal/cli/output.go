@@ -23,7 +23,7 @@ to standard error. A file that this machine lacks is read on the job's node.
 Interrupting it leaves the jobs alone.`,
 		Example: `  tutti output -f 17001
   tutti output 17001_4
-  tutti output -f --only-piece 1 18000`,
+  tutti output -f 18000+ocean`,
 	}
 	cmd.Flags().BoolVarP(&request.Follow, "follow", "f", false, "wait for the start, and go on until the end")
 	cmd.Flags().IntVar(&request.Piece, "only-piece", -1, "keep the workflow's piece with this `index`, from 0")
@@ -37,7 +37,13 @@ Interrupting it leaves the jobs alone.`,
 		}
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
-		if request.IDs, err = v.jobIDs(ctx, args); err != nil {
+		if words := jobWords(args); len(words) == 1 && namesPieces(words) {
+			request.IDs = []uint64{0}
+			request.IDs[0], request.Piece, err = v.ResolvePiece(ctx, words[0])
+		} else {
+			request.IDs, err = v.jobIDs(ctx, args)
+		}
+		if err != nil {
 			return err
 		}
 		// A listing would pass over an id that was never given out.

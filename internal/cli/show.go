@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -98,7 +99,7 @@ func (s jobSheet) addStart(job *tuttiv1.Summary) {
 func (s jobSheet) addPieces(job *tuttiv1.Job) {
 	for i, piece := range job.GetSpec().GetPieces() {
 		s.Add("", "")
-		s.Add(fmt.Sprint("Piece ", i), describeOption(job.Spec, piece))
+		s.Add(strings.TrimSpace(fmt.Sprint("Piece ", i, " ", piece.Name)), describeOption(job.Spec, piece))
 		others := piece.Or
 		if i < len(job.Asked) && jobspec.Undecided(job.Summary) {
 			others = slices.Delete(jobspec.Options(job.Asked[i]), int(piece.Alternative), int(piece.Alternative)+1)
@@ -112,12 +113,15 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 		}
 		if i < len(job.Runs) {
 			run := job.Runs[i]
+			s.addRole(piece, run)
 			s.addIf(run.Nodes != "", "  Nodes", run.Nodes)
 			s.addIf(run.Started != 0, "  Started", showTime(run.Started))
 			s.addIf(run.Ended != 0, "  Ended", showTime(run.Ended))
 			s.addIf(run.ExitCode != 0, "  Exit code", fmt.Sprint(run.ExitCode))
 			s.addIf(run.Output != "", "  Output", run.Output)
 			s.addIf(run.Error != "", "  Errors", run.Error)
+		} else {
+			s.addRole(piece, nil)
 		}
 	}
 }

@@ -16,8 +16,10 @@ func newSignalCommand() *cobra.Command {
 		Short: "Send a signal to running jobs",
 		Long: `Send a signal to running jobs of your own, or anyone's if you are an admin. It
 goes to the script of each piece, unless --to says otherwise: steps means the
-tasks that srun has started, and all means every process of the job.`,
+tasks that srun has started, and all means every process of the job.
+ID+NAME or ID+1 keeps it to one piece.`,
 		Example: `  tutti signal USR1 17000
+  tutti signal USR1 18000+ocean
   tutti signal --to steps TERM 18001_4`,
 	}
 	signal := &tuttiv1.Signal{Target: tuttiv1.Signal_TARGET_SCRIPT}
@@ -28,6 +30,11 @@ tasks that srun has started, and all means every process of the job.`,
 		}
 		if signal.Number, err = jobspec.ParseSignal(args[0]); err != nil {
 			return badInput(err)
+		}
+		if namesPieces(args[1:]) {
+			return v.callPieces(ctx, args[1:], "sent "+jobspec.DescribeSignal(signal)+" in", func(ctx context.Context, id uint64, piece int) (*tuttiv1.Summary, error) {
+				return v.Signal(ctx, &tuttiv1.SignalRequest{Id: id, Signal: signal, Piece: new(int32(piece))})
+			})
 		}
 		describe := func(job *tuttiv1.Summary) string {
 			if jobspec.Finished(job.State) {

@@ -135,9 +135,9 @@ func failureOfJob(job *tuttiv1.Job) error {
 		if job.ExitCode != 0 && !strings.Contains(line, code) {
 			line += "; " + code
 		}
-		return exitError{errors.New(line), exitJobFailed}
+		return exitError{errors.New(line + lastWords(job)), exitJobFailed}
 	case tuttiv1.State_STATE_TIMEOUT:
-		return exitError{fmt.Errorf("%s; the limit was %s", describeJob(job.Summary), showDuration(job.Summary.Limit)), exitJobTimeout}
+		return exitError{fmt.Errorf("%s; the limit was %s%s", describeJob(job.Summary), showDuration(job.Summary.Limit), lastWords(job)), exitJobTimeout}
 	case tuttiv1.State_STATE_CANCELLED:
 		return exitError{errors.New(describeJob(job.Summary)), exitJobCancelled}
 	default:

@@ -111,6 +111,7 @@ type ToChild struct {
 	//	*ToChild_Recount
 	//	*ToChild_Places
 	//	*ToChild_Visit
+	//	*ToChild_Cues
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -369,6 +370,15 @@ func (x *ToChild) GetVisit() *Visit {
 	return nil
 }
 
+func (x *ToChild) GetCues() *Cues {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Cues); ok {
+			return x.Cues
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -469,6 +479,10 @@ type ToChild_Visit struct {
 	Visit *Visit `protobuf:"bytes,240,opt,name=visit,proto3,oneof"`
 }
 
+type ToChild_Cues struct {
+	Cues *Cues `protobuf:"bytes,200,opt,name=cues,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -516,6 +530,8 @@ func (*ToChild_Recount) isToChild_Body() {}
 func (*ToChild_Places) isToChild_Body() {}
 
 func (*ToChild_Visit) isToChild_Body() {}
+
+func (*ToChild_Cues) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -2819,10 +2835,12 @@ func (x *Extend) GetScriptStarted() int64 {
 
 // SignalPart passes on users' signals to an attempt that has had go. Each session repeats it.
 type SignalPart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Signals       *Signals               `protobuf:"bytes,3,opt,name=signals,proto3" json:"signals,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Signals *Signals               `protobuf:"bytes,3,opt,name=signals,proto3" json:"signals,omitempty"`
+	// OfPieces takes its place once any piece has been signalled by itself. It has a list for each of the workflow's.
+	OfPieces      []*Signals `protobuf:"bytes,200,rep,name=of_pieces,json=ofPieces,proto3" json:"of_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2878,6 +2896,94 @@ func (x *SignalPart) GetSignals() *Signals {
 	return nil
 }
 
+func (x *SignalPart) GetOfPieces() []*Signals {
+	if x != nil {
+		return x.OfPieces
+	}
+	return nil
+}
+
+// Cues are orders to single pieces of an attempt that has started, by their indices in the workflow.
+// Each session repeats them, and none is ever taken back. A Report shows that they have been obeyed.
+type Cues struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Begin lets the scripts of pieces that wait begin.
+	Begin []int32 `protobuf:"varint,3,rep,packed,name=begin,proto3" json:"begin,omitempty"`
+	// Finish stops services, with OUTCOME_COMPLETED.
+	Finish []int32 `protobuf:"varint,4,rep,packed,name=finish,proto3" json:"finish,omitempty"`
+	// Cancel stops pieces, with OUTCOME_CANCELLED.
+	Cancel        []int32 `protobuf:"varint,5,rep,packed,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cues) Reset() {
+	*x = Cues{}
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cues) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cues) ProtoMessage() {}
+
+func (x *Cues) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cues.ProtoReflect.Descriptor instead.
+func (*Cues) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Cues) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Cues) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Cues) GetBegin() []int32 {
+	if x != nil {
+		return x.Begin
+	}
+	return nil
+}
+
+func (x *Cues) GetFinish() []int32 {
+	if x != nil {
+		return x.Finish
+	}
+	return nil
+}
+
+func (x *Cues) GetCancel() []int32 {
+	if x != nil {
+		return x.Cancel
+	}
+	return nil
+}
+
 // Release ends an attempt in whatever phase it is: holds are dropped, and
 // pieces are killed with this outcome. A Report in PHASE_ENDED follows once
 // nothing of it can still run, even if the child never knew the attempt. With
@@ -2901,7 +3007,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +3019,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3032,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -2984,7 +3090,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2996,7 +3102,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3009,7 +3115,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -3050,7 +3156,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3168,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3181,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -3125,7 +3231,7 @@ type Partners struct {
 
 func (x *Partners) Reset() {
 	*x = Partners{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3243,7 @@ func (x *Partners) String() string {
 func (*Partners) ProtoMessage() {}
 
 func (x *Partners) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3256,7 @@ func (x *Partners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partners.ProtoReflect.Descriptor instead.
 func (*Partners) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Partners) GetJob() uint64 {
@@ -3186,7 +3292,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3304,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3317,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -3238,7 +3344,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3250,7 +3356,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3263,7 +3369,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Recount) GetId() uint64 {
@@ -3303,7 +3409,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3315,7 +3421,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3328,7 +3434,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -3414,7 +3520,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3532,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3545,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Places) GetJob() uint64 {
@@ -3477,7 +3583,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3595,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3544,7 +3650,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3556,7 +3662,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3626,7 +3732,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe7\b\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x90\t\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -3652,7 +3758,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bpartners\x18H \x01(\v2\x14.tutti.wire.PartnersH\x00R\bpartners\x120\n" +
 	"\arecount\x18\xac\x02 \x01(\v2\x13.tutti.wire.RecountH\x00R\arecount\x12-\n" +
 	"\x06places\x18\xdc\x01 \x01(\v2\x12.tutti.wire.PlacesH\x00R\x06places\x12*\n" +
-	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visitB\x06\n" +
+	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12'\n" +
+	"\x04cues\x18\xc8\x01 \x01(\v2\x10.tutti.wire.CuesH\x00R\x04cuesB\x06\n" +
 	"\x04body\"\xba\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -3835,12 +3942,19 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05lease\x18\x03 \x01(\x03R\x05lease\x12%\n" +
-	"\x0escript_started\x18\x04 \x01(\x03R\rscriptStarted\"g\n" +
+	"\x0escript_started\x18\x04 \x01(\x03R\rscriptStarted\"\x9a\x01\n" +
 	"\n" +
 	"SignalPart\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
-	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\"\xd5\x01\n" +
+	"\asignals\x18\x03 \x01(\v2\x13.tutti.wire.SignalsR\asignals\x121\n" +
+	"\tof_pieces\x18\xc8\x01 \x03(\v2\x13.tutti.wire.SignalsR\bofPieces\"x\n" +
+	"\x04Cues\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05begin\x18\x03 \x03(\x05R\x05begin\x12\x16\n" +
+	"\x06finish\x18\x04 \x03(\x05R\x06finish\x12\x16\n" +
+	"\x06cancel\x18\x05 \x03(\x05R\x06cancel\"\xd5\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
@@ -3902,7 +4016,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -3936,25 +4050,26 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Go)(nil),            // 29: tutti.wire.Go
 	(*Extend)(nil),        // 30: tutti.wire.Extend
 	(*SignalPart)(nil),    // 31: tutti.wire.SignalPart
-	(*Release)(nil),       // 32: tutti.wire.Release
-	(*Forget)(nil),        // 33: tutti.wire.Forget
-	(*Standby)(nil),       // 34: tutti.wire.Standby
-	(*Partners)(nil),      // 35: tutti.wire.Partners
-	(*Inventory)(nil),     // 36: tutti.wire.Inventory
-	(*Recount)(nil),       // 37: tutti.wire.Recount
-	(*Report)(nil),        // 38: tutti.wire.Report
-	(*Places)(nil),        // 39: tutti.wire.Places
-	(*JobNews_End)(nil),   // 40: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 41: tutti.wire.JobNews.Probe
-	(*Visit)(nil),         // 42: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil), // 43: tutti.v1.Piece
-	(*Task)(nil),          // 44: tutti.wire.Task
-	(*Meeting)(nil),       // 45: tutti.wire.Meeting
-	(*Signals)(nil),       // 46: tutti.wire.Signals
-	(Outcome)(0),          // 47: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 48: tutti.wire.RunStatus
-	(*Place)(nil),         // 49: tutti.wire.Place
-	(tuttiv1.State)(0),    // 50: tutti.v1.State
+	(*Cues)(nil),          // 32: tutti.wire.Cues
+	(*Release)(nil),       // 33: tutti.wire.Release
+	(*Forget)(nil),        // 34: tutti.wire.Forget
+	(*Standby)(nil),       // 35: tutti.wire.Standby
+	(*Partners)(nil),      // 36: tutti.wire.Partners
+	(*Inventory)(nil),     // 37: tutti.wire.Inventory
+	(*Recount)(nil),       // 38: tutti.wire.Recount
+	(*Report)(nil),        // 39: tutti.wire.Report
+	(*Places)(nil),        // 40: tutti.wire.Places
+	(*JobNews_End)(nil),   // 41: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 42: tutti.wire.JobNews.Probe
+	(*Visit)(nil),         // 43: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil), // 44: tutti.v1.Piece
+	(*Task)(nil),          // 45: tutti.wire.Task
+	(*Meeting)(nil),       // 46: tutti.wire.Meeting
+	(*Signals)(nil),       // 47: tutti.wire.Signals
+	(Outcome)(0),          // 48: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 49: tutti.wire.RunStatus
+	(*Place)(nil),         // 50: tutti.wire.Place
+	(tuttiv1.State)(0),    // 51: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -3965,8 +4080,8 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	27, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
 	29, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
 	30, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	32, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	33, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	33, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	34, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	11, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
 	28, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
@@ -3976,50 +4091,52 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
 	18, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
 	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	34, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
-	35, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	37, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
-	39, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	42, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
-	36, // 24: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 25: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 26: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 27: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	38, // 28: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 29: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 30: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 31: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 32: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	43, // 33: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 34: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 35: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 36: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	40, // 37: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	41, // 38: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 39: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 40: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 41: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 42: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 43: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	44, // 44: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 45: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	44, // 46: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 47: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	45, // 48: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	46, // 49: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	47, // 50: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 51: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	38, // 52: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 53: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	48, // 54: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	49, // 55: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	50, // 56: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	40, // 57: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	35, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
+	36, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
+	38, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
+	40, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	43, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	32, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
+	37, // 25: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 26: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 27: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 28: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	39, // 29: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 30: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 31: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 32: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 33: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	44, // 34: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 35: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 36: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 37: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	41, // 38: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	42, // 39: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	4,  // 40: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 41: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 42: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 43: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 44: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	45, // 45: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 46: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	45, // 47: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 48: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	46, // 49: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	47, // 50: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	47, // 51: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	48, // 52: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 53: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	39, // 54: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 55: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	49, // 56: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	50, // 57: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	51, // 58: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	41, // 59: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -4055,6 +4172,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Recount)(nil),
 		(*ToChild_Places)(nil),
 		(*ToChild_Visit)(nil),
+		(*ToChild_Cues)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -4074,7 +4192,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -199,7 +199,7 @@ func TestWhatIsNotUnderstoodIsRefused(t *testing.T) {
 		"scancel --me ~":         "empty",
 		"scancel -p gpu":         "no cluster or partition",
 		"scancel -s USR3 2001":   "is not a signal",
-		"scancel 7000+1 2001":    "only a piece",
+		"scancel -p corvid 7000": "only a piece",
 		"scancel 2001 x":         "Invalid job id",
 		"sbatch nosuch.sh":       "Unable to open file",
 	} {

@@ -22,7 +22,7 @@ func TestAnIDUnderOneOfItsClustersIsTheWholeWorkflow(t *testing.T) {
 	r := newRig(t, mixedQueue()...)
 	r.cancels("-M basalt 7000", 7000)
 	r.cancels("-M corvid 7000", 7000)
-	r.fails("scancel -M basalt 7000+0", 1, "only a piece")
+	r.fails("scancel -M basalt -p basalt 7000", 1, "only a piece")
 	if _, said, _ := r.run("scancel -M corvid 2001"); !strings.Contains(said, "no job 2001 on corvid") {
 		t.Errorf("it said %q", said)
 	}

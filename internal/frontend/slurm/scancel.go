@@ -17,7 +17,7 @@ import (
 )
 
 func (c *command) scancel(ctx context.Context) error {
-	var s selection
+	s := selection{piecesApart: true}
 	s.declare(c.flags)
 	c.flags.VarP(&s.stateWords, "state", "t", "only jobs in this state")
 	c.flags.VarP(&s.partitions, "partition", "p", "only these partitions, which are clusters")
@@ -51,7 +51,9 @@ func (c *command) scancel(ctx context.Context) error {
 		if len(s.jobs) == 0 && len(s.users) == 0 && !c.Admin() {
 			s.users = list{"me"}
 		}
-		ids, _, err = c.targets(ctx, &s)
+		if err = c.indexPieces(ctx, s.jobs); err == nil {
+			ids, _, err = c.targets(ctx, &s)
+		}
 		return err
 	})
 	if err != nil {
@@ -66,11 +68,16 @@ func (c *command) scancel(ctx context.Context) error {
 			fmt.Fprintf(c.stderr, "scancel: %s job %d\n", doing, id)
 		}
 	}
-	if signal != nil {
-		return c.signalAll(ctx, ids, signal, s.narrowed())
-	}
 	// A job may have started since it was listed.
 	queuedOnly := len(s.states) > 0 && !slices.Contains(s.states, running)
+	err = c.killPieces(ctx, s.pieces, signal, queuedOnly)
+	if signal != nil {
+		return errors.Join(err, c.signalAll(ctx, ids, signal, s.narrowed()))
+	}
+	return errors.Join(err, c.cancelAll(ctx, ids, queuedOnly))
+}
+
+func (c *command) cancelAll(ctx context.Context, ids []uint64, queuedOnly bool) error {
 	return c.change(ctx, &tuttiv1.ChangeRequest{Ids: ids, Cancel: true, OnlyQueued: queuedOnly}, func(id uint64, err error) error {
 		if queuedOnly && refusedAs(err, connect.CodeFailedPrecondition) {
 			c.say("warning", err.Error())

@@ -20,6 +20,9 @@ type selection struct {
 	jobs, users, names, accounts, stateWords, nodeLists list
 	// tasksApart is set for a change that differs from task to task.
 	tasksApart bool
+	// piecesApart is set for one that can be made to single pieces. Targets then leaves those in pieces.
+	piecesApart bool
+	pieces      []*row
 	// anyCase is set if the case of a name does not count.
 	anyCase bool
 

@@ -34,10 +34,18 @@ func (c *command) targets(ctx context.Context, s *selection) ([]uint64, []*tutti
 	for _, r := range rows {
 		pieces[r.Id]++
 	}
-	whole := s.wholeArrays(jobs, pieces)
+	entire := map[uint64]int{}
+	for _, r := range rows {
+		if pieces[r.Id] == r.pieces {
+			entire[r.Id]++
+		}
+	}
+	whole := s.wholeArrays(jobs, entire)
 	var ids []uint64
 	for _, r := range rows {
 		switch {
+		case pieces[r.Id] < r.pieces && s.takesApart(r):
+			s.pieces = append(s.pieces, r)
 		case pieces[r.Id] < r.pieces:
 			return nil, nil, fmt.Errorf("%s is only a piece of the workflow %d, whose pieces stay together; nothing was changed", r.label(), r.Id)
 		case whole[r.ArrayId]:

@@ -60,6 +60,7 @@ func (p *piece) note() {
 		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
 		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
 		p.noteStart(share, p.offset)
+		p.noteReadiness(share)
 	}
 	p.noteEnd(p.latest, p.offset)
 	if !proto.Equal(before, p.row) {
@@ -99,7 +100,7 @@ func (p *piece) noteEnd(a account, offset time.Duration) {
 	ending := &wire.RunStatus{
 		Outcome: share.Outcome, ExitCode: share.ExitCode, Detail: short(share.Detail),
 		ScriptEnded: max(p.siteTime(share.Ended, offset), p.row.Status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
-		Stopped: p.siteTime(cmp.Or(share.Stopped, share.Ended), offset), Released: share.Killed && share.Outcome == p.hold.row.Kill,
+		Stopped: p.siteTime(cmp.Or(share.Stopped, share.Ended), offset), Released: share.Killed && share.Outcome == p.kill(),
 	}
 	if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
 		ending.Outcome = wire.Outcome_OUTCOME_FAILED
@@ -138,7 +139,7 @@ func (p *piece) passOrders() {
 		return
 	}
 	h, row := p.hold, p.hold.row
-	switch kill := cmp.Or(p.row.Status.Outcome, row.Kill); {
+	switch kill := cmp.Or(p.row.Status.Outcome, p.kill()); {
 	case p.row.Ending != nil || row.Phase == ended && p.row.Status.Unheard == "":
 		if p.mayLeave() {
 			j := p.job()
@@ -161,8 +162,10 @@ func (p *piece) passOrders() {
 				Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start()), Meeting: row.Meeting, Host: p.row.Status.Lead,
 			},
 		}})
-	case p.latest.Signals < h.signals.GetCount():
-		p.answer(&wire.PilotOrders{Signals: h.signals})
+	case p.lacksCue():
+		p.answer(&wire.PilotOrders{Begin: true})
+	case p.latest.Signals < jobspec.SignalsOf(h.signals, p.row.Status.Piece).GetCount():
+		p.answer(&wire.PilotOrders{Signals: jobspec.SignalsOf(h.signals, p.row.Status.Piece)})
 	case p.latest.Lease < h.lease:
 		p.answer(&wire.PilotOrders{Lease: h.lease})
 	case len(p.visits) > 0:

@@ -114,7 +114,7 @@ func (b *book) launch(h *hold) {
 	for i, task := range h.row.Tasks {
 		h.row.Pieces = append(h.row.Pieces, &rows.BridgeHold_Piece{
 			Token:  fmt.Sprintf("%016x%016x", b.env.Random(), b.env.Random()),
-			Status: &wire.RunStatus{Piece: task.Piece, Nodes: h.row.Committed.Reservation.Nodes[i]},
+			Status: &wire.RunStatus{Piece: task.Piece, Waiting: task.Waits, Nodes: h.row.Committed.Reservation.Nodes[i]},
 		})
 	}
 	b.followPieces(h)
@@ -156,7 +156,7 @@ func (b *book) Extend(m *wire.Extend) {
 
 func (b *book) Signal(m *wire.SignalPart) {
 	if h := b.find(m.Job, m.Attempt); h != nil {
-		h.signals = m.Signals
+		h.signals = m
 		b.wake(h)
 	}
 }

@@ -42,7 +42,7 @@ type hold struct {
 	refused map[uint32]error
 	// lease and signals are not saved, since the parent repeats them in each session.
 	lease   int64
-	signals *wire.Signals
+	signals *wire.SignalPart
 	// relaunched is set once its pilots have been replaced for having ended too soon.
 	relaunched bool
 	// fallback is that of the last commit, until the parent settles it.

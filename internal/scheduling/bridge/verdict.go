@@ -72,11 +72,11 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 		if p.latest != nil || b.reached(h, p.heard.Add(callGap)) {
 			return lost("Slurm no longer knows its job"), true
 		}
-	case h.row.Kill != 0 && b.reached(h, p.heard.Add(exitTime)):
-		return p.giveUp(&wire.RunStatus{Outcome: h.row.Kill, Released: true, Stopped: int64(p.lastRunning())}), false
+	case p.kill() != 0 && b.reached(h, p.heard.Add(exitTime)):
+		return p.giveUp(&wire.RunStatus{Outcome: p.kill(), Released: true, Stopped: int64(p.lastRunning())}), false
 	case b.reached(h, p.heard.Add(h.nodeTimeout())):
 		return p.giveUp(lost("its Slurm job has stopped calling the bridge")), false
-	case p.latest.GetMissing() != "" && h.row.Kill == 0 && fellShort(p.latest.Share.GetOutcome()):
+	case p.latest.GetMissing() != "" && p.kill() == 0 && fellShort(p.latest.Share.GetOutcome()):
 		// The pilot keeps its ending back until it knows what has become of that node.
 		return &wire.RunStatus{Outcome: p.latest.Share.Outcome, ExitCode: p.latest.Share.ExitCode}, false
 	}

@@ -53,8 +53,8 @@ func (h *hold) mayRetry(outcome wire.Outcome) bool {
 func (h *hold) isLast(now core.Time) bool {
 	part := h.Row.Part
 	for i, run := range h.runs {
-		// A hetjob's other pieces begin before its script does.
-		standsBy := i >= len(h.Row.Tasks) || h.Row.Tasks[i].Script.GetHetjob() && !jobspec.RunsScript(h.Row.Tasks[i])
+		// A hetjob's other pieces begin before its script does, and so does one that waits.
+		standsBy := i >= len(h.Row.Tasks) || run.Status.GetWaiting() || h.Row.Tasks[i].Script.GetHetjob() && !jobspec.RunsScript(h.Row.Tasks[i])
 		if part.NoRequeue && (run.Status.GetOutcome() == wire.Outcome_OUTCOME_FAILED || !standsBy && jobspec.Began(run.Status)) {
 			return true
 		}

@@ -24,7 +24,7 @@ func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) err
 func (b *book) Signal(m *wire.SignalPart) {
 	if h := b.find(m.Job, m.Attempt); h != nil {
 		for _, run := range h.runs {
-			b.fleet.Signal(run.ID, m.Signals)
+			b.fleet.Signal(run.ID, jobspec.SignalsOf(m, run.ID.Piece))
 		}
 	}
 }

@@ -70,6 +70,7 @@ func (endless) Adopt() []*wire.StartShare                          { return nil 
 func (endless) Start(*wire.StartShare)                             {}
 func (endless) Signal(*wire.SignalShare)                           {}
 func (endless) Check(_ *wire.StartShare, done func(*wire.Checked)) { done(&wire.Checked{}) }
+func (endless) Cue(*wire.CueShare)                                 {}
 func (endless) Introduce(*wire.Roster)                             {}
 func (endless) News() []*wire.ShareState                           { return nil }
 

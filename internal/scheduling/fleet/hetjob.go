@@ -31,10 +31,12 @@ func (f *Fleet) ScriptEnded(id RunID, at core.Time) {
 
 func (r *Run) servesHetjob() bool { return r.ID.Piece > 0 && len(r.row.Task.Limits) > 0 }
 
-// HadItsTime reports whether one of a hetjob's other pieces has reached a limit shorter than the script's. The job goes on without it.
+// HadItsTime reports whether one of a hetjob's other pieces has been cancelled by itself, or has reached a limit shorter
+// than the script's. The job goes on without it.
 func (r *Run) HadItsTime() bool {
 	row := r.row
-	return r.servesHetjob() && row.Stop.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT && !row.Stop.Ordered && row.Task.Limit < row.Task.Limits[0]
+	return r.servesHetjob() && (r.Status.Dismissed != wire.Outcome_OUTCOME_UNSPECIFIED ||
+		row.Stop.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT && !row.Stop.Ordered && row.Task.Limit < row.Task.Limits[0])
 }
 
 // tellOtherPieces follows the end of a run's script.

@@ -93,6 +93,7 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 	case phase != wire.ShareState_PHASE_UNSPECIFIED:
 		f.sendLease(s)
 		f.sendSignals(s)
+		f.sendCues(s)
 		if s.row.Lead {
 			f.sendRoster(r)
 		}

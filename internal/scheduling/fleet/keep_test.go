@@ -22,6 +22,7 @@ func (s *stubborn) Adopt() []*wire.StartShare                          { return 
 func (s *stubborn) Renew(*wire.Renewal)                                {}
 func (s *stubborn) Signal(*wire.SignalShare)                           {}
 func (s *stubborn) Check(_ *wire.StartShare, done func(*wire.Checked)) { done(&wire.Checked{}) }
+func (s *stubborn) Cue(*wire.CueShare)                                 {}
 func (s *stubborn) Introduce(*wire.Roster)                             {}
 func (s *stubborn) Kill(*wire.KillShare)                               {}
 func (s *stubborn) Forget(uint64)                                      {}

@@ -21,6 +21,7 @@ func (f *Fleet) sendArm(s *share) {
 func (f *Fleet) sendStart(s *share) {
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: f.startOrder(s)}})
 	f.sendSignals(s)
+	f.sendCues(s)
 }
 
 func (f *Fleet) startOrder(s *share) *wire.StartShare {

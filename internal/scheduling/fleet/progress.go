@@ -34,6 +34,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 		f.hearEndpoint(s, state.Endpoint)
 	}
 	f.hearLaunch(r, state)
+	f.hearReadiness(s, state)
 	switch {
 	case state.Phase == wire.ShareState_PHASE_UNSPECIFIED:
 		f.heardArmed(s, state.Port)

@@ -75,6 +75,8 @@ type Run struct {
 	toldEnd *wire.RunStatus
 	// vetting counts the shares that are being vetted. Until there are none, it is not Ready.
 	vetting int
+	// cancelled is what a hetjob's script is told of its other pieces. The parent repeats it to a new leader.
+	cancelled []int32
 }
 
 // FalseStarts is its job's count as the attempt began.
@@ -237,7 +239,7 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 		return nil, fmt.Errorf("job %d needs %v nodes by lot, and only %v are free", id.Job, take, f.pool.free)
 	}
 	r := &Run{
-		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece}, script: task.Script,
+		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece, Waiting: task.Waits}, script: task.Script,
 		presumed: &rows.FleetLosses{},
 		row:      &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}},
 	}

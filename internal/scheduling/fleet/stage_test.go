@@ -79,6 +79,8 @@ func (a *actor) isOpen(endpoint *wire.Endpoint) bool {
 	})
 }
 
+func (a *actor) Cue(*wire.CueShare) {}
+
 func (a *actor) Introduce(roster *wire.Roster) {
 	if len(roster.Endpoints) > 0 {
 		a.roster = roster

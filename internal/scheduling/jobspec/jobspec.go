@@ -37,6 +37,7 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 			}
 		}
 	}
+	addRole(task, spec)
 	return task
 }
 
@@ -104,7 +105,7 @@ func Conceal(job *tuttiv1.Job, user string, admin bool) {
 	job.Spec, job.Runs = ShownTo(job.Spec, user, admin), slices.Clone(job.Runs)
 	for i, run := range job.Runs {
 		job.Runs[i] = proto.CloneOf(run)
-		job.Runs[i].Output, job.Runs[i].Error = "", ""
+		job.Runs[i].Output, job.Runs[i].Error, job.Runs[i].LastWords = "", "", ""
 	}
 }
 
@@ -168,6 +169,10 @@ func PieceRun(nodes int32, status *wire.RunStatus) *tuttiv1.PieceRun {
 	run := &tuttiv1.PieceRun{
 		Nodes: status.GetNodes(), ExitCode: status.GetExitCode(), Output: status.GetOutput(), Error: status.GetError(),
 		Started: core.Time(status.GetStarted()).Seconds(), Ended: core.Time(status.GetEnded()).Seconds(), Cpus: status.GetAllCpus(), Gpus: status.GetAllGpus(),
+		Waiting: status.GetWaiting(), Ready: status.GetReady(), LastWords: status.GetLastWords(),
+	}
+	if outcome := status.GetDismissed(); outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+		run.Dismissed = StateOf(outcome)
 	}
 	if run.Ended != 0 {
 		run.NodeSeconds = new(Used(nodes, status))

@@ -125,6 +125,7 @@ func tidy(spec *tuttiv1.JobSpec) {
 	for _, piece := range spec.Pieces {
 		tidyStageIn(piece)
 	}
+	tidyNeeds(spec.Pieces)
 	longest := LongestLimit(spec)
 	if HasChoice(spec.Pieces) {
 		spec.Limit = cmp.Or(spec.Limit, longest)

@@ -41,7 +41,7 @@ func MayHaveRun(run *wire.RunStatus) bool {
 
 // Began reports whether the work of a run that has ended is known to have begun.
 func Began(run *wire.RunStatus) bool {
-	return run.GetStarted() != 0 || run.GetScriptEnded() != 0 || run.GetOutput() != ""
+	return !run.GetScriptUnstarted() && (run.GetStarted() != 0 || run.GetScriptEnded() != 0 || run.GetOutput() != "")
 }
 
 // RunsScript is false of a task whose nodes are only occupied, or stand by for a script's commands.

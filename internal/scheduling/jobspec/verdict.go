@@ -20,6 +20,8 @@ type Attempt struct {
 	Loss    string
 	// Runs has every piece, and Work those with a script or, if there is none, all. A forgotten one is nil or empty.
 	Runs, Work []*wire.RunStatus
+	// Results has those whose exits with 0 would complete it, which services and cancelled pieces do not. Nil stands for Work.
+	Results []*wire.RunStatus
 	// Followed says that a later attempt may have undone its work.
 	Followed bool
 	// Waived says that the job was held for it, and a person has since asked for another run.
@@ -68,6 +70,9 @@ func Matters(noRequeue bool, a Attempt) bool {
 }
 
 func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
+	if a.Results == nil {
+		a.Results = a.Work
+	}
 	switch {
 	case !Lost(a.Outcome) && !a.Followed:
 		return Stands, ""
@@ -79,9 +84,9 @@ func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
 		return InDoubt, "its end can be read in two ways: " + a.Loss
 	case !slices.ContainsFunc(a.Work, MayHaveRun):
 		return RunsAgain, ""
-	case !slices.ContainsFunc(a.Work, func(run *wire.RunStatus) bool { return !ExitedWithZero(run) }):
+	case !slices.ContainsFunc(a.Results, func(run *wire.RunStatus) bool { return !ExitedWithZero(run) }):
 		return InDoubt, "it exited with 0, but " + a.Loss
-	case !slices.ContainsFunc(a.Work, func(run *wire.RunStatus) bool { return !ExitedWithZero(run) && !run.GetUntold() }):
+	case !slices.ContainsFunc(a.Results, func(run *wire.RunStatus) bool { return !ExitedWithZero(run) && !run.GetUntold() }):
 		return InDoubt, a.Loss
 	case !noRequeue:
 		return RunsAgain, ""

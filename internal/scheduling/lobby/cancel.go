@@ -26,6 +26,9 @@ func carryOut(do func(), refusal error) error {
 
 // Cancel ends a job, or every task of an array, and answers with its summary.
 func (l *Lobby) Cancel(call *core.Call, request *tuttiv1.CancelRequest, summaryOf func(id uint64) *tuttiv1.Summary) error {
+	if err := l.checkOnlyPiece(request.Id, request.GetPiece()); err != nil {
+		return err
+	}
 	err := carryOut(l.vetCancel(callerOf(call), request))
 	reply := func() { l.env.Reply(call, &tuttiv1.CancelResponse{Job: summaryOf(request.Id)}, nil) }
 	if err == nil && !l.Busy(request.Id, reply) {

@@ -16,6 +16,9 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 	if err := jobspec.CheckSignal(request.Signal); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
+	if err := l.checkOnlyPiece(request.Id, request.GetPiece()); err != nil {
+		return err
+	}
 	return jobspec.ChangeOnce(l.env, call, request.Key, func() error {
 		owner, unfinished := l.ownerOf(request.Id), l.targets(request.Id)
 		if owner == "" {
@@ -36,6 +39,14 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 		}
 		return nil
 	})
+}
+
+// checkOnlyPiece refuses any piece but the first of a cluster's own job. The parent checks those of workflows.
+func (l *Lobby) checkOnlyPiece(id uint64, piece int32) error {
+	if piece != 0 && l.group != core.ParentGroup {
+		return connect.Errorf(connect.CodeInvalidArgument, "job %d has no piece %d", id, piece)
+	}
+	return nil
 }
 
 // launching is how long word of a start takes at most, with no fault.

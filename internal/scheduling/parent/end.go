@@ -101,7 +101,7 @@ func (r *runner) stepStopping(w *workflow) {
 	}
 	switch v, bad := r.judge(w); {
 	case !bad:
-		r.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+		r.finish(w, tuttiv1.State_STATE_COMPLETED, w.describeCompletion(), 0)
 	case !v.lost():
 		if v.outcome == wire.Outcome_OUTCOME_FAILED && v.run.Detail == "" { // Its tasks or its partner may have died elsewhere.
 			v.run = proto.CloneOf(v.run)
@@ -164,7 +164,7 @@ func (r *runner) abandonIfHopeless(w *workflow) {
 		runs = runs[:1]
 	}
 	lostForGood := func(run *wire.RunStatus) bool {
-		return run.GetEnded() != 0 && !unheard(run) && jobspec.Lost(run.Outcome)
+		return run.GetEnded() != 0 && !unheard(run) && jobspec.Lost(run.Outcome) && run.Dismissed == 0
 	}
 	if v, bad := r.judge(w); !bad || !v.lost() || !slices.ContainsFunc(runs, lostForGood) {
 		return

@@ -13,6 +13,7 @@ import (
 func (r *runner) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
 	a := jobspec.Attempt{
 		Number: loss.Attempt, Outcome: wire.Outcome_OUTCOME_COMPLETED, Runs: loss.Runs, Work: r.workOf(w, loss.Runs),
+		Results:  r.resultsOf(w, loss.Runs),
 		Followed: loss.Superseded || len(loss.Followers) > 0 || r.fencedLoss(w.id).GetAttempt() > loss.Attempt,
 		Waived:   lobby.Waived(w.row.Ticket, loss.Attempt),
 	}
@@ -26,7 +27,7 @@ func (r *runner) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
 func (r *runner) scriptsOf(w *workflow, runs []*wire.RunStatus) (scripts []*wire.RunStatus) {
 	for piece, run := range runs {
 		if jobspec.RunsScript(r.task(w, piece)) {
-			scripts = append(scripts, run)
+			scripts = append(scripts, asScript(run))
 		}
 	}
 	return scripts

@@ -99,7 +99,7 @@ func (r *runner) passOnStart(w *workflow, runs []*wire.RunStatus) {
 // leaseOf returns the lease that a started piece is known to hold. Run is nil
 // if a new leader has not yet heard from the piece's cluster.
 func leaseOf(run *wire.RunStatus, whole time.Duration) time.Duration {
-	if run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED || run.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT {
+	if run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED || run.GetOutcome() == wire.Outcome_OUTCOME_TIMEOUT || wasCancelled(run) {
 		return whole
 	}
 	return max(core.LeaseStep, time.Duration(run.GetLease()))

@@ -88,7 +88,8 @@ func (w *workflow) forLobby() lobby.Job {
 	if w.menu == nil && !slices.ContainsFunc(w.spec.Pieces, func(piece *tuttiv1.Piece) bool { return jobspec.LimitOf(w.spec, piece) != w.spec.Limit }) {
 		job.Limit = w.spec.Limit
 	}
-	job.Backlogged = jobspec.Crowded(w.row.Signals) && (closedLink(w.parts) != nil || slices.ContainsFunc(w.parts, (*part).silent))
+	job.Backlogged = (jobspec.Crowded(w.row.Signals) || slices.ContainsFunc(w.row.PieceSignals, jobspec.Crowded)) &&
+		(closedLink(w.parts) != nil || slices.ContainsFunc(w.parts, (*part).silent))
 	if job.Begun {
 		job.Due = w.start().Add(-core.MaxClockError)
 	}

@@ -28,7 +28,7 @@ func (r *runner) stepRunning(w *workflow) {
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || r.reached(w, w.start().Add(core.StartWindow))):
 		r.stop(w, v)
 	case w.every((*part).ended):
-		r.finish(w, tuttiv1.State_STATE_COMPLETED, "", 0)
+		r.finish(w, tuttiv1.State_STATE_COMPLETED, w.describeCompletion(), 0)
 	case w.row.Stage == rows.ParentProgress_STAGE_GO:
 		r.sendGo(w)
 	case r.scriptCompleted(w, runs):
@@ -36,6 +36,7 @@ func (r *runner) stepRunning(w *workflow) {
 		r.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
 	default:
 		r.passOnStart(w, runs)
+		r.sendCues(w, runs)
 		r.extendLeases(w, runs)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // Serve takes a client's request.
@@ -19,7 +20,7 @@ func (p *Parent) Serve(call *core.Call) {
 	case *tuttiv1.SubmitRequest:
 		err = p.submit(call)
 	case *tuttiv1.CancelRequest:
-		err = p.lobby.Cancel(call, request, p.summaryOf)
+		err = p.cancel(call, request)
 	case *tuttiv1.ChangeRequest:
 		err = p.lobby.Change(call, request)
 	case *tuttiv1.UpdateRequest:
@@ -99,9 +100,10 @@ func (p *Parent) obstacle(w *workflow) string {
 	if w.row.Stage == rows.ParentProgress_STAGE_STARTED {
 		for piece, run := range w.runs() {
 			if run.GetOutcome() != 0 && run.GetEnded() == 0 {
-				return fmt.Sprintf("piece %d has ended, but %s has not heard from all of its nodes", piece, w.spec.Pieces[piece].Cluster)
+				return fmt.Sprintf("%s has ended, but %s has not heard from all of its nodes", jobspec.PieceLabel(w.spec.Pieces, piece), w.spec.Pieces[piece].Cluster)
 			}
 		}
+		return w.describeWait(w.runs())
 	}
 	if w.row.State != tuttiv1.State_STATE_WAITING || !w.eligible() {
 		return ""

@@ -1,6 +1,9 @@
 package parent
 
 import (
+	"cmp"
+	"slices"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -9,9 +12,12 @@ import (
 
 // signal is never parked, for the same reason as update.
 func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
+	if err := p.checkPiece(request.Id, request.Piece); err != nil {
+		return err
+	}
 	err := p.lobby.Signal(call, request, func(id uint64, signal *tuttiv1.Signal) {
 		w := p.live[id]
-		w.row.Signals = jobspec.WithSignal(w.row.Signals, signal)
+		w.addSignal(signal, request.Piece)
 		p.save(w)
 		p.running.sendSignals(w)
 	})
@@ -24,12 +30,39 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 	return err
 }
 
+// addSignal follows the note of a signal, which is for every piece unless only names one.
+func (w *workflow) addSignal(signal *tuttiv1.Signal, only *int32) {
+	row := w.row
+	if only != nil {
+		row.History[len(row.History)-1].Text += " in " + jobspec.PieceLabel(w.spec.Pieces, int(*only))
+		if row.PieceSignals == nil {
+			row.PieceSignals = slices.Repeat([]*wire.Signals{cmp.Or(row.Signals, &wire.Signals{})}, len(w.spec.Pieces))
+		}
+	}
+	if row.PieceSignals == nil {
+		row.Signals = jobspec.WithSignal(row.Signals, signal)
+	}
+	row.PieceSignals = slices.Clone(row.PieceSignals) // A message may have the last.
+	for piece, sent := range row.PieceSignals {
+		if only == nil || piece == int(*only) {
+			row.PieceSignals[piece] = jobspec.WithSignal(sent, signal)
+		}
+	}
+}
+
 // sendSignals gives the attempt's signals to each child that has not had them all in this session.
 func (r *runner) sendSignals(w *workflow) {
+	if w.row.Signals.GetCount() == 0 && w.row.PieceSignals == nil {
+		return
+	}
+	signals := &wire.SignalPart{Job: w.id, Attempt: w.row.Attempt, Signals: w.row.Signals, OfPieces: w.row.PieceSignals}
 	for _, pt := range w.parts {
-		if count := w.row.Signals.GetCount(); pt.link.open && pt.signalled < count {
+		var count uint32
+		for _, piece := range pt.pieces {
+			count += jobspec.SignalsOf(signals, int32(piece)).GetCount()
+		}
+		if pt.link.open && pt.signalled < count {
 			pt.signalled = count
-			signals := &wire.SignalPart{Job: w.id, Attempt: w.row.Attempt, Signals: w.row.Signals}
 			r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Signal{Signal: signals}})
 		}
 	}

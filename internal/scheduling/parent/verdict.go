@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -108,7 +109,7 @@ func (v verdict) besideFrozen(runs []*wire.RunStatus) verdict {
 // atFault reports whether a piece is known to have ended badly.
 func (r *runner) atFault(w *workflow, runs []*wire.RunStatus, v verdict) bool {
 	return v.outcome != wire.Outcome_OUTCOME_UNSPECIFIED && v.outcome != wire.Outcome_OUTCOME_COMPLETED &&
-		!r.outlivedScript(w, runs, v.piece) && !r.hadItsTime(w, v)
+		!r.outlivedScript(w, runs, v.piece) && !r.hadItsTime(w, v) && !wasCancelled(v.run) && !w.outlivedWork(runs, v)
 }
 
 // hadItsTime marks a piece of a hetjob that has reached a limit shorter than the script's. As in
@@ -179,5 +180,5 @@ func (w *workflow) describe(v verdict) string {
 	if detail := v.run.GetDetail(); detail != "" {
 		what += " (" + detail + ")"
 	}
-	return fmt.Sprintf("piece %d on %s %s", v.piece, w.spec.Pieces[v.piece].Cluster, what)
+	return fmt.Sprintf("%s on %s %s", jobspec.PieceLabel(w.spec.Pieces, v.piece), w.spec.Pieces[v.piece].Cluster, cmp.Or(w.describeUnready(v), what))
 }

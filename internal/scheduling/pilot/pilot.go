@@ -89,7 +89,7 @@ func (e agentEnv) Send(_ core.Peer, msg *wire.Message) {
 	p, report := e.pilot, msg.GetFromAgent()
 	p.next.Incarnation = cmp.Or(report.GetGreeting().GetIncarnation(), p.next.Incarnation)
 	for _, state := range report.Shares {
-		if state.Phase != p.next.Share.GetPhase() || state.Lease != p.next.Share.GetLease() {
+		if state.Phase != p.next.Share.GetPhase() || state.Lease != p.next.Share.GetLease() || state.Ready != p.next.Share.GetReady() {
 			p.due = 0
 		}
 		state.Detail = cmp.Or(p.failure, state.Detail)
@@ -122,6 +122,9 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	case orders.Alert && !p.next.Alerted:
 		p.next.Alerted, p.due = true, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
+	case orders.Begin && !p.next.Cued:
+		p.next.Cued, p.due = true, 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: &wire.CueShare{Share: share, Begin: true}}})
 	case orders.Signals.GetCount() > p.next.Signals:
 		p.next.Signals, p.due = orders.Signals.Count, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: &wire.SignalShare{Share: share, Signals: orders.Signals}}})
@@ -171,6 +174,7 @@ func (p *Pilot) Advance() core.Time {
 		p.env.Call(&wire.PilotCall{
 			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord),
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted, Findings: w.Findings,
+			Cued: w.Cued,
 		})
 	}
 	p.enquire()

@@ -46,19 +46,27 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 	if err := begin(spec.Order); err != nil {
 		return err
 	}
-	if script.Login {
-		// The profile is the owner's, and may be slow. So it runs as part of the job, and after the news of its start.
+	// The profile is the owner's, and may be slow, as other pieces may. So the news of the start goes first.
+	told := script.Login || spec.Order.Task.Waits
+	if told {
 		if err := syscall.Close(inherited); err != nil {
 			return err
 		}
+	}
+	if script.Login {
 		script.Env = overLogin(spec, owner, dir)
 		if env, err = prepareScript(spec, owner, dir, file); err != nil {
 			return startedError{err}
 		}
 	}
+	if spec.Order.Task.Waits {
+		if err := awaitCue(); err != nil {
+			return startedError{err}
+		}
+	}
 	resetSignals()
 	argv := slices.Concat(program, []string{file}, script.Args)
-	if err = cannotRun(program, jobenv.LimitsOf(script).Exec(argv[0], argv, env)); script.Login {
+	if err = cannotRun(program, jobenv.LimitsOf(script).Exec(argv[0], argv, env)); told {
 		return startedError{err}
 	}
 	return err

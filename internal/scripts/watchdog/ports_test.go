@@ -13,7 +13,6 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
-	"tutti/internal/scripts/step"
 )
 
 const loopback = "127.0.0.1"

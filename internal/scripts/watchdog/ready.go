@@ -197,7 +197,7 @@ func prepareTry(spec *rows.WatchdogSpec) (try func() error, _ error) {
 	}
 	syscall.Umask(jobenv.UmaskOf(script))
 	if script.Login {
-		script.Env = append(loginEnvironment(spec, owner), script.Env...)
+		script.Env = overLogin(spec, owner, dir)
 	}
 	env, _ := jobenv.WithTempDir(environment(spec, owner, dir)) // The script is warned.
 	args := append(interpreter(text), file)

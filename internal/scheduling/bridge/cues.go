@@ -1,0 +1,37 @@
+package bridge
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Cues saves the parent's orders for single pieces, which their pilots then get.
+func (b *book) Cues(m *wire.Cues) {
+	h := b.find(m.Job, m.Attempt)
+	if h == nil || h.row.Phase != going {
+		return
+	}
+	for _, p := range h.pieces {
+		if status := p.row.Status; cmp.Or(status.Outcome, p.kill()) == wire.Outcome_OUTCOME_UNSPECIFIED {
+			status.Dismissed = jobspec.Dismissal(m, status.Piece)
+			status.Waiting = status.Waiting && (status.Dismissed != 0 || !slices.Contains(m.Begin, status.Piece))
+		}
+	}
+	h.save()
+	b.wake(h)
+}
+
+// kill returns the outcome with which the parent has had the piece stopped, if it has.
+func (p *piece) kill() wire.Outcome { return cmp.Or(p.row.Status.Dismissed, p.hold.row.Kill) }
+
+// lacksCue reports whether the pilot's script may begin, and it has not been told.
+func (p *piece) lacksCue() bool { return p.task().Waits && !p.row.Status.Waiting && !p.latest.Cued }
+
+// noteReadiness takes the pilot's word of that.
+func (p *piece) noteReadiness(share *wire.ShareState) {
+	status := p.row.Status
+	status.Ready, status.LastWords = status.Ready || share.GetReady(), cmp.Or(status.LastWords, short(share.GetLastWords()))
+}

@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"slices"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Cue obeys those of a workflow's cues that concern a run. Repeating it changes nothing.
+func (f *Fleet) Cue(id RunID, cues *wire.Cues) {
+	r := f.runs[id]
+	if r == nil || !r.Going || r.decided() {
+		return
+	}
+	if outcome := jobspec.Dismissal(cues, id.Piece); outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+		f.revise(r).Dismissed = outcome
+		f.Kill(id, outcome)
+		return
+	}
+	if r.Status.Waiting && slices.Contains(cues.Begin, id.Piece) {
+		f.revise(r).Waiting = false
+		f.forShares(r, urgent, f.sendCues)
+	}
+	if r.script.GetHetjob() && id.Piece == 0 && len(cues.Cancel) > len(r.cancelled) {
+		r.cancelled = cues.Cancel
+		f.forShares(r, urgent, f.sendCues)
+	}
+}
+
+// sendCues leaves out the shares that stand by for a script, which have nothing to wait for.
+func (f *Fleet) sendCues(s *share) {
+	r := s.run
+	begin := r.row.Task.Waits && !r.Status.Waiting
+	if (begin || r.cancelled != nil) && (s.row.Lead || !r.row.Scripted) && s.mayStart() {
+		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: &wire.CueShare{Share: s.row.Id, Begin: begin, Cancelled: r.cancelled}}})
+	}
+}
+
+// hearReadiness takes it from the share with the run's first node.
+func (f *Fleet) hearReadiness(s *share, state *wire.ShareState) {
+	if was := s.run.Status; s.row.Lead && (state.Ready && !was.Ready || state.LastWords != "" && was.LastWords == "") {
+		status := f.revise(s.run)
+		status.Ready, status.LastWords = was.Ready || state.Ready, state.LastWords
+	}
+}
