@@ -9,7 +9,7 @@ import (
 )
 
 // PassOnSettings has each alternative with a script of its own run it as the piece's would be run:
-// in the same folder, with the same files, variables, signal and prepare command, unless it gives its own.
+// in the same folder, with the same files, variables, signal, prepare and ready commands, unless it gives its own.
 func PassOnSettings(piece *tuttiv1.Piece) {
 	for _, other := range piece.Or {
 		own := other.Script
@@ -23,6 +23,7 @@ func PassOnSettings(piece *tuttiv1.Piece) {
 		if script.Prepare = cmp.Or(own.Prepare, script.Prepare); own.Prepare == "" {
 			other.PrepareLimit = cmp.Or(other.PrepareLimit, piece.PrepareLimit)
 		}
+		script.Ready = cmp.Or(own.Ready, script.Ready)
 		other.Script = script
 	}
 }

@@ -25,6 +25,7 @@ var jobKeys = []string{
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "script", "command", "dir", "output", "env",
 	"signal", "prepare", "prepare_limit", "max_nodes", "or",
+	"service", "needs", "ready", "ready_limit", "world",
 }
 
 // Load reads a workflow file. Its scripts and folders are relative to the file.
@@ -112,8 +113,10 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 	refuseKeys(t, jobKeys, "belongs above the first [[piece]], because it applies to the whole job")
 	t.Allow(append(pieceKeys, "name", "limit")...)
 	t.Require("cluster", "nodes")
-	if t.Has("limit") && t.Duration("limit") == 0 {
-		t.Fail("limit", "a limit must be above 0")
+	for _, key := range []string{"limit", "ready_limit"} {
+		if t.Has(key) && t.Duration(key) == 0 {
+			t.Fail(key, "a limit must be above 0")
+		}
 	}
 	return &tuttiv1.Piece{
 		Name: t.Word("name"), Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
@@ -121,6 +124,7 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
 		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),
 		Storage: t.Size("storage"), Features: t.Words("features"), Script: readScript(t, base),
+		Service: t.Bool("service"), Needs: t.Words("needs"), ReadyLimit: t.Duration("ready_limit").Seconds(), World: t.Bool("world"),
 		PrepareLimit: t.Duration("prepare_limit").Seconds(),
 	}
 }
@@ -148,8 +152,11 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 			t.Fail("script", "%v", err)
 		}
 	default:
-		refuseKeys(t, []string{"dir", "output", "env", "signal", "prepare"}, "needs a script or a command")
+		refuseKeys(t, []string{"dir", "output", "env", "signal", "prepare", "ready"}, "needs a script or a command")
 		return nil
+	}
+	if script.Ready = t.Text("ready"); t.Has("ready") && script.Ready == "" {
+		t.Fail("ready", "the ready command is empty")
 	}
 	if t.Has("dir") {
 		script.Dir = resolve("dir")

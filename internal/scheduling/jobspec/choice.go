@@ -84,7 +84,7 @@ func Combinations(pieces []*tuttiv1.Piece) [][]*tuttiv1.Piece {
 func optionOf(piece *tuttiv1.Piece, n int32) *tuttiv1.Piece {
 	option := proto.CloneOf(Options(piece)[n])
 	option.Or, option.Script, option.Alternative, option.Limit = nil, nil, n, cmp.Or(option.Limit, piece.Limit)
-	option.Name = piece.Name
+	passOnRole(option, piece)
 	return option
 }
 
