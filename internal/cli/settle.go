@@ -13,7 +13,7 @@ func newSettleCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "settle --as completed|failed ID...",
 		Short: "Say how jobs ended, where nobody knows",
-		Long: `End jobs that are held because nobody knows how they ended, once you have looked at
+		Long: `End jobs of which nobody knows how they ended, once you have looked at
 their output. Jobs that depend on them go by your word, as soon as nothing of them
 can still be running. To run one again instead, use tutti release --rerun.`,
 		Example: `  tutti settle --as completed 17000 18001_4`,

@@ -145,6 +145,7 @@ type Lobby struct {
 	// known has, for other groups, the highest id that is known to exist.
 	known  map[int]uint64
 	probes map[uint64]*probe
+	echoes map[uint64]*echo
 	// told is that of the line whose submission has just been vetted, or nil.
 	told map[uint64]*wire.JobNews_End
 	// lines has the batches that a probe holds up, by their first calls.
@@ -154,7 +155,7 @@ type Lobby struct {
 // New returns the lobby of a group's scheduler, which must run the timers.
 func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host) *Lobby {
 	return &Lobby{
-		env: env, timers: queue, site: s, group: group, host: host, barred: barredKeys{},
+		env: env, timers: queue, site: s, group: group, host: host, barred: barredKeys{}, echoes: map[uint64]*echo{},
 		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil }, arrayWeights: map[string]int{},
 		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
 		arrays: map[uint64]*array{}, watches: map[uint64]*watch{}, known: map[int]uint64{}, probes: map[uint64]*probe{}, lines: map[*core.Call]*line{},

@@ -203,9 +203,12 @@ func (l *Lobby) conclude(s *sweep) {
 		l.env.Put(core.Key(s.Receipt), &rows.Swept{Count: int32(s.done), Refused: s.refused})
 	}
 	for _, call := range s.calls {
-		if s.deferred() {
+		switch {
+		case s.deferred():
 			l.env.Reply(call, &tuttiv1.ChangeResponse{}, nil)
-		} else {
+		case s.prepared() && l.group == core.ParentGroup:
+			l.afterEchoes(func() { l.answer(s, call) })
+		default:
 			l.answer(s, call)
 		}
 	}

@@ -132,6 +132,7 @@ func (l *Lobby) confirmLeadership(id uint64) { l.env.Delete(core.NumberKey(array
 func (l *Lobby) answered(m *wire.JobNews_Probe) {
 	owner := core.GroupOf(m.Job)
 	l.known[owner] = max(l.known[owner], m.Last)
+	l.hearEcho(m.Token)
 	p := l.probes[m.Token]
 	if p == nil {
 		return
