@@ -29,7 +29,9 @@ type ChildHold_Phase int32
 const (
 	// Its nodes are counted in the plan, and not yet named.
 	ChildHold_PHASE_PLACED ChildHold_Phase = 0
-	// Its pieces have named nodes.
+	// Its pieces have named nodes, which are being made ready.
+	ChildHold_PHASE_PREPARING ChildHold_Phase = 6
+	// Its pieces have runs.
 	ChildHold_PHASE_ARMED ChildHold_Phase = 1
 	// Go has come.
 	ChildHold_PHASE_GOING ChildHold_Phase = 2
@@ -45,6 +47,7 @@ const (
 var (
 	ChildHold_Phase_name = map[int32]string{
 		0: "PHASE_PLACED",
+		6: "PHASE_PREPARING",
 		1: "PHASE_ARMED",
 		2: "PHASE_GOING",
 		3: "PHASE_SPENT",
@@ -53,6 +56,7 @@ var (
 	}
 	ChildHold_Phase_value = map[string]int32{
 		"PHASE_PLACED":    0,
+		"PHASE_PREPARING": 6,
 		"PHASE_ARMED":     1,
 		"PHASE_GOING":     2,
 		"PHASE_SPENT":     3,
@@ -498,8 +502,10 @@ type ChildJob struct {
 	// Uncounted has, for each false start that is not yet among false_starts, its count of restarts.
 	Uncounted []uint32 `protobuf:"varint,93,rep,packed,name=uncounted,proto3" json:"uncounted,omitempty"`
 	// Charged is its node-seconds when it was last archived, and corrections are as in its summary.
-	Charged       *float64              `protobuf:"fixed64,112,opt,name=charged,proto3,oneof" json:"charged,omitempty"`
-	Corrections   []*tuttiv1.Correction `protobuf:"bytes,113,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	Charged     *float64              `protobuf:"fixed64,112,opt,name=charged,proto3,oneof" json:"charged,omitempty"`
+	Corrections []*tuttiv1.Correction `protobuf:"bytes,113,rep,name=corrections,proto3" json:"corrections,omitempty"`
+	// Preparation is set while it is pending and has nodes.
+	Preparation   *Preparation `protobuf:"bytes,180,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +694,13 @@ func (x *ChildJob) GetCorrections() []*tuttiv1.Correction {
 	return nil
 }
 
+func (x *ChildJob) GetPreparation() *Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return nil
+}
+
 // ChildPart is a workflow's part that waits near the front of the queue.
 type ChildPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -858,8 +871,13 @@ type ChildHold struct {
 	// Restored marks an attempt that was under way in a backup. Only its part's place in the queue is left.
 	Restored bool `protobuf:"varint,52,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Waived is the node-seconds that its pieces stood by for no script, and that its owner has had back.
-	Waived        float64    `protobuf:"fixed64,120,opt,name=waived,proto3" json:"waived,omitempty"`
-	Hope          *wire.Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
+	Waived float64    `protobuf:"fixed64,120,opt,name=waived,proto3" json:"waived,omitempty"`
+	Hope   *wire.Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
+	// Berth numbers its first piece's, if it has been prepared. Spared says that it was given spares.
+	Berth  uint64 `protobuf:"fixed64,180,opt,name=berth,proto3" json:"berth,omitempty"`
+	Spared bool   `protobuf:"varint,181,opt,name=spared,proto3" json:"spared,omitempty"`
+	// Fatal is as in a Report.
+	Fatal         bool `protobuf:"varint,182,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1024,27 @@ func (x *ChildHold) GetHope() *wire.Hope {
 	return nil
 }
 
+func (x *ChildHold) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
+}
+
+func (x *ChildHold) GetSpared() bool {
+	if x != nil {
+		return x.Spared
+	}
+	return false
+}
+
+func (x *ChildHold) GetFatal() bool {
+	if x != nil {
+		return x.Fatal
+	}
+	return false
+}
+
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
 type ChildAbsences_Peak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1076,7 +1115,11 @@ type ChildHold_Claim struct {
 	Take     []int32                `protobuf:"varint,3,rep,packed,name=take,proto3" json:"take,omitempty"`
 	Placed   int64                  `protobuf:"varint,4,opt,name=placed,proto3" json:"placed,omitempty"`
 	// No_spare is set if a higher job had reserved the node that its spare would be.
-	NoSpare       bool `protobuf:"varint,5,opt,name=no_spare,json=noSpare,proto3" json:"no_spare,omitempty"`
+	NoSpare bool `protobuf:"varint,5,opt,name=no_spare,json=noSpare,proto3" json:"no_spare,omitempty"`
+	// Lead and tail are how much longer it has its nodes, before and after. Prolog says that those have one.
+	Lead          int64 `protobuf:"varint,180,opt,name=lead,proto3" json:"lead,omitempty"`
+	Tail          int64 `protobuf:"varint,181,opt,name=tail,proto3" json:"tail,omitempty"`
+	Prolog        bool  `protobuf:"varint,182,opt,name=prolog,proto3" json:"prolog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,12 +1189,33 @@ func (x *ChildHold_Claim) GetNoSpare() bool {
 	return false
 }
 
+func (x *ChildHold_Claim) GetLead() int64 {
+	if x != nil {
+		return x.Lead
+	}
+	return 0
+}
+
+func (x *ChildHold_Claim) GetTail() int64 {
+	if x != nil {
+		return x.Tail
+	}
+	return 0
+}
+
+func (x *ChildHold_Claim) GetProlog() bool {
+	if x != nil {
+		return x.Prolog
+	}
+	return false
+}
+
 var File_tutti_rows_child_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xe2\x02\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xe2\x02\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1185,7 +1249,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xe6\x05\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xa2\x06\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1210,7 +1274,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\brecorded\x18\\ \x01(\x03R\brecorded\x12\x1c\n" +
 	"\tuncounted\x18] \x03(\rR\tuncounted\x12\x1d\n" +
 	"\acharged\x18p \x01(\x01H\x00R\acharged\x88\x01\x01\x126\n" +
-	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrectionsB\n" +
+	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12:\n" +
+	"\vpreparation\x18\xb4\x01 \x01(\v2\x17.tutti.rows.PreparationR\vpreparationB\n" +
 	"\n" +
 	"\b_chargedJ\x04\b[\x10\\\"f\n" +
 	"\tChildPart\x12$\n" +
@@ -1225,7 +1290,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xdf\x06\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xff\a\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1243,15 +1308,22 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x0efallback_until\x183 \x01(\x03R\rfallbackUntil\x12\x1a\n" +
 	"\brestored\x184 \x01(\bR\brestored\x12\x16\n" +
 	"\x06waived\x18x \x01(\x01R\x06waived\x12$\n" +
-	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x1a\x80\x01\n" +
+	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x12\x15\n" +
+	"\x05berth\x18\xb4\x01 \x01(\x06R\x05berth\x12\x17\n" +
+	"\x06spared\x18\xb5\x01 \x01(\bR\x06spared\x12\x15\n" +
+	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x1a\xc3\x01\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
 	"\x04take\x18\x03 \x03(\x05R\x04take\x12\x16\n" +
 	"\x06placed\x18\x04 \x01(\x03R\x06placed\x12\x19\n" +
-	"\bno_spare\x18\x05 \x01(\bR\anoSpare\"r\n" +
+	"\bno_spare\x18\x05 \x01(\bR\anoSpare\x12\x13\n" +
+	"\x04lead\x18\xb4\x01 \x01(\x03R\x04lead\x12\x13\n" +
+	"\x04tail\x18\xb5\x01 \x01(\x03R\x04tail\x12\x17\n" +
+	"\x06prolog\x18\xb6\x01 \x01(\bR\x06prolog\"\x87\x01\n" +
 	"\x05Phase\x12\x10\n" +
-	"\fPHASE_PLACED\x10\x00\x12\x0f\n" +
+	"\fPHASE_PLACED\x10\x00\x12\x13\n" +
+	"\x0fPHASE_PREPARING\x10\x06\x12\x0f\n" +
 	"\vPHASE_ARMED\x10\x01\x12\x0f\n" +
 	"\vPHASE_GOING\x10\x02\x12\x0f\n" +
 	"\vPHASE_SPENT\x10\x03\x12\x13\n" +
@@ -1291,9 +1363,10 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*tuttiv1.Event)(nil),      // 15: tutti.v1.Event
 	(*Ticket)(nil),             // 16: tutti.rows.Ticket
 	(*tuttiv1.Correction)(nil), // 17: tutti.v1.Correction
-	(*wire.Part)(nil),          // 18: tutti.wire.Part
-	(*wire.Task)(nil),          // 19: tutti.wire.Task
-	(*wire.Hope)(nil),          // 20: tutti.wire.Hope
+	(*Preparation)(nil),        // 18: tutti.rows.Preparation
+	(*wire.Part)(nil),          // 19: tutti.wire.Part
+	(*wire.Task)(nil),          // 20: tutti.wire.Task
+	(*wire.Hope)(nil),          // 21: tutti.wire.Hope
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
@@ -1308,20 +1381,21 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	16, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	3,  // 10: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
 	17, // 11: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
-	18, // 12: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
-	8,  // 13: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
-	18, // 14: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	19, // 15: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	11, // 16: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	11, // 17: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
-	0,  // 18: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	11, // 19: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	20, // 20: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	18, // 12: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
+	19, // 13: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	8,  // 14: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
+	19, // 15: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	20, // 16: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	11, // 17: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	11, // 18: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	0,  // 19: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
+	11, // 20: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	21, // 21: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -1329,6 +1403,7 @@ func file_tutti_rows_child_proto_init() {
 	if File_tutti_rows_child_proto != nil {
 		return
 	}
+	file_tutti_rows_leads_proto_init()
 	file_tutti_rows_lobby_proto_init()
 	file_tutti_rows_child_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -21,6 +21,123 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// NodeStep is how far a node has come around a job. A share that takes it changes nothing until it has run.
+type NodeStep int32
+
+const (
+	// It is idle, or its share needed no preparing.
+	NodeStep_NODE_STEP_UNSPECIFIED  NodeStep = 0
+	NodeStep_NODE_STEP_PROLOG       NodeStep = 1
+	NodeStep_NODE_STEP_PREPARED     NodeStep = 2
+	NodeStep_NODE_STEP_STAGING      NodeStep = 3
+	NodeStep_NODE_STEP_STAGED       NodeStep = 4
+	NodeStep_NODE_STEP_STAGE_FAILED NodeStep = 5
+	// It is of no more use to its job, and has the rest of a prolog or an epilog to run.
+	NodeStep_NODE_STEP_TIDYING NodeStep = 6
+)
+
+// Enum value maps for NodeStep.
+var (
+	NodeStep_name = map[int32]string{
+		0: "NODE_STEP_UNSPECIFIED",
+		1: "NODE_STEP_PROLOG",
+		2: "NODE_STEP_PREPARED",
+		3: "NODE_STEP_STAGING",
+		4: "NODE_STEP_STAGED",
+		5: "NODE_STEP_STAGE_FAILED",
+		6: "NODE_STEP_TIDYING",
+	}
+	NodeStep_value = map[string]int32{
+		"NODE_STEP_UNSPECIFIED":  0,
+		"NODE_STEP_PROLOG":       1,
+		"NODE_STEP_PREPARED":     2,
+		"NODE_STEP_STAGING":      3,
+		"NODE_STEP_STAGED":       4,
+		"NODE_STEP_STAGE_FAILED": 5,
+		"NODE_STEP_TIDYING":      6,
+	}
+)
+
+func (x NodeStep) Enum() *NodeStep {
+	p := new(NodeStep)
+	*p = x
+	return p
+}
+
+func (x NodeStep) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeStep) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_agent_proto_enumTypes[0].Descriptor()
+}
+
+func (NodeStep) Type() protoreflect.EnumType {
+	return &file_tutti_wire_agent_proto_enumTypes[0]
+}
+
+func (x NodeStep) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeStep.Descriptor instead.
+func (NodeStep) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{0}
+}
+
+type Chore_Kind int32
+
+const (
+	Chore_KIND_UNSPECIFIED Chore_Kind = 0
+	Chore_KIND_PROLOG      Chore_Kind = 1
+	// The piece's own prepare command.
+	Chore_KIND_STAGE  Chore_Kind = 2
+	Chore_KIND_EPILOG Chore_Kind = 3
+)
+
+// Enum value maps for Chore_Kind.
+var (
+	Chore_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_PROLOG",
+		2: "KIND_STAGE",
+		3: "KIND_EPILOG",
+	}
+	Chore_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_PROLOG":      1,
+		"KIND_STAGE":       2,
+		"KIND_EPILOG":      3,
+	}
+)
+
+func (x Chore_Kind) Enum() *Chore_Kind {
+	p := new(Chore_Kind)
+	*p = x
+	return p
+}
+
+func (x Chore_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Chore_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_agent_proto_enumTypes[1].Descriptor()
+}
+
+func (Chore_Kind) Type() protoreflect.EnumType {
+	return &file_tutti_wire_agent_proto_enumTypes[1]
+}
+
+func (x Chore_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Chore_Kind.Descriptor instead.
+func (Chore_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5, 0}
+}
+
 type ShareState_Phase int32
 
 const (
@@ -60,11 +177,11 @@ func (x ShareState_Phase) String() string {
 }
 
 func (ShareState_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_wire_agent_proto_enumTypes[0].Descriptor()
+	return file_tutti_wire_agent_proto_enumTypes[2].Descriptor()
 }
 
 func (ShareState_Phase) Type() protoreflect.EnumType {
-	return &file_tutti_wire_agent_proto_enumTypes[0]
+	return &file_tutti_wire_agent_proto_enumTypes[2]
 }
 
 func (x ShareState_Phase) Number() protoreflect.EnumNumber {
@@ -73,7 +190,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -92,6 +209,8 @@ type ToAgent struct {
 	//	*ToAgent_Check
 	//	*ToAgent_Signal
 	//	*ToAgent_Knock
+	//	*ToAgent_Prepare
+	//	*ToAgent_Dismiss
 	//	*ToAgent_TroublesSaved
 	//	*ToAgent_Visit
 	//	*ToAgent_Cue
@@ -236,6 +355,24 @@ func (x *ToAgent) GetKnock() *Knock {
 	return nil
 }
 
+func (x *ToAgent) GetPrepare() *PrepareNodes {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Prepare); ok {
+			return x.Prepare
+		}
+	}
+	return nil
+}
+
+func (x *ToAgent) GetDismiss() *DismissNodes {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Dismiss); ok {
+			return x.Dismiss
+		}
+	}
+	return nil
+}
+
 func (x *ToAgent) GetTroublesSaved() *TroublesSaved {
 	if x != nil {
 		if x, ok := x.Body.(*ToAgent_TroublesSaved); ok {
@@ -311,6 +448,14 @@ type ToAgent_Knock struct {
 	Knock *Knock `protobuf:"bytes,95,opt,name=knock,proto3,oneof"`
 }
 
+type ToAgent_Prepare struct {
+	Prepare *PrepareNodes `protobuf:"bytes,180,opt,name=prepare,proto3,oneof"`
+}
+
+type ToAgent_Dismiss struct {
+	Dismiss *DismissNodes `protobuf:"bytes,181,opt,name=dismiss,proto3,oneof"`
+}
+
 type ToAgent_TroublesSaved struct {
 	TroublesSaved *TroublesSaved `protobuf:"bytes,250,opt,name=troubles_saved,json=troublesSaved,proto3,oneof"`
 }
@@ -345,11 +490,412 @@ func (*ToAgent_Signal) isToAgent_Body() {}
 
 func (*ToAgent_Knock) isToAgent_Body() {}
 
+func (*ToAgent_Prepare) isToAgent_Body() {}
+
+func (*ToAgent_Dismiss) isToAgent_Body() {}
+
 func (*ToAgent_TroublesSaved) isToAgent_Body() {}
 
 func (*ToAgent_Visit) isToAgent_Body() {}
 
 func (*ToAgent_Cue) isToAgent_Body() {}
+
+// PrepareNodes takes idle nodes into a berth, which is those that are made ready for one piece, with its
+// spares. They run their prolog. The agent always answers with the nodes' steps.
+type PrepareNodes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Berth uint64                 `protobuf:"fixed64,1,opt,name=berth,proto3" json:"berth,omitempty"`
+	Nodes []int32                `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// Job has no share, nodes or window. Its task has the script only for a stage-in.
+	Job *StartShare `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	// StageLimit, if it is set, has each node go on to the stage-in.
+	StageLimit int64 `protobuf:"varint,4,opt,name=stage_limit,json=stageLimit,proto3" json:"stage_limit,omitempty"`
+	// Round counts the times that nodes were added to the berth.
+	Round         uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareNodes) Reset() {
+	*x = PrepareNodes{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareNodes) ProtoMessage() {}
+
+func (x *PrepareNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareNodes.ProtoReflect.Descriptor instead.
+func (*PrepareNodes) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PrepareNodes) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
+}
+
+func (x *PrepareNodes) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *PrepareNodes) GetJob() *StartShare {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *PrepareNodes) GetStageLimit() int64 {
+	if x != nil {
+		return x.StageLimit
+	}
+	return 0
+}
+
+func (x *PrepareNodes) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+// DismissNodes has those that no share has tidied, and is answered likewise.
+type DismissNodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DismissNodes) Reset() {
+	*x = DismissNodes{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DismissNodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DismissNodes) ProtoMessage() {}
+
+func (x *DismissNodes) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DismissNodes.ProtoReflect.Descriptor instead.
+func (*DismissNodes) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DismissNodes) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// NodeSteps is some nodes that are at one step.
+type NodeSteps struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Step  NodeStep               `protobuf:"varint,2,opt,name=step,proto3,enum=tutti.wire.NodeStep" json:"step,omitempty"`
+	Berth uint64                 `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
+	// Trouble says why their stage-in failed.
+	Trouble       string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSteps) Reset() {
+	*x = NodeSteps{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSteps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSteps) ProtoMessage() {}
+
+func (x *NodeSteps) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSteps.ProtoReflect.Descriptor instead.
+func (*NodeSteps) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeSteps) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *NodeSteps) GetStep() NodeStep {
+	if x != nil {
+		return x.Step
+	}
+	return NodeStep_NODE_STEP_UNSPECIFIED
+}
+
+func (x *NodeSteps) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
+}
+
+func (x *NodeSteps) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+// NodePrograms lists those of an agent's nodes that have a prolog, and an epilog.
+type NodePrograms struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prolog        []int32                `protobuf:"varint,1,rep,packed,name=prolog,proto3" json:"prolog,omitempty"`
+	Epilog        []int32                `protobuf:"varint,2,rep,packed,name=epilog,proto3" json:"epilog,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodePrograms) Reset() {
+	*x = NodePrograms{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodePrograms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodePrograms) ProtoMessage() {}
+
+func (x *NodePrograms) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodePrograms.ProtoReflect.Descriptor instead.
+func (*NodePrograms) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodePrograms) GetProlog() []int32 {
+	if x != nil {
+		return x.Prolog
+	}
+	return nil
+}
+
+func (x *NodePrograms) GetEpilog() []int32 {
+	if x != nil {
+		return x.Epilog
+	}
+	return nil
+}
+
+// Chore is a program that runs on a node before or after a job.
+type Chore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Chore_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=tutti.wire.Chore_Kind" json:"kind,omitempty"`
+	Node  string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// Job is as in PrepareNodes or, for a node with no prolog, the order that started its share.
+	Job   *StartShare `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
+	Limit int64       `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// End is how the node's share ended, for an epilog that follows one.
+	End           *ShareState `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Chore) Reset() {
+	*x = Chore{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Chore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Chore) ProtoMessage() {}
+
+func (x *Chore) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Chore.ProtoReflect.Descriptor instead.
+func (*Chore) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Chore) GetKind() Chore_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Chore_KIND_UNSPECIFIED
+}
+
+func (x *Chore) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Chore) GetJob() *StartShare {
+	if x != nil {
+		return x.Job
+	}
+	return nil
+}
+
+func (x *Chore) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Chore) GetEnd() *ShareState {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// ChoreTime is how long a prolog or an epilog took to succeed.
+type ChoreTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          Chore_Kind             `protobuf:"varint,1,opt,name=kind,proto3,enum=tutti.wire.Chore_Kind" json:"kind,omitempty"`
+	Job           uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Nodes         []int32                `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Took          int64                  `protobuf:"varint,4,opt,name=took,proto3" json:"took,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChoreTime) Reset() {
+	*x = ChoreTime{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChoreTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChoreTime) ProtoMessage() {}
+
+func (x *ChoreTime) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChoreTime.ProtoReflect.Descriptor instead.
+func (*ChoreTime) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChoreTime) GetKind() Chore_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Chore_KIND_UNSPECIFIED
+}
+
+func (x *ChoreTime) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ChoreTime) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ChoreTime) GetTook() int64 {
+	if x != nil {
+		return x.Took
+	}
+	return 0
+}
 
 // ArmShare sets empty nodes aside. The agent always answers with the share's state.
 type ArmShare struct {
@@ -362,14 +908,16 @@ type ArmShare struct {
 	// WantsPort is set for the share with a script. Its agent finds a free port.
 	WantsPort bool `protobuf:"varint,5,opt,name=wants_port,json=wantsPort,proto3" json:"wants_port,omitempty"`
 	// KeepsPort has it listen there from now on, for the commands of a hetjob's script.
-	KeepsPort     bool `protobuf:"varint,6,opt,name=keeps_port,json=keepsPort,proto3" json:"keeps_port,omitempty"`
+	KeepsPort bool `protobuf:"varint,6,opt,name=keeps_port,json=keepsPort,proto3" json:"keeps_port,omitempty"`
+	// Prepare is set for a share that joins a running piece. The agent prepares its nodes first, and answers only then.
+	Prepare       *PrepareNodes `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArmShare) Reset() {
 	*x = ArmShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +929,7 @@ func (x *ArmShare) String() string {
 func (*ArmShare) ProtoMessage() {}
 
 func (x *ArmShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[1]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +942,7 @@ func (x *ArmShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArmShare.ProtoReflect.Descriptor instead.
 func (*ArmShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ArmShare) GetShare() uint64 {
@@ -439,6 +987,13 @@ func (x *ArmShare) GetKeepsPort() bool {
 	return false
 }
 
+func (x *ArmShare) GetPrepare() *PrepareNodes {
+	if x != nil {
+		return x.Prepare
+	}
+	return nil
+}
+
 // Window is when a share may start.
 type Window struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -456,7 +1011,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -468,7 +1023,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -481,7 +1036,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Window) GetIncarnation() uint64 {
@@ -544,7 +1099,7 @@ type StartShare struct {
 
 func (x *StartShare) Reset() {
 	*x = StartShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +1111,7 @@ func (x *StartShare) String() string {
 func (*StartShare) ProtoMessage() {}
 
 func (x *StartShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +1124,7 @@ func (x *StartShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartShare.ProtoReflect.Descriptor instead.
 func (*StartShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StartShare) GetShare() uint64 {
@@ -669,7 +1224,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +1236,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +1249,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Setting) GetCluster() string {
@@ -783,7 +1338,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +1350,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +1363,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -867,7 +1422,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +1434,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +1447,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Roster) GetShare() uint64 {
@@ -976,7 +1531,7 @@ type ExtendShare struct {
 
 func (x *ExtendShare) Reset() {
 	*x = ExtendShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1543,7 @@ func (x *ExtendShare) String() string {
 func (*ExtendShare) ProtoMessage() {}
 
 func (x *ExtendShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1556,7 @@ func (x *ExtendShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
 func (*ExtendShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExtendShare) GetShare() uint64 {
@@ -1028,7 +1583,7 @@ type RenewFences struct {
 
 func (x *RenewFences) Reset() {
 	*x = RenewFences{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1595,7 @@ func (x *RenewFences) String() string {
 func (*RenewFences) ProtoMessage() {}
 
 func (x *RenewFences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1608,7 @@ func (x *RenewFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
 func (*RenewFences) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RenewFences) GetRenewals() []*Renewal {
@@ -1077,7 +1632,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1644,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1657,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Renewal) GetShare() uint64 {
@@ -1140,7 +1695,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1707,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1720,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -1199,7 +1754,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1766,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1779,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -1243,7 +1798,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1810,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1823,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -1277,20 +1832,25 @@ type FromAgent struct {
 	// Clock is read just before the message is sent.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
 	// Greeting makes this the inventory: every share, and every node that is down.
-	Greeting      *Greeting     `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
-	Down          []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
-	Up            []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
-	Shares        []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
-	Checked       *Checked      `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
-	Opened        *Knock        `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
-	Troubles      []*Trouble    `protobuf:"bytes,250,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	Greeting *Greeting     `protobuf:"bytes,2,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	Down     []int32       `protobuf:"varint,3,rep,packed,name=down,proto3" json:"down,omitempty"`
+	Up       []int32       `protobuf:"varint,4,rep,packed,name=up,proto3" json:"up,omitempty"`
+	Shares   []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
+	Checked  *Checked      `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
+	Opened   *Knock        `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
+	Troubles []*Trouble    `protobuf:"bytes,250,rep,name=troubles,proto3" json:"troubles,omitempty"`
+	// Steps come before the shares. An inventory has those of all nodes that are not idle.
+	Steps      []*NodeSteps `protobuf:"bytes,180,rep,name=steps,proto3" json:"steps,omitempty"`
+	ChoreTimes []*ChoreTime `protobuf:"bytes,181,rep,name=chore_times,json=choreTimes,proto3" json:"chore_times,omitempty"`
+	// Programs is set when they change, and in an inventory if there are any.
+	Programs      *NodePrograms `protobuf:"bytes,182,opt,name=programs,proto3" json:"programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1862,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1875,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -1374,6 +1934,27 @@ func (x *FromAgent) GetTroubles() []*Trouble {
 	return nil
 }
 
+func (x *FromAgent) GetSteps() []*NodeSteps {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *FromAgent) GetChoreTimes() []*ChoreTime {
+	if x != nil {
+		return x.ChoreTimes
+	}
+	return nil
+}
+
+func (x *FromAgent) GetPrograms() *NodePrograms {
+	if x != nil {
+		return x.Programs
+	}
+	return nil
+}
+
 // Trouble says that one of the admin's programs has failed on some nodes.
 type Trouble struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1387,7 +1968,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1980,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1993,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Trouble) GetNodes() []int32 {
@@ -1445,7 +2026,7 @@ type TroublesSaved struct {
 
 func (x *TroublesSaved) Reset() {
 	*x = TroublesSaved{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +2038,7 @@ func (x *TroublesSaved) String() string {
 func (*TroublesSaved) ProtoMessage() {}
 
 func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +2051,7 @@ func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
 func (*TroublesSaved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TroublesSaved) GetNumbers() []uint64 {
@@ -1491,7 +2072,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +2084,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +2097,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -1543,7 +2124,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +2136,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +2149,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -1614,7 +2195,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +2207,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +2220,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -1681,7 +2262,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +2274,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +2287,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -1737,7 +2318,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +2330,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +2343,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -1804,7 +2385,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2397,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2410,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -1940,7 +2521,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2533,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2546,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -2232,7 +2813,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2825,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2838,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -2286,7 +2867,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xc2\x05\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xb0\x06\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -2299,11 +2880,47 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x120\n" +
 	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
-	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x12C\n" +
+	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x125\n" +
+	"\aprepare\x18\xb4\x01 \x01(\v2\x18.tutti.wire.PrepareNodesH\x00R\aprepare\x125\n" +
+	"\adismiss\x18\xb5\x01 \x01(\v2\x18.tutti.wire.DismissNodesH\x00R\adismiss\x12C\n" +
 	"\x0etroubles_saved\x18\xfa\x01 \x01(\v2\x19.tutti.wire.TroublesSavedH\x00R\rtroublesSaved\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
 	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cueB\x06\n" +
-	"\x04body\"\xa2\x01\n" +
+	"\x04body\"\x9b\x01\n" +
+	"\fPrepareNodes\x12\x14\n" +
+	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12(\n" +
+	"\x03job\x18\x03 \x01(\v2\x16.tutti.wire.StartShareR\x03job\x12\x1f\n" +
+	"\vstage_limit\x18\x04 \x01(\x03R\n" +
+	"stageLimit\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\rR\x05round\"$\n" +
+	"\fDismissNodes\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"{\n" +
+	"\tNodeSteps\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
+	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
+	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\">\n" +
+	"\fNodePrograms\x12\x16\n" +
+	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
+	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\x81\x02\n" +
+	"\x05Chore\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.wire.Chore.KindR\x04kind\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x12(\n" +
+	"\x03job\x18\x03 \x01(\v2\x16.tutti.wire.StartShareR\x03job\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12(\n" +
+	"\x03end\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\x03end\"N\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vKIND_PROLOG\x10\x01\x12\x0e\n" +
+	"\n" +
+	"KIND_STAGE\x10\x02\x12\x0f\n" +
+	"\vKIND_EPILOG\x10\x03\"s\n" +
+	"\tChoreTime\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.wire.Chore.KindR\x04kind\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x12\n" +
+	"\x04took\x18\x04 \x01(\x03R\x04took\"\xd7\x01\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -2312,7 +2929,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"wants_port\x18\x05 \x01(\bR\twantsPort\x12\x1d\n" +
 	"\n" +
-	"keeps_port\x18\x06 \x01(\bR\tkeepsPort\"\x88\x01\n" +
+	"keeps_port\x18\x06 \x01(\bR\tkeepsPort\x123\n" +
+	"\aprepare\x18\xb4\x01 \x01(\v2\x18.tutti.wire.PrepareNodesR\aprepare\"\x88\x01\n" +
 	"\x06Window\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
@@ -2373,7 +2991,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xb9\x02\n" +
+	"\tReadClock\"\xd7\x03\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
@@ -2382,7 +3000,11 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12-\n" +
 	"\achecked\x18G \x01(\v2\x13.tutti.wire.CheckedR\achecked\x12)\n" +
 	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\x120\n" +
-	"\btroubles\x18\xfa\x01 \x03(\v2\x13.tutti.wire.TroubleR\btroublesJ\x04\bF\x10G\"O\n" +
+	"\btroubles\x18\xfa\x01 \x03(\v2\x13.tutti.wire.TroubleR\btroubles\x12,\n" +
+	"\x05steps\x18\xb4\x01 \x03(\v2\x15.tutti.wire.NodeStepsR\x05steps\x127\n" +
+	"\vchore_times\x18\xb5\x01 \x03(\v2\x15.tutti.wire.ChoreTimeR\n" +
+	"choreTimes\x125\n" +
+	"\bprograms\x18\xb6\x01 \x01(\v2\x18.tutti.wire.NodeProgramsR\bprogramsJ\x04\bF\x10G\"O\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -2465,7 +3087,15 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\x03R\x05ended\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x03 \x01(\x03R\tfrozenForB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"frozen_for\x18\x03 \x01(\x03R\tfrozenFor*\xb3\x01\n" +
+	"\bNodeStep\x12\x19\n" +
+	"\x15NODE_STEP_UNSPECIFIED\x10\x00\x12\x14\n" +
+	"\x10NODE_STEP_PROLOG\x10\x01\x12\x16\n" +
+	"\x12NODE_STEP_PREPARED\x10\x02\x12\x15\n" +
+	"\x11NODE_STEP_STAGING\x10\x03\x12\x14\n" +
+	"\x10NODE_STEP_STAGED\x10\x04\x12\x1a\n" +
+	"\x16NODE_STEP_STAGE_FAILED\x10\x05\x12\x15\n" +
+	"\x11NODE_STEP_TIDYING\x10\x06B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_agent_proto_rawDescOnce sync.Once
@@ -2479,85 +3109,105 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_agent_proto_rawDescData
 }
 
-var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tutti_wire_agent_proto_goTypes = []any{
-	(ShareState_Phase)(0), // 0: tutti.wire.ShareState.Phase
-	(*ToAgent)(nil),       // 1: tutti.wire.ToAgent
-	(*ArmShare)(nil),      // 2: tutti.wire.ArmShare
-	(*Window)(nil),        // 3: tutti.wire.Window
-	(*StartShare)(nil),    // 4: tutti.wire.StartShare
-	(*Setting)(nil),       // 5: tutti.wire.Setting
-	(*Endpoint)(nil),      // 6: tutti.wire.Endpoint
-	(*Roster)(nil),        // 7: tutti.wire.Roster
-	(*ExtendShare)(nil),   // 8: tutti.wire.ExtendShare
-	(*RenewFences)(nil),   // 9: tutti.wire.RenewFences
-	(*Renewal)(nil),       // 10: tutti.wire.Renewal
-	(*KillShare)(nil),     // 11: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 12: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 13: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 14: tutti.wire.FromAgent
-	(*Trouble)(nil),       // 15: tutti.wire.Trouble
-	(*TroublesSaved)(nil), // 16: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),  // 17: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 18: tutti.wire.Checked
-	(*Knock)(nil),         // 19: tutti.wire.Knock
-	(*SignalShare)(nil),   // 20: tutti.wire.SignalShare
-	(*CueShare)(nil),      // 21: tutti.wire.CueShare
-	(*Greeting)(nil),      // 22: tutti.wire.Greeting
-	(*ShareState)(nil),    // 23: tutti.wire.ShareState
-	(*Shed)(nil),          // 24: tutti.wire.Shed
-	(*Visit)(nil),         // 25: tutti.wire.Visit
-	(*Task)(nil),          // 26: tutti.wire.Task
-	(*Meeting)(nil),       // 27: tutti.wire.Meeting
-	(*NodeList)(nil),      // 28: tutti.wire.NodeList
-	(*Place)(nil),         // 29: tutti.wire.Place
-	(Outcome)(0),          // 30: tutti.wire.Outcome
-	(*Signals)(nil),       // 31: tutti.wire.Signals
-	(*End)(nil),           // 32: tutti.wire.End
+	(NodeStep)(0),         // 0: tutti.wire.NodeStep
+	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
+	(ShareState_Phase)(0), // 2: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),       // 3: tutti.wire.ToAgent
+	(*PrepareNodes)(nil),  // 4: tutti.wire.PrepareNodes
+	(*DismissNodes)(nil),  // 5: tutti.wire.DismissNodes
+	(*NodeSteps)(nil),     // 6: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),  // 7: tutti.wire.NodePrograms
+	(*Chore)(nil),         // 8: tutti.wire.Chore
+	(*ChoreTime)(nil),     // 9: tutti.wire.ChoreTime
+	(*ArmShare)(nil),      // 10: tutti.wire.ArmShare
+	(*Window)(nil),        // 11: tutti.wire.Window
+	(*StartShare)(nil),    // 12: tutti.wire.StartShare
+	(*Setting)(nil),       // 13: tutti.wire.Setting
+	(*Endpoint)(nil),      // 14: tutti.wire.Endpoint
+	(*Roster)(nil),        // 15: tutti.wire.Roster
+	(*ExtendShare)(nil),   // 16: tutti.wire.ExtendShare
+	(*RenewFences)(nil),   // 17: tutti.wire.RenewFences
+	(*Renewal)(nil),       // 18: tutti.wire.Renewal
+	(*KillShare)(nil),     // 19: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 20: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 21: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 22: tutti.wire.FromAgent
+	(*Trouble)(nil),       // 23: tutti.wire.Trouble
+	(*TroublesSaved)(nil), // 24: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),  // 25: tutti.wire.CheckMachine
+	(*Checked)(nil),       // 26: tutti.wire.Checked
+	(*Knock)(nil),         // 27: tutti.wire.Knock
+	(*SignalShare)(nil),   // 28: tutti.wire.SignalShare
+	(*CueShare)(nil),      // 29: tutti.wire.CueShare
+	(*Greeting)(nil),      // 30: tutti.wire.Greeting
+	(*ShareState)(nil),    // 31: tutti.wire.ShareState
+	(*Shed)(nil),          // 32: tutti.wire.Shed
+	(*Visit)(nil),         // 33: tutti.wire.Visit
+	(*Task)(nil),          // 34: tutti.wire.Task
+	(*Meeting)(nil),       // 35: tutti.wire.Meeting
+	(*NodeList)(nil),      // 36: tutti.wire.NodeList
+	(*Place)(nil),         // 37: tutti.wire.Place
+	(Outcome)(0),          // 38: tutti.wire.Outcome
+	(*Signals)(nil),       // 39: tutti.wire.Signals
+	(*End)(nil),           // 40: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
-	2,  // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
-	4,  // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	8,  // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	11, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	12, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	13, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	7,  // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	9,  // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	17, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	20, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	19, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	16, // 11: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	25, // 12: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	21, // 13: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	26, // 14: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	3,  // 15: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	5,  // 16: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	27, // 17: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	6,  // 18: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	28, // 19: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	29, // 20: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	10, // 21: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	30, // 22: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	22, // 23: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	23, // 24: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	18, // 25: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	19, // 26: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	15, // 27: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	4,  // 28: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	6,  // 29: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	31, // 30: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	0,  // 31: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	30, // 32: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	6,  // 33: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	32, // 34: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	24, // 35: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
+	12, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
+	16, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	19, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	20, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	21, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	15, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	17, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	25, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	28, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	27, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	4,  // 11: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
+	5,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
+	24, // 13: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	33, // 14: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	29, // 15: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	12, // 16: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 17: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	1,  // 18: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	12, // 19: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	31, // 20: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 21: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 22: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	34, // 23: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	11, // 24: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	13, // 25: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	35, // 26: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	14, // 27: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	36, // 28: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	37, // 29: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	18, // 30: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	38, // 31: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	30, // 32: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	31, // 33: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	26, // 34: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	27, // 35: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	23, // 36: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	6,  // 37: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	9,  // 38: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	7,  // 39: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	12, // 40: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	14, // 41: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	39, // 42: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 43: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	38, // 44: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	14, // 45: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	40, // 46: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	32, // 47: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -2580,18 +3230,20 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Check)(nil),
 		(*ToAgent_Signal)(nil),
 		(*ToAgent_Knock)(nil),
+		(*ToAgent_Prepare)(nil),
+		(*ToAgent_Dismiss)(nil),
 		(*ToAgent_TroublesSaved)(nil),
 		(*ToAgent_Visit)(nil),
 		(*ToAgent_Cue)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[17].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   24,
+			NumEnums:      3,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

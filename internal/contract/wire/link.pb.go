@@ -1733,7 +1733,9 @@ type Quote struct {
 	// Least, if it is set, is the fewest nodes that a range may be given. The room allows for that.
 	Least int32 `protobuf:"varint,63,opt,name=least,proto3" json:"least,omitempty"`
 	// Hope is set if absent nodes would let the part start over a horizon sooner, unless it has its turn for a fixed start.
-	Hope          *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
+	Hope *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
+	// Overhead is how much longer the part keeps its nodes for being prepared and tidied.
+	Overhead      int64 `protobuf:"varint,180,opt,name=overhead,proto3" json:"overhead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1878,6 +1880,13 @@ func (x *Quote) GetHope() *Hope {
 		return x.Hope
 	}
 	return nil
+}
+
+func (x *Quote) GetOverhead() int64 {
+	if x != nil {
+		return x.Overhead
+	}
+	return 0
 }
 
 // Hope is a start that needs absent nodes to come back. They are expected until the given time.
@@ -3402,7 +3411,11 @@ type Report struct {
 	// the right to be armed. So its start can be promised a round trip sooner.
 	Lasting bool `protobuf:"varint,50,opt,name=lasting,proto3" json:"lasting,omitempty"`
 	// Start is that of the committed hold.
-	Start         int64 `protobuf:"varint,300,opt,name=start,proto3" json:"start,omitempty"`
+	Start int64 `protobuf:"varint,300,opt,name=start,proto3" json:"start,omitempty"`
+	// Fatal says that the reason is the job's own fault, so that no other attempt should follow.
+	Fatal bool `protobuf:"varint,180,opt,name=fatal,proto3" json:"fatal,omitempty"`
+	// Progress is a word or two for users, on how far the part has come before go. Nothing is decided by it.
+	Progress      string `protobuf:"bytes,181,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3505,6 +3518,20 @@ func (x *Report) GetStart() int64 {
 		return x.Start
 	}
 	return 0
+}
+
+func (x *Report) GetFatal() bool {
+	if x != nil {
+		return x.Fatal
+	}
+	return false
+}
+
+func (x *Report) GetProgress() string {
+	if x != nil {
+		return x.Progress
+	}
+	return ""
 }
 
 // Places tells an attempt's scripts where its pieces are, once all have started and after each change. It leaves
@@ -3861,7 +3888,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\aprecise\x18\x05 \x01(\bR\aprecise\x12\x1e\n" +
 	"\n" +
 	"unsurveyed\x18\a \x01(\bR\n" +
-	"unsurveyedJ\x04\b\x06\x10\a\"\x9e\x03\n" +
+	"unsurveyedJ\x04\b\x06\x10\a\"\xbb\x03\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -3880,7 +3907,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06latest\x18= \x01(\x03R\x06latest\x12*\n" +
 	"\x06growth\x18> \x03(\v2\x12.tutti.wire.GrowthR\x06growth\x12\x14\n" +
 	"\x05least\x18? \x01(\x05R\x05least\x12$\n" +
-	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\"2\n" +
+	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x12\x1b\n" +
+	"\boverhead\x18\xb4\x01 \x01(\x03R\boverhead\"2\n" +
 	"\x04Hope\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
@@ -3980,7 +4008,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
 	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xa5\x02\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd9\x02\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -3991,7 +4019,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06reason\x18\a \x01(\tR\x06reason\x12\x14\n" +
 	"\x05doubt\x18\b \x01(\x03R\x05doubt\x12\x18\n" +
 	"\alasting\x182 \x01(\bR\alasting\x12\x15\n" +
-	"\x05start\x18\xac\x02 \x01(\x03R\x05start\"_\n" +
+	"\x05start\x18\xac\x02 \x01(\x03R\x05start\x12\x15\n" +
+	"\x05fatal\x18\xb4\x01 \x01(\bR\x05fatal\x12\x1b\n" +
+	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\"_\n" +
 	"\x06Places\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +

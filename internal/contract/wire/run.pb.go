@@ -184,7 +184,9 @@ type Task struct {
 	Readiness *Readiness `protobuf:"bytes,202,opt,name=readiness,proto3" json:"readiness,omitempty"`
 	Service   bool       `protobuf:"varint,203,opt,name=service,proto3" json:"service,omitempty"`
 	// World lists the pieces whose steps form one MPI world, if this is one of them.
-	World         []int32 `protobuf:"varint,204,rep,packed,name=world,proto3" json:"world,omitempty"`
+	World []int32 `protobuf:"varint,204,rep,packed,name=world,proto3" json:"world,omitempty"`
+	// PrepareLimit is the piece's, if it has a stage-in.
+	PrepareLimit  int64 `protobuf:"varint,180,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +387,13 @@ func (x *Task) GetWorld() []int32 {
 		return x.World
 	}
 	return nil
+}
+
+func (x *Task) GetPrepareLimit() int64 {
+	if x != nil {
+		return x.PrepareLimit
+	}
+	return 0
 }
 
 // Readiness is the terms on which a piece becomes ready. Both times count from when its script begins.
@@ -1231,7 +1240,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xc3\x05\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xe9\x05\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1259,7 +1268,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05waits\x18\xc9\x01 \x01(\bR\x05waits\x124\n" +
 	"\treadiness\x18\xca\x01 \x01(\v2\x15.tutti.wire.ReadinessR\treadiness\x12\x19\n" +
 	"\aservice\x18\xcb\x01 \x01(\bR\aservice\x12\x15\n" +
-	"\x05world\x18\xcc\x01 \x03(\x05R\x05worldB\x06\n" +
+	"\x05world\x18\xcc\x01 \x03(\x05R\x05world\x12$\n" +
+	"\rprepare_limit\x18\xb4\x01 \x01(\x03R\fprepareLimitB\x06\n" +
 	"\x04_gid\"7\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x14\n" +

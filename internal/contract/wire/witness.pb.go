@@ -46,6 +46,9 @@ const (
 	Witness_KIND_RUN_THAWED Witness_Kind = 21
 	// An agent's share of a piece failed to launch on simulated nodes that are sick: piece, nodes.
 	Witness_KIND_LAUNCH_FAILED Witness_Kind = 22
+	// An agent began a prolog, a stage-in or an epilog: chore, piece, nodes. It ended on some of those, with a reason if it failed.
+	Witness_KIND_CHORE_BEGAN Witness_Kind = 180
+	Witness_KIND_CHORE_ENDED Witness_Kind = 181
 	// A scheduler held a job after too many tries: reason.
 	Witness_KIND_JOB_HELD Witness_Kind = 70
 	// It ended such a hold by itself.
@@ -70,6 +73,8 @@ var (
 		20:  "KIND_RUN_FROZEN",
 		21:  "KIND_RUN_THAWED",
 		22:  "KIND_LAUNCH_FAILED",
+		180: "KIND_CHORE_BEGAN",
+		181: "KIND_CHORE_ENDED",
 		70:  "KIND_JOB_HELD",
 		71:  "KIND_JOB_RELEASED",
 		200: "KIND_RUN_BEGUN",
@@ -88,6 +93,8 @@ var (
 		"KIND_RUN_FROZEN":     20,
 		"KIND_RUN_THAWED":     21,
 		"KIND_LAUNCH_FAILED":  22,
+		"KIND_CHORE_BEGAN":    180,
+		"KIND_CHORE_ENDED":    181,
 		"KIND_JOB_HELD":       70,
 		"KIND_JOB_RELEASED":   71,
 		"KIND_RUN_BEGUN":      200,
@@ -132,23 +139,25 @@ type Witness struct {
 	At int64 `protobuf:"varint,2,opt,name=at,proto3" json:"at,omitempty"`
 	// Group is the witness's scheduler group, and agent its number if it is an
 	// agent. The host sets both.
-	Group         int32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
-	Agent         int32   `protobuf:"varint,4,opt,name=agent,proto3" json:"agent,omitempty"`
-	Job           uint64  `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32  `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Revision      uint32  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
-	Piece         int32   `protobuf:"varint,8,opt,name=piece,proto3" json:"piece,omitempty"`
-	Start         int64   `protobuf:"varint,9,opt,name=start,proto3" json:"start,omitempty"`
-	Rounds        int32   `protobuf:"varint,10,opt,name=rounds,proto3" json:"rounds,omitempty"`
-	Count         int32   `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
-	From          int64   `protobuf:"varint,12,opt,name=from,proto3" json:"from,omitempty"`
-	Until         int64   `protobuf:"varint,13,opt,name=until,proto3" json:"until,omitempty"`
-	Nodes         string  `protobuf:"bytes,14,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Outcome       Outcome `protobuf:"varint,15,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
-	Reason        string  `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
-	Pass          *Pass   `protobuf:"bytes,17,opt,name=pass,proto3" json:"pass,omitempty"`
-	Restarts      uint32  `protobuf:"varint,18,opt,name=restarts,proto3" json:"restarts,omitempty"`
-	Where         string  `protobuf:"bytes,80,opt,name=where,proto3" json:"where,omitempty"`
+	Group    int32   `protobuf:"varint,3,opt,name=group,proto3" json:"group,omitempty"`
+	Agent    int32   `protobuf:"varint,4,opt,name=agent,proto3" json:"agent,omitempty"`
+	Job      uint64  `protobuf:"varint,5,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt  uint32  `protobuf:"varint,6,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Revision uint32  `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	Piece    int32   `protobuf:"varint,8,opt,name=piece,proto3" json:"piece,omitempty"`
+	Start    int64   `protobuf:"varint,9,opt,name=start,proto3" json:"start,omitempty"`
+	Rounds   int32   `protobuf:"varint,10,opt,name=rounds,proto3" json:"rounds,omitempty"`
+	Count    int32   `protobuf:"varint,11,opt,name=count,proto3" json:"count,omitempty"`
+	From     int64   `protobuf:"varint,12,opt,name=from,proto3" json:"from,omitempty"`
+	Until    int64   `protobuf:"varint,13,opt,name=until,proto3" json:"until,omitempty"`
+	Nodes    string  `protobuf:"bytes,14,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Outcome  Outcome `protobuf:"varint,15,opt,name=outcome,proto3,enum=tutti.wire.Outcome" json:"outcome,omitempty"`
+	Reason   string  `protobuf:"bytes,16,opt,name=reason,proto3" json:"reason,omitempty"`
+	Pass     *Pass   `protobuf:"bytes,17,opt,name=pass,proto3" json:"pass,omitempty"`
+	Restarts uint32  `protobuf:"varint,18,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Where    string  `protobuf:"bytes,80,opt,name=where,proto3" json:"where,omitempty"`
+	// Chore is a Chore.Kind.
+	Chore         int32 `protobuf:"varint,180,opt,name=chore,proto3" json:"chore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +323,13 @@ func (x *Witness) GetWhere() string {
 		return x.Where
 	}
 	return ""
+}
+
+func (x *Witness) GetChore() int32 {
+	if x != nil {
+		return x.Chore
+	}
+	return 0
 }
 
 // Pass holds the inputs of one planning pass and what the child made of them.
@@ -673,7 +689,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xd0\x06\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\x95\a\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -694,7 +710,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x06reason\x18\x10 \x01(\tR\x06reason\x12$\n" +
 	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\x12\x1a\n" +
 	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
-	"\x05where\x18P \x01(\tR\x05where\"\xd9\x02\n" +
+	"\x05where\x18P \x01(\tR\x05where\x12\x15\n" +
+	"\x05chore\x18\xb4\x01 \x01(\x05R\x05chore\"\x87\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +
@@ -707,7 +724,9 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\tKIND_PASS\x10\b\x12\x13\n" +
 	"\x0fKIND_RUN_FROZEN\x10\x14\x12\x13\n" +
 	"\x0fKIND_RUN_THAWED\x10\x15\x12\x16\n" +
-	"\x12KIND_LAUNCH_FAILED\x10\x16\x12\x11\n" +
+	"\x12KIND_LAUNCH_FAILED\x10\x16\x12\x15\n" +
+	"\x10KIND_CHORE_BEGAN\x10\xb4\x01\x12\x15\n" +
+	"\x10KIND_CHORE_ENDED\x10\xb5\x01\x12\x11\n" +
 	"\rKIND_JOB_HELD\x10F\x12\x15\n" +
 	"\x11KIND_JOB_RELEASED\x10G\x12\x13\n" +
 	"\x0eKIND_RUN_BEGUN\x10\xc8\x01\x12\x13\n" +

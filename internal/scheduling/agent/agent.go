@@ -35,6 +35,7 @@ type Agent struct {
 	timers timers.Queue
 	retest retest
 	health health
+	preparing
 
 	// What the next report must mention.
 	changedShares []*share
@@ -46,8 +47,8 @@ type node struct {
 	index int32
 	name  string
 	down  bool
-	sick  bool
 	share *share
+	readiness
 }
 
 // New returns agent number of the cluster, as a fresh incarnation. It adopts the
@@ -61,6 +62,7 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 		greeting:  &wire.Greeting{Incarnation: env.Random(), Layout: Layout(cluster, number)},
 		scripts:   scripts,
 		health:    newHealth(cluster),
+		preparing: preparing{programs: &cluster.Programs},
 		nodes:     map[int32]*node{},
 		named:     map[string]*node{},
 		shares:    map[uint64]*share{},
@@ -110,6 +112,7 @@ func (a *Agent) Connected(core.Peer) {
 		state.Job, state.Nodes = s.job, s.nodes
 		inventory.Shares = append(inventory.Shares, state)
 	}
+	a.listSteps(inventory)
 	a.send(inventory)
 }
 
@@ -120,6 +123,10 @@ func (a *Agent) Disconnected(core.Peer) {}
 func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	a.catchUp()
 	switch order := msg.GetToAgent().GetBody().(type) {
+	case *wire.ToAgent_Prepare:
+		a.prepare(order.Prepare)
+	case *wire.ToAgent_Dismiss:
+		a.dismiss(a.own(order.Dismiss.Nodes), nil)
 	case *wire.ToAgent_Arm:
 		a.arm(order.Arm)
 	case *wire.ToAgent_Start:
@@ -156,7 +163,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 // Advance does what is due, and reports all changes in one message.
 func (a *Agent) Advance() core.Time {
 	a.catchUp()
-	if a.clockWanted || len(a.changedShares) > 0 || len(a.changedNodes) > 0 || len(a.health.untold) > 0 {
+	if a.clockWanted || a.hasSteps() || len(a.changedShares) > 0 || len(a.changedNodes) > 0 || len(a.health.untold) > 0 {
 		a.send(a.takeReport())
 	}
 	return a.timers.Next()
@@ -176,6 +183,9 @@ func (a *Agent) SetDown(nodeNames []string, down bool) {
 		}
 		n.down = down
 		a.changedNodes = append(a.changedNodes, n)
+		if down {
+			a.crash(n)
+		}
 		if down && n.share != nil {
 			a.stop(n.share, &wire.KillShare{Share: n.share.state.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, "node "+name+" failed")
 		}
@@ -202,6 +212,7 @@ func (a *Agent) mention(s *share) {
 func (a *Agent) takeReport() *wire.FromAgent {
 	report := &wire.FromAgent{Troubles: a.health.untold}
 	a.health.untold = nil
+	a.tellSteps(report)
 	for _, n := range a.changedNodes {
 		if n.down {
 			report.Down = append(report.Down, n.index)

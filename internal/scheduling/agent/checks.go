@@ -58,22 +58,14 @@ func (a *Agent) checkMachine(launch *wire.StartShare) {
 
 // SetSick makes every launch on some simulated nodes fail, or mends them. It ignores
 // other agents' nodes, and tells no scheduler. What is running there goes on.
-func (a *Agent) SetSick(nodeNames []string, sick bool) {
-	a.catchUp()
-	for _, name := range nodeNames {
-		if n := a.named[name]; n != nil {
-			n.sick = sick
-			a.checkHealthInTime()
-		}
-	}
-}
+func (a *Agent) SetSick(nodeNames []string, sick bool) { a.SetAilment(nodeNames, FailsLaunch, sick) }
 
 // isSick reports whether a simulated node fails its health check.
-func (n *node) isSick() bool { return n.sick }
+func (n *node) isSick() bool { return len(n.ailments) > 0 }
 
 func (a *Agent) sickAmong(nodes []int32) (sick []int32) {
 	for _, i := range nodes {
-		if n := a.nodes[i]; n != nil && n.sick {
+		if n := a.nodes[i]; n != nil && n.ails(FailsLaunch) {
 			sick = append(sick, i)
 		}
 	}

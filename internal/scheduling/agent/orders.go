@@ -9,14 +9,23 @@ import (
 
 func (a *Agent) arm(order *wire.ArmShare) {
 	s := a.claim(order.Share, order.Job, order.Nodes)
-	if s.state.Phase == wire.ShareState_PHASE_UNSPECIFIED {
-		a.wakeAt(s, a.env.Now()+core.Time(order.Patience))
-		if order.WantsPort && s.state.Port == 0 && a.scripts != nil {
-			s.state.Port = a.scripts.Reserve(order.Share, a.host)
-			if !order.KeepsPort {
-				// A partner that starts first must be refused until the script itself listens.
-				a.scripts.Release(order.Share)
-			}
+	switch {
+	case s.state.Phase != wire.ShareState_PHASE_UNSPECIFIED:
+		a.mention(s)
+	case order.Prepare != nil:
+		a.armLate(s, order)
+	case !a.refuseUnready(s):
+		a.setAside(s, order)
+	}
+}
+
+func (a *Agent) setAside(s *share, order *wire.ArmShare) {
+	a.wakeAt(s, a.env.Now()+core.Time(order.Patience))
+	if order.WantsPort && s.state.Port == 0 && a.scripts != nil {
+		s.state.Port = a.scripts.Reserve(order.Share, a.host)
+		if !order.KeepsPort {
+			// A partner that starts first must be refused until the script itself listens.
+			a.scripts.Release(order.Share)
 		}
 	}
 	a.mention(s)
@@ -24,7 +33,7 @@ func (a *Agent) arm(order *wire.ArmShare) {
 
 func (a *Agent) start(order *wire.StartShare) {
 	s := a.claim(order.Share, order.Job, order.Nodes)
-	if s.state.Phase != wire.ShareState_PHASE_UNSPECIFIED {
+	if s.state.Phase != wire.ShareState_PHASE_UNSPECIFIED || a.refuseUnready(s) {
 		return
 	}
 	if order.Window.GetIncarnation() != a.greeting.Incarnation {
@@ -32,6 +41,7 @@ func (a *Agent) start(order *wire.StartShare) {
 		return
 	}
 	s.order, s.state.Phase = order, wire.ShareState_PHASE_WAITING
+	a.owe(order, a.own(s.nodes))
 	if (order.Task.GetScript() != nil || order.Setting != nil) && a.scripts != nil {
 		s.scripted = true
 		a.timers.Stop(&s.timer)

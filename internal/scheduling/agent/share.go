@@ -16,6 +16,8 @@ type share struct {
 	nodes []int32
 	order *wire.StartShare // nil while it is only armed
 	state *wire.ShareState
+	// late is the order to arm one that prepares its own nodes.
+	late *wire.ArmShare
 	// scripted shares belong to a watchdog, and have no timer.
 	scripted bool
 	timer    timers.Timer
@@ -68,6 +70,7 @@ func (a *Agent) wake(s *share) {
 		a.refuse(s, "no order to start came in time")
 	case now > core.Time(s.order.Window.Closes):
 		a.refuse(s, TooLate)
+	case a.refuseUnready(s):
 	case len(a.sickAmong(s.nodes)) > 0:
 		a.misfire(s)
 	default:
@@ -118,14 +121,18 @@ func (a *Agent) end(s *share, at core.Time, outcome wire.Outcome) {
 	if s.state.Port != 0 {
 		a.scripts.Release(s.state.Share)
 	}
+	var used []*node
 	for _, i := range s.nodes {
 		if n := a.nodes[i]; n != nil && n.share == s {
-			n.share = nil
+			if n.share = nil; n.step != idle || n.owed != nil {
+				used = append(used, n)
+			}
 		}
 	}
 	if s.state.Ran {
 		a.witness(s, wire.Witness_KIND_RUN_ENDED, at)
 	}
+	a.vacate(s, used)
 	a.mention(s)
 }
 

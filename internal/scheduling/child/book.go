@@ -26,6 +26,7 @@ type book struct {
 	fleet     *fleet.Fleet
 	planner   *planner.Planner
 	occupancy *occupancy
+	preparer  *preparer
 	link      *uplink.Link
 
 	holds map[uplink.Attempt]*hold
@@ -48,7 +49,7 @@ func (b *book) of(room *planner.Hold) *hold { return b.find(room.Row.Part.Job, r
 func (b *book) add(row *rows.ChildHold) *hold {
 	h := &hold{id: uplink.Attempt{Job: row.Part.Job, Number: row.Attempt}, Hold: planner.Hold{Row: row}}
 	b.holds[h.id] = h
-	if row.Phase < going {
+	if h.mayMove() || row.Phase == armed {
 		b.link.Tie(h.id, func(reason string) { b.giveUp(h, reason) })
 	}
 	if row.Phase == placed {
@@ -66,13 +67,20 @@ func (b *book) restore(saved []*rows.ChildHold) {
 			continue
 		}
 		h := b.add(row)
-		if row.Phase == placed {
+		if row.Phase == preparing {
+			b.planner.Arm(&h.Hold)
+		}
+		if row.Berth != 0 && !h.over() {
+			b.followBerths(h, nil)
+		}
+		if h.mayMove() {
 			b.lay(h)
 		} else {
 			for _, task := range row.Tasks {
 				b.followPiece(h, b.fleet.Run(h.runID(task)))
 			}
 		}
+		b.closeBerths(h)
 		b.layFallback(h)
 	}
 }
@@ -80,6 +88,10 @@ func (b *book) restore(saved []*rows.ChildHold) {
 // lay makes the plan and the timers agree with the hold's claims.
 func (b *book) lay(h *hold) {
 	b.stopWaiting(h)
+	if h.Row.Phase == preparing {
+		b.layBerths(h)
+		return
+	}
 	b.planner.Lay(&h.Hold)
 	if h.Row.Committed != nil {
 		b.timers.Set(&h.arm, core.Time(h.Committed().From), func() { h.inLine = b.arming.PushBack(h) })
@@ -109,15 +121,18 @@ func (b *book) place(m *wire.Hold) bool {
 	switch {
 	case h == nil && len(m.Tasks) != len(m.Part.Pieces):
 		return false
-	case h != nil && (h.Row.Phase != placed || h.Row.Tentative != nil || m.Start >= h.Row.Committed.Start):
+	case h != nil && (!h.mayMove() || h.Row.Tentative != nil || m.Start >= h.Row.Committed.Start):
 		return false
-	case h != nil:
+	case h != nil && h.Row.Phase == placed:
 		moving = &h.Hold
 	}
 	var claim *planner.Claim
-	if m.FallsBack {
-		claim = &planner.Claim{Start: m.Start, Take: b.fallBack(m)}
-	} else {
+	switch {
+	case m.FallsBack:
+		claim = b.fallBack(m)
+	case h != nil && moving == nil:
+		claim = b.claimEarlier(h, m)
+	default:
 		claim = b.planner.Choose(m.Part, moving, m.Start)
 	}
 	if claim.GetTake() == nil || core.Time(m.Start).Add(core.ArmAhead) < now {
@@ -180,7 +195,9 @@ func (b *book) dropTentative(h *hold) {
 		return
 	}
 	b.lay(h)
-	b.planner.MoveFailed(&h.Hold)
+	if h.Row.Phase == placed {
+		b.planner.MoveFailed(&h.Hold)
+	}
 	b.save(h)
 }
 

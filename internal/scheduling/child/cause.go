@@ -15,6 +15,8 @@ func (c *Child) whyNotSooner(q *wire.Quote, e *planner.Entry) string {
 	switch closed := c.reasonToWaitUntil(from); {
 	case q.Estimate <= now:
 		return ""
+	case from <= now && q.Estimate <= now+e.Lead() && e.Margins().Lead > 0 && e.NotBefore <= from:
+		return "its nodes there must be prepared first"
 	case from <= max(now, e.NotBefore):
 		return beginReason
 	case closed != "":

@@ -47,6 +47,8 @@ type Child struct {
 	dispatcher dispatcher
 	estimator  estimator
 	forecaster forecaster
+	preparer   preparer
+	times      timekeeper
 }
 
 var (
@@ -76,12 +78,16 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		env: env, timers: &c.timers, planner: c.planner, forecaster: &c.forecaster,
 		runs: map[fleet.RunID]*occupant{}, busy: make([]int32, len(cluster.Classes)),
 	}
+	c.preparer = preparer{Child: c, open: map[uint64]*preparation{}}
+	c.times = timekeeper{Child: c, row: &rows.ChildLeads{}, lastTimed: map[int][2]uint64{}}
+	c.fleet.SetChoreTimer(&c.times)
 	c.book = book{
-		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy,
+		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy, preparer: &c.preparer,
 		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{},
 	}
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
 	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}
+	c.link.quotePrepared = c.book.quotePrepared
 	return c
 }
 
@@ -124,6 +130,7 @@ func (c *Child) Advance() core.Time {
 	if c.fleet.Settled() {
 		c.fleet.Thaw(c.occupancy.allowOvertime)
 	}
+	c.preparer.fill()
 	c.book.armDue(now)
 	if c.mayPlan() && c.timers.Next() > now {
 		c.planner.PlanIfDue(now)
@@ -135,6 +142,9 @@ func (c *Child) Advance() core.Time {
 	}
 	c.forecastArrivals()
 	next := c.fleet.Advance()
+	if c.preparer.behind() {
+		next = now
+	}
 	c.book.sendReports()
 	c.link.noteParts(now)
 	if c.mayPlan() {
@@ -154,7 +164,10 @@ func (c *Child) parentLost(since core.Time) {
 	c.link.lost(since)
 }
 
-func (c *Child) countCapacity() { c.occupancy.countCapacity(c.fleet.Free()) }
+func (c *Child) countCapacity() {
+	c.preparer.catchUp()
+	c.occupancy.countCapacity(c.fleet.Free())
+}
 
 func (c *Child) after(t *timers.Timer, d time.Duration, fire func()) {
 	c.timers.Set(t, c.env.Now().Add(d), fire)

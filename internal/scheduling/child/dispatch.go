@@ -25,6 +25,7 @@ const (
 // A dispatcher counts the scripts whose start has been ordered and not confirmed.
 type dispatcher struct {
 	sent  []sentScript
+	bytes int
 	timer timers.Timer
 }
 
@@ -36,12 +37,13 @@ type sentScript struct {
 }
 
 // inFlight forgets the scripts that have arrived, and returns the size of the rest.
-func (d *dispatcher) inFlight(now core.Time) (bytes int) {
+func (d *dispatcher) inFlight(now core.Time) int {
 	d.sent = slices.DeleteFunc(d.sent, func(s sentScript) bool { return launched(s.run) || s.until <= now })
+	d.bytes = 0
 	for _, s := range d.sent {
-		bytes += s.bytes
+		d.bytes += s.bytes
 	}
-	return bytes
+	return d.bytes
 }
 
 // dispatch launches as many of the starts as may go now, and returns the rest.
@@ -49,35 +51,41 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 	if c.planner.AwaitsTrial() {
 		return starts
 	}
-	now := c.env.Now()
-	bytes := c.dispatcher.inFlight(now)
+	c.dispatcher.inFlight(c.env.Now())
 	for i, s := range starts {
-		if bytes >= scriptsInFlight || !c.fleet.MayName() {
+		if !c.mayDispatch() {
 			c.after(&c.dispatcher.timer, dispatchPause, c.planner.Replan)
 			return append(left, starts[i:]...)
 		}
 		j := c.jobs.get(s.Entry.ID)
-		if j.standIn != nil || c.lobby.Stays(j.ID) {
+		if j.standIn != nil || c.lobby.Stays(j.ID) || !c.start(j, s) {
 			left = append(left, s)
-			continue
 		}
-		task, size := c.taskOf(j)
-		launch := c.fleet.Launch
-		if j.spec.NoRequeue && !c.env.Faultless() {
-			launch = c.fleet.LaunchWarily
-		}
-		run, err := launch(j.runID(), task, s.Take)
-		if err != nil {
-			left = append(left, s)
-			continue
-		}
-		if size > 0 {
-			c.dispatcher.sent = append(c.dispatcher.sent, sentScript{run, size, now.Add(core.StartDeadline)})
-			bytes += size
-		}
-		c.markRunning(j, run, now)
 	}
 	return left
+}
+
+func (c *Child) mayDispatch() bool {
+	d := &c.dispatcher
+	return (d.bytes < scriptsInFlight || d.inFlight(c.env.Now()) < scriptsInFlight) && c.fleet.MayName()
+}
+
+// launch reports whether the nodes were there.
+func (c *Child) launch(j *job, take []int32) bool {
+	task, size := c.taskOf(j)
+	launch, now := c.fleet.Launch, c.env.Now()
+	if j.spec.NoRequeue && !c.env.Faultless() {
+		launch = c.fleet.LaunchWarily
+	}
+	run, err := launch(j.runID(), task, take)
+	if err != nil {
+		return false
+	}
+	if d := &c.dispatcher; size > 0 {
+		d.sent, d.bytes = append(d.sent, sentScript{run, size, now.Add(core.StartDeadline)}), d.bytes+size
+	}
+	c.markRunning(j, run, now)
+	return true
 }
 
 // taskOf returns what a job's agents need, and its size if it has a script.

@@ -1,10 +1,11 @@
 package child
 
 import (
-	"slices"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/planner"
 )
 
 // A fallback is the claim that a hold had before a move, as in wire.Fallback. It outlives
@@ -12,7 +13,7 @@ import (
 
 // keepFallback makes the hold's committed claim its fallback, if the parent names that one.
 func (b *book) keepFallback(h *hold, m *wire.Fallback) {
-	if committed := h.Row.Committed; m != nil && committed.GetStart() == m.Start && h.Row.Phase == placed {
+	if committed := h.Row.Committed; m != nil && committed.GetStart() == m.Start && h.mayMove() {
 		b.dropFallback(h.id.Job)
 		h.Row.Fallback, h.Row.FallbackUntil = committed, m.Until
 	}
@@ -26,7 +27,7 @@ func (b *book) layFallback(h *hold) {
 	drop := func() { b.dropFallback(h.id.Job) }
 	b.fallbacks[h.id.Job] = h
 	b.timers.Set(&h.fallbackEnd, core.Time(h.Row.FallbackUntil), drop)
-	failed := h.Row.Phase > spent || h.anyRun(func(s *wire.RunStatus) bool { return s.GetOutcome() != 0 })
+	failed := h.over() || h.anyRun(func(s *wire.RunStatus) bool { return s.GetOutcome() != 0 })
 	b.planner.KeepFallback(&h.Hold, !failed, drop)
 }
 
@@ -48,12 +49,14 @@ func (b *book) dropFallback(job uint64) {
 	}
 }
 
-// fallBack returns the nodes that were kept for a start, or nil. They are not checked against
+// fallBack returns the claim that was kept for a start, or nil. It is not checked against
 // the plan, which may still count the failed attempt's own runs.
-func (b *book) fallBack(m *wire.Hold) []int32 {
+func (b *book) fallBack(m *wire.Hold) *planner.Claim {
 	h := b.fallbacks[m.Part.Job]
 	if h == nil || !h.released() || h.Row.Fallback.Start != m.Start {
 		return nil
 	}
-	return slices.Clone(h.Row.Fallback.Take)
+	claim := proto.CloneOf(h.Row.Fallback)
+	claim.NoSpare = false
+	return claim
 }

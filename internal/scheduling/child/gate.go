@@ -39,12 +39,16 @@ func (b *book) armDue(now core.Time) {
 
 func (b *book) tryToArm(h *hold, now core.Time) {
 	deadline := core.Time(h.Row.Committed.Start).Add(armBy)
-	if now >= deadline {
+	if now >= deadline && h.Row.Phase == preparing {
+		b.giveUp(h, b.whyUnprepared(h))
+	} else if now >= deadline {
 		b.giveUp(h, "its nodes were not free at the start time")
 	} else if b.clock.unsure() {
 		// It could be far too early, and no go would come before the clocks agree.
 		b.timers.Set(&h.arm, min(deadline, now.Add(guessPoll)), func() {})
-	} else if takes := b.nodesToArm(h, now); takes != nil {
+	} else if takes := b.nodesToArm(h, now); takes != nil && h.Row.Phase == placed && b.needsPreparing(h, now) {
+		b.prepare(h, takes, b.planner.MarginsOf(&h.Hold))
+	} else if takes != nil {
 		b.armHold(h, takes)
 	} else if !h.arm.Pending() {
 		b.timers.Set(&h.arm, deadline, func() {})
@@ -56,13 +60,15 @@ func (b *book) nodesToArm(h *hold, now core.Time) [][]int32 {
 	if h.Row.Tentative != nil {
 		return nil
 	}
+	if h.Row.Phase == preparing {
+		return h.preparedNodes()
+	}
 	return b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now)
 }
 
 func (b *book) armHold(h *hold, takes [][]int32) {
 	row, tasks := h.Row, h.Row.Tasks
-	b.stopWaiting(h)
-	b.planner.Retire(&h.Hold)
+	b.leaveLine(h)
 	// The fleet keeps the scripts from here on.
 	row.Phase, row.Tasks = armed, nil
 	for i, task := range tasks {
@@ -71,15 +77,28 @@ func (b *book) armHold(h *hold, takes [][]int32) {
 			b.giveUp(h, err.Error())
 			return
 		}
-		kept := &wire.Task{Piece: task.Piece}
+		kept := &wire.Task{Piece: task.Piece, PrepareLimit: task.PrepareLimit}
 		if task.Script.GetHetjob() {
 			kept.Script = &tuttiv1.Script{Hetjob: true}
 		}
 		row.Tasks = append(row.Tasks, kept)
 		b.followPiece(h, run)
+		if h.preparations != nil {
+			b.preparer.handOver(h.preparations[i])
+		}
 	}
 	b.holdChanged(h)
 	b.save(h)
+}
+
+// leaveLine ends a hold's wait to be armed.
+func (b *book) leaveLine(h *hold) {
+	if b.stopWaiting(h); h.Row.Phase == placed {
+		b.planner.Retire(&h.Hold)
+	} else {
+		b.planner.Disarm(&h.Hold)
+		b.timers.Stop(&h.nudging)
+	}
 }
 
 func (b *book) followPiece(h *hold, run *fleet.Run) {
@@ -97,11 +116,7 @@ func (b *book) followPiece(h *hold, run *fleet.Run) {
 	}
 	if run.Status.GetEnded() == 0 {
 		o := &occupant{run: run, owner: b.planner.Tree.Member(spec.Account, spec.User), nodes: nodes, changed: func() { b.holdChanged(h) }}
-		limit := spec.Limit
-		if len(spec.Limits) > 0 {
-			limit = spec.Limits[len(h.runs)-1]
-		}
-		b.occupancy.occupy(o, time.Duration(limit), core.Time(h.Committed().Until-(spec.Limit-limit)))
+		b.occupancy.occupy(o, time.Duration(h.limitOf(len(h.runs)-1)), h.untilOf(len(h.runs)-1))
 		b.refundUnstarted(h, run)
 	}
 }
@@ -134,6 +149,7 @@ func (b *book) holdChanged(h *hold) {
 		row.Phase = ended
 		b.save(h)
 	}
+	b.closeBerths(h)
 	b.layFallback(h)
 }
 
@@ -167,7 +183,7 @@ func (b *book) noteNodes(h *hold) {
 // markReleased ends the hold itself. Its runs may go on.
 func (b *book) markReleased(h *hold, why string) {
 	switch h.Row.Phase {
-	case placed, armed:
+	case placed, preparing, armed:
 		h.Row.Phase = abandoned
 	case going:
 		h.Row.Phase = spent
@@ -187,12 +203,13 @@ func (b *book) giveUp(h *hold, reason string) { b.release(h, wire.Outcome_OUTCOM
 
 // release ends an attempt in any phase. reason is empty if the parent asked.
 func (b *book) release(h *hold, outcome wire.Outcome, reason string) {
-	row, was := h.Row, h.Row.Phase
+	row, waited := h.Row, h.mayMove()
+	if waited {
+		b.leaveLine(h)
+	}
 	b.markReleased(h, cmp.Or(reason, "the parent released it"))
 	row.Tentative, row.Reason = nil, cmp.Or(row.Reason, reason)
-	if was == placed {
-		b.stopWaiting(h)
-		b.planner.Retire(&h.Hold)
+	if waited {
 		b.planner.WorkflowYields()
 		row.Tasks = nil
 	}

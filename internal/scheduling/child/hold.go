@@ -3,6 +3,7 @@ package child
 import (
 	"container/list"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,10 +18,13 @@ import (
 
 // A hold's phases, which only ever go on:
 //
-//	placed ─> armed ─> going ─> spent ─────> ended
-//	   └────────┴─────────────> abandoned ─────┘
+//	placed ─> preparing ─> armed ─> going ─> spent ─────> ended
+//	   └──────────┴──────────┴─────────────> abandoned ─────┘
+//
+// One that has no lead is not prepared.
 const (
 	placed    = rows.ChildHold_PHASE_PLACED
+	preparing = rows.ChildHold_PHASE_PREPARING
 	armed     = rows.ChildHold_PHASE_ARMED
 	going     = rows.ChildHold_PHASE_GOING
 	spent     = rows.ChildHold_PHASE_SPENT
@@ -38,6 +42,12 @@ type hold struct {
 
 	// inLine is its place among those that are due to be armed, or nil.
 	inLine *list.Element
+
+	// preparations has one for each piece, if it has a lead. It nudges by itself while it is prepared.
+	preparations []*preparation
+	nudging      timers.Timer
+	askedInVain  time.Duration
+	toldProgress string
 
 	runs []*fleet.Run
 	// busy counts their nodes.
@@ -84,7 +94,13 @@ func (h *hold) runID(task *wire.Task) fleet.RunID {
 }
 
 // released reports whether the hold has been given up, or has turned into runs.
-func (h *hold) released() bool { return h.Row.Phase > going }
+func (h *hold) released() bool { return h.Row.Phase == spent || h.over() }
+
+// over reports whether it has been given up, or its runs have ended.
+func (h *hold) over() bool { return h.Row.Phase == abandoned || h.Row.Phase == ended }
+
+// mayMove reports whether it has no runs yet, and has not been given up.
+func (h *hold) mayMove() bool { return h.Row.Phase == placed || h.Row.Phase == preparing }
 
 func (h *hold) anyRun(test func(*wire.RunStatus) bool) bool {
 	return slices.ContainsFunc(h.runs, func(run *fleet.Run) bool { return test(run.Status) })
@@ -93,7 +109,7 @@ func (h *hold) anyRun(test func(*wire.RunStatus) bool) bool {
 func (h *hold) describe() *wire.Report {
 	row := h.Row
 	r := &wire.Report{
-		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Start: row.Committed.GetStart(),
+		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Fatal: row.Fatal, Progress: h.progress(), Start: row.Committed.GetStart(),
 		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(), Lasting: row.Tentative != nil,
 	}
 	switch {

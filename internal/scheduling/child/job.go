@@ -31,7 +31,9 @@ type job struct {
 	standIn *standIn
 }
 
-func (j *job) queued() bool { return j.row.Until == 0 && lobby.Open(j.row.Ticket) }
+func (j *job) queued() bool {
+	return j.row.Until == 0 && j.row.Preparation == nil && lobby.Open(j.row.Ticket)
+}
 
 func (j *job) runID() fleet.RunID { return fleet.RunID{Job: j.ID, Attempt: j.row.Attempt} }
 
@@ -96,8 +98,11 @@ func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
 // markRunning follows a launch. From here on the job may be running, whether or not
 // its agents can say so.
 func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
-	j.Dequeue()
-	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+j.Length
+	if j.queued() {
+		j.Dequeue()
+	}
+	c.unprepare(j)
+	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+c.lengthOfRun(j)
 	j.row.Run, j.row.Fence, j.row.Unheard = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}, 0, ""
 	c.saveJob(j)
 	c.followJob(j, run)
@@ -225,6 +230,7 @@ func (c *Child) stopJob(j *job, state tuttiv1.State, reason string) {
 
 // archive takes a finished job that has no nodes. It stays live for as long as it is fenced.
 func (c *Child) archive(j *job) {
+	c.unprepare(j)
 	j.row.Late = nil
 	c.record(j.row)
 	if j.row.Fence != 0 {

@@ -36,6 +36,8 @@ type link struct {
 	fleet   *fleet.Fleet
 	// estimate answers an AskEstimates.
 	estimate func(*wire.AskEstimates)
+	// quotePrepared returns nil unless an Ask is about a hold that has left the queue to be prepared.
+	quotePrepared func(*wire.Ask) *wire.Quote
 
 	session uint64
 	// rewatch is pending while a new session has yet to mention the parts that wait.
@@ -103,6 +105,10 @@ func (l *link) Watched() {
 }
 
 func (l *link) Ask(m *wire.Ask) {
+	if q := l.quotePrepared(m); q != nil {
+		l.sendQuote(q)
+		return
+	}
 	l.renumber(m.Part)
 	l.planner.Ask(m)
 }

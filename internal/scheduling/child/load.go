@@ -20,6 +20,7 @@ import (
 const (
 	tableBookings = 'b'
 	tableState    = 'c'
+	tableLeads    = 'e'
 	tableForecast = 'f'
 	tableHabits   = 'g'
 	tableHolds    = 'h'
@@ -66,7 +67,7 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 		switch {
 		case j.queued():
 			c.planner.Add(&j.Entry)
-		case row.Until != 0:
+		case row.Until != 0 || row.Preparation != nil:
 			c.loaded.launched[j.ID] = j
 		}
 		return nil
@@ -74,13 +75,16 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 }
 
 // Follows implements core.Follower.
-func (c *Child) Follows(table byte) bool { return table == tableJobs }
+func (c *Child) Follows(table byte) bool { return table == tableJobs || table == tableLeads }
 
 // Followed implements core.Follower.
 func (c *Child) Followed() int { return c.jobs.count }
 
 // Unload implements core.Follower.
 func (c *Child) Unload(key core.Key) {
+	if key.Table() != tableJobs {
+		return
+	}
 	if j := c.jobs.get(key.Number()); j != nil {
 		if j.queued() {
 			c.planner.Remove(&j.Entry)
@@ -113,6 +117,8 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 		row := &rows.ChildPart{}
 		c.loaded.parts = append(c.loaded.parts, row)
 		return proto.Unmarshal(value, row)
+	case tableLeads:
+		return c.times.load(value)
 	case tableForecast:
 		return proto.Unmarshal(value, c.forecaster.loaded)
 	case tableHabits:
@@ -146,7 +152,9 @@ func (c *Child) Start() {
 		c.occupancy.followRemains(run)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
-		if j := c.loaded.launched[id]; j.row.Fence != 0 {
+		if j := c.loaded.launched[id]; j.row.Preparation != nil {
+			c.followPreparation(j, nil)
+		} else if j.row.Fence != 0 {
 			c.occupancy.jobs++
 		} else {
 			run := c.fleet.Run(j.runID())

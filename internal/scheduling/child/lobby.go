@@ -76,6 +76,7 @@ func (c host) SetLimit(id uint64, limit float64) {
 	if j.queued() {
 		c.planner.Remove(&j.Entry)
 	}
+	c.unprepare(j)
 	j.row.Spec = proto.CloneOf(j.spec)
 	j.row.Spec.Limit = limit
 	j = c.redescribe(j)
@@ -89,7 +90,9 @@ func (c *Child) change(j *job, edit func(*job)) {
 	if j.queued() {
 		c.planner.Remove(&j.Entry)
 	}
-	edit(j)
+	if edit(j); !lobby.Open(j.row.Ticket) {
+		c.unprepare(j)
+	}
 	c.saveJob(j)
 	c.renewStandIn(j)
 	if j.queued() {

@@ -50,6 +50,7 @@ func (c plannerHost) SaveUnsaved(from int64) {
 
 func (c plannerHost) Quote(q *wire.Quote) {
 	if e := c.planner.Part(q.Job); e != nil {
+		q.Overhead = int64(e.Margins().Lead + e.Margins().Tail)
 		c.forecastQuote(q, e)
 		if q.Turn {
 			q.Reason = c.whyNotSooner(q, e)
@@ -73,7 +74,9 @@ func (c plannerHost) QuoteLater(q *wire.Quote, e *planner.Entry, passing bool) {
 	c.withEstimates([]*planner.Entry{e}, func(o outlook) { answer(o.of(e)) })
 }
 
-func (c plannerHost) Running() []planner.Span { return c.occupancy.spans() }
+func (c plannerHost) Running() []planner.Span {
+	return append(c.occupancy.spans(), c.preparer.spans()...)
+}
 
 func (c plannerHost) Draining() (nodes []planner.DrainingNode) {
 	for _, n := range c.fleet.Draining() {

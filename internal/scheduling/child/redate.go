@@ -84,7 +84,7 @@ func (c *Child) restoreUsage(row *rows.ChildUsage, now core.Time) {
 
 // redateLaunch follows the fleet, which has done the same for the job's run.
 func (c *Child) redateLaunch(j *job, run *fleet.Run) {
-	if until := int64(run.Start()) + j.Length; until < j.row.Until-int64(core.LeastJump) {
+	if until := int64(run.Start()) + c.lengthOfRun(j); until < j.row.Until-int64(core.LeastJump) {
 		j.row.Until, j.row.Run.Started = until, min(j.row.Run.Started, int64(run.Start()))
 		c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
 	}

@@ -39,6 +39,7 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 			return nil, false, err
 		}
 		begun := row.Attempt
+		row.Preparation = nil
 		if row.Restored = row.Until != 0; !row.Restored {
 			row.Attempt, begun = row.Attempt+1, 0
 		}

@@ -65,6 +65,8 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	case row.State == tuttiv1.State_STATE_RUNNING:
 		v.silence = c.silenceOf(c.jobs.get(row.Id))
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
+	case row.Preparation != nil:
+		v.reason = preparingReason
 	case j != nil:
 		v.queued, v.since = &j.Entry, j.Since
 	default:

@@ -58,6 +58,7 @@ func (c *Child) adopt(cal *calendar) plan.Lots {
 	c.fleet.Divide(cal.lotOf, cal.count(), cal.lots)
 	c.planner.Divide(cal.count(), cal.lots, heirs, cal.closed)
 	c.occupancy.recount(cal.count())
+	c.preparer.recount()
 	c.countCapacity()
 	for _, room := range c.planner.Armed() {
 		c.book.save(c.book.of(room))

@@ -142,7 +142,7 @@ func (f *Fleet) swapStalled(stalled []*share) (swapped int) {
 		f.pool.setOpen(s.agent.number, false)
 	}
 	for _, s := range stalled {
-		if swapped < f.slice && f.pool.covers(f.byLot(s)) {
+		if swapped < f.slice && f.covers(s.run.ID, f.byLot(s)) {
 			f.disown(s.agent, s.row.Id, s.row.Job, s.row.Nodes, false)
 			f.retire(s)
 			f.replace(s)
@@ -162,7 +162,7 @@ func (f *Fleet) swapStalled(stalled []*share) (swapped int) {
 func (f *Fleet) swapEnded(s *share, end *wire.ShareState) bool {
 	r := s.run
 	closed := s.row.Window != nil && end.Ended >= s.row.Window.Closes
-	if !r.leased() || closed || end.CostsTry || end.Detail == agent.PortTaken || f.env.Now() >= r.deadline() || !f.pool.covers(f.byLot(s)) {
+	if !r.leased() || closed || end.CostsTry || end.Detail == agent.PortTaken || f.env.Now() >= r.deadline() || !f.covers(r.ID, f.byLot(s)) {
 		return false
 	}
 	f.replace(s)

@@ -84,6 +84,7 @@ type Fleet struct {
 	welcomedAt core.Time
 
 	unfit unfitness
+	stepping
 	power power
 	// unsaved has the reasons whose drains have changed in this batch.
 	unsaved map[string][]int32
@@ -115,6 +116,8 @@ func New(env core.SchedulerEnv, cluster *site.Cluster, nodeTimeout time.Duration
 		shares:  map[uint64]*share{},
 		taken:   make([]int32, len(cluster.Classes)),
 		awaited: len(cluster.Agents),
+
+		stepping: newStepping(len(cluster.Classes)),
 	}
 	for i, n := range cluster.Nodes {
 		if n.Removed {
@@ -168,6 +171,7 @@ func (f *Fleet) Advance() core.Time {
 	f.splitBundles()
 	f.advanceFanouts()
 	f.CatchUp()
+	f.DismissLoose()
 	f.saveDrains()
 	f.effort = effort{}
 	if len(f.bundled) > 0 {
@@ -188,15 +192,21 @@ func (f *Fleet) Settled() bool { return f.awaited == 0 }
 // slice is the fleet's own, and changes as the fleet does.
 func (f *Fleet) Free() []int32 { return f.pool.free }
 
-// Busy returns, for each class, the nodes that runs have. The slice is the fleet's own.
-func (f *Fleet) Busy() []int32 { return f.taken }
+// Busy returns, for each class, the nodes that runs have, or that are being prepared or tidied.
+func (f *Fleet) Busy() []int32 {
+	busy := f.aside()
+	for class, n := range f.taken {
+		busy[class] += n
+	}
+	return busy
+}
 
 // Down returns, for each class, the nodes that are not free, busy or Drained: failed,
 // on a silent agent, or not yet known to be empty.
 func (f *Fleet) Down() []int32 {
-	down, free := f.Drained(), f.lots.ByClass(f.pool.free)
+	down, busy, free := f.Drained(), f.Busy(), f.lots.ByClass(f.pool.free)
 	for c, class := range f.cluster.Classes {
-		down[c] = int32(class.Count) - free[c] - f.taken[c] - down[c]
+		down[c] = int32(class.Count) - free[c] - busy[c] - down[c]
 	}
 	return down
 }

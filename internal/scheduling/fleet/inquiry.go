@@ -194,8 +194,8 @@ func (f *Fleet) dropInquiry(s *share) {
 	}
 }
 
-// pickFor picks free nodes for a job: if there are enough, on agents where it has not misfired.
-func (f *Fleet) pickFor(job uint64, take []int32, preferred int) []int32 {
+// pickFree picks free nodes for a job: if there are enough, on agents where it has not misfired.
+func (f *Fleet) pickFree(job uint64, take []int32, preferred int) []int32 {
 	for _, m := range slices.Backward(f.misfires) {
 		if m.job != job || m.agent.state != present {
 			continue

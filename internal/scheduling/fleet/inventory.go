@@ -40,6 +40,7 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	}
 	f.markDown(p, inventory.Down, true)
 	f.hearTroubles(p, inventory.Troubles)
+	f.hearSteps(p, inventory)
 	if len(f.nodesOf(p, IsUnfit)) > 0 { // The last session or leader may have taken a check with it.
 		f.sendCheck(p, nil)
 	}
@@ -220,6 +221,7 @@ func (f *Fleet) markStray(nodes []int32, stray bool) {
 	for _, n := range nodes {
 		f.pool.nodes[n].stray = stray
 		f.pool.update(n)
+		f.stir(n)
 	}
 	f.warnings = nil
 }

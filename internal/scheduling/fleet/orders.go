@@ -14,6 +14,9 @@ func (f *Fleet) sendArm(s *share) {
 	if r := s.run; s.row.Lead && r.script != nil && r.leased() {
 		order.WantsPort, order.KeepsPort = true, r.script.Hetjob && r.ID.Piece > 0
 	}
+	if s.run.Status.Started != 0 {
+		order.Prepare = f.lateOrder(s)
+	}
 	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: order}})
 	f.vet(s)
 }

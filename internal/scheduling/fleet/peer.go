@@ -62,6 +62,7 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 		f.markDown(p, report.GetDown(), true)
 		f.markDown(p, report.GetUp(), false)
 		f.hearTroubles(p, report.GetTroubles())
+		f.hearSteps(p, report)
 		if answer := report.GetChecked(); answer != nil {
 			f.hearChecked(p, answer)
 		}
@@ -123,6 +124,7 @@ func (f *Fleet) markDown(p *peer, nodes []int32, down bool) {
 		if f.hosts(p.number, n) {
 			f.pool.nodes[n].down = down
 			f.pool.update(n)
+			f.stir(n)
 			f.warnings = nil
 		}
 	}
@@ -171,6 +173,7 @@ func (f *Fleet) silence(p *peer) {
 	p.silentSince, p.foundSilent = f.env.Now(), f.env.Now()
 	f.hearing.join(p)
 	f.saveSilence(p)
+	f.stirAll(p)
 	for _, s := range f.sharesOn(p) {
 		if !s.mayStart() {
 			f.setArmed(s, false)

@@ -38,6 +38,7 @@ type use struct {
 	drained string
 	// drainedAt is since when, or zero if that was before this leader.
 	drainedAt core.Time
+	readiness
 }
 
 // A bin is one agent's nodes of one lot.
@@ -105,7 +106,7 @@ func (p *pool) mark(n *node) { p.stretches[n.bin.lot].mark(n.place, n.bin.open &
 // update must follow each change to a node.
 func (p *pool) update(i int32) {
 	n := &p.nodes[i]
-	p.setEmpty(n, n.share == nil && !n.down && !n.stray && n.drained == "")
+	p.setEmpty(n, n.share == nil && n.step == idle && !n.down && !n.stray && n.drained == "")
 }
 
 func (p *pool) setEmpty(n *node, empty bool) {

@@ -235,7 +235,7 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 		return nil, fmt.Errorf("job %d, attempt %d, piece %d already has a run", id.Job, id.Attempt, id.Piece)
 	case len(take) != len(f.pool.free) || slices.Min(take) < 0 || slices.Max(take) == 0:
 		return nil, fmt.Errorf("%v is not a count of nodes for each of %d lots", take, len(f.pool.free))
-	case !f.pool.covers(take):
+	case !f.covers(id, take):
 		return nil, fmt.Errorf("job %d needs %v nodes by lot, and only %v are free", id.Job, take, f.pool.free)
 	}
 	r := &Run{

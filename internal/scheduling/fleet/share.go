@@ -54,7 +54,7 @@ func (f *Fleet) saveUnrepeatable(s *share) {
 // place picks free nodes for a run, and returns the shares that they make, beside any bundles.
 // If lead is set, one of them leads: the preferred agent's, or else the first.
 func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
-	picked := f.inOrder(f.pickFor(r.ID.Job, take, preferred))
+	picked := f.inOrder(f.pickFor(r.ID, take, preferred))
 	slices.SortFunc(picked, func(a, b int32) int { return cmp.Or(f.agentOf(a)-f.agentOf(b), int(a-b)) })
 	first, rest := f.cutAfter(picked, f.slice)
 	made := f.enrolEach(r, first)
@@ -133,6 +133,7 @@ func (f *Fleet) retire(s *share) {
 		r.atLeastLease--
 	}
 	f.assign(s, nil)
+	f.handBack(s)
 	f.uncount(s)
 	delete(f.shares, s.row.Id)
 	f.env.Delete(s.key())

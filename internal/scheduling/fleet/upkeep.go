@@ -126,6 +126,7 @@ func (f *Fleet) setDrained(nodes []int32, reason string) {
 		}
 		f.pool.nodes[i].drained = reason
 		f.pool.update(i)
+		f.stir(i)
 	}
 	for _, s := range counted {
 		f.count(s, true)
@@ -219,7 +220,7 @@ type NodeState struct {
 // State describes a node. It also counts as busy until the fence of a run that was given up on it.
 func (f *Fleet) State(i int) NodeState {
 	n, p := &f.pool.nodes[i], &f.agents[f.cluster.Nodes[i].Agent-1]
-	busy := n.share != nil || n.stray
+	busy := n.share != nil || n.stray || n.step != idle && n.bin.open
 	for _, s := range p.lost { //nolint:gocritic // any will do
 		busy = busy || s.row.Fence != 0 && slices.Contains(s.row.Nodes, int32(i))
 	}

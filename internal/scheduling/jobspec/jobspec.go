@@ -24,6 +24,7 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 		Piece: int32(piece), User: spec.User, Limit: int64(limit),
 		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
 		Name: spec.Name, Account: spec.Account, NoRequeue: spec.NoRequeue,
+		PrepareLimit: int64(core.DurationOf(spec.Pieces[piece].PrepareLimit)),
 	}
 	if task.Script != nil {
 		// The indices may be long, and only a script's environment shows them.

@@ -87,7 +87,7 @@ func (hold *sentHold) placed(l *link) {
 }
 
 func (b *bid) holdLength() time.Duration {
-	return b.part.link.holdLength(time.Duration(b.part.wire.Limit))
+	return b.part.link.holdLength(time.Duration(b.part.wire.Limit + b.quote.GetOverhead()))
 }
 
 // slack is zero on a child with traits, which plans with none.

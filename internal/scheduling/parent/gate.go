@@ -12,6 +12,10 @@ import (
 // stepCommitted takes a workflow from its decided start to go. Until go is
 // saved nothing can start, so giving up is always safe.
 func (n *negotiator) stepCommitted(w *workflow) {
+	if i := slices.IndexFunc(w.parts, func(pt *part) bool { return pt.report.GetFatal() }); i >= 0 {
+		n.attempts.finish(w, tuttiv1.State_STATE_FAILED, w.parts[i].lossOfHold(), 0)
+		return
+	}
 	if trouble := n.troubleBeforeGo(w); trouble != "" {
 		n.attempts.giveUp(w, trouble)
 		return

@@ -117,7 +117,7 @@ func (p *Planner) quoteBookingLater(pt *part, ask *wire.Ask) {
 			swap(view, lower, nil)
 			pt.view = view
 			p.parts.quotes++
-			q.Turn, q.Serial, q.KeptUntil = true, p.parts.quotes, at+int64(core.ArmAhead)
+			q.Turn, q.Serial, q.KeptUntil = true, p.parts.quotes, at+pt.Lead()
 			q.From, q.Room = []int64{q.Estimate, q.Estimate + 1}, []int32{pt.Nodes, 0}
 		}
 		p.host.Quote(q)

@@ -24,6 +24,8 @@ type Entry struct {
 	Since uint64
 
 	family *family
+	// margins is nil if it has none.
+	margins *Margins
 	// part is nil for an ordinary job.
 	part *part
 	// While it is filed in the index, it is at slot in its band or, with none, among the others.
@@ -47,13 +49,13 @@ func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefo
 		e.Needs = append(e.Needs, plan.Need{Nodes: piece.Nodes, Classes: cluster.Matching(piece)})
 		e.Nodes += piece.Nodes
 	}
-	e.Cost = fairshare.Cost(e.Nodes, limit)
+	e.Cost, e.margins = fairshare.Cost(e.Nodes, limit), stageIn(pieces)
 }
 
 // Limit is the entry's length, less all that the plan adds.
 func (e *Entry) Limit() time.Duration {
 	if e.part == nil {
-		return time.Duration(e.Length) - core.KillGrace
+		return time.Duration(e.Length-e.Margins().total()) - core.KillGrace
 	}
 	return time.Duration(e.part.spec.Limit)
 }
@@ -67,13 +69,15 @@ func (e *Entry) Possible(capacity []int32) bool {
 }
 
 // StartFor converts the time from which the entry would take nodes to its start. A part's
-// nodes are armed first, unless they are free now.
+// nodes are prepared first, and then armed unless they were free now.
 func (e *Entry) StartFor(at, now int64) int64 {
 	if e.part == nil {
 		return at
 	}
 	if at > now {
 		at += e.Lead()
+	} else {
+		at += int64(e.Margins().Lead)
 	}
 	return max(at, e.part.spec.Begin)
 }

@@ -60,8 +60,8 @@ type holds struct {
 
 // SpanOf returns the room that one of the hold's claims takes.
 func (h *Hold) SpanOf(b *Claim) Span {
-	from := b.GetStart() - int64(core.ArmAhead)
-	return Span{h.Row.Part.Job, from, from + int64(core.HoldLength(time.Duration(h.Row.Part.Limit))), b.GetTake()}
+	from := b.GetStart() - int64(core.ArmAhead) - b.GetLead()
+	return Span{h.Row.Part.Job, from, from + b.GetLead() + int64(core.HoldLength(time.Duration(h.Row.Part.Limit))) + b.GetTail(), b.GetTake()}
 }
 
 // Committed returns the span of the committed claim.
@@ -71,7 +71,7 @@ func (h *Hold) spareOf(c *Claim) []Span {
 	if c.GetNoSpare() {
 		return nil
 	}
-	return spareFor(h.SpanOf(c))
+	return spareFor(h.Row.Part.Job, h.SpanOf(c).From, c)
 }
 
 // Claims returns those that there are, with the committed one first.
@@ -84,6 +84,9 @@ func (p *Planner) Placed() []*Hold { return p.holds.placed }
 
 // Armed lists the holds that are armed, and have not been released.
 func (p *Planner) Armed() []*Hold { return p.holds.armed }
+
+// ArmedFor returns a workflow's hold among those, or nil.
+func (p *Planner) ArmedFor(job uint64) *Hold { return p.holds.armedByJob[job] }
 
 // AddHold gives a new hold its part's place in the queue. Lay follows.
 func (p *Planner) AddHold(h *Hold) {
@@ -200,10 +203,11 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 
 // chooseNodes prefers those that were free at the part's rank. It also returns what must give way.
 func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim *Claim, way []*obstacle) {
-	from := start - int64(core.ArmAhead)
-	now, until := int64(p.env.Now()), from+int64(core.HoldLength(pt.Limit()))
+	m := pt.Margins()
+	from := start - int64(core.ArmAhead+m.Lead)
+	now, until := int64(p.env.Now()), from+int64(core.HoldLength(pt.Limit()))+m.total()
 	var lower []*obstacle
-	if from+int64(2*core.ArmAhead) >= now { // or it is too late to be armed
+	if start+int64(core.ArmAhead) >= now { // or it is too late to be armed
 		lower = below(p.obstaclesFor(pt.clout()), pt.clout(), max(from, now), until)
 	}
 	from = max(from, now)
@@ -233,17 +237,17 @@ func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim
 		return nil, nil
 	}
 	way = putBack(lower, fits, lines...)
-	claim = &Claim{Start: start, Take: takeFrom(needs, free())}
+	claim = m.allowIn(&Claim{Start: start, Take: takeFrom(needs, free())})
 	// Where no node is left for a spare, it is kept all the same, in case one comes free.
-	claim.NoSpare = view != nil && hasSpare(lines[0], from, claim.Take) && !hasSpare(view, from, claim.Take)
+	claim.NoSpare = view != nil && hasSpare(lines[0], from, claim) && !hasSpare(view, from, claim)
 	return claim, way
 }
 
 // hasSpare reports whether a line has room for the spare of a hold, beside the hold itself.
-func hasSpare(line *plan.Timeline, from int64, take []int32) bool {
-	for _, spare := range spareFor(Span{From: from, Take: take}) {
+func hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
+	for _, spare := range spareFor(0, from, c) {
 		for lot, free := range line.Free(spare.From, spare.Until, nil) {
-			if spare.Take[lot] > 0 && free < take[lot]+spare.Take[lot] {
+			if spare.Take[lot] > 0 && free < c.Take[lot]+spare.Take[lot] {
 				return false
 			}
 		}

@@ -32,7 +32,8 @@ func (h *Hold) isFixed() bool {
 
 // gainsEnough reports whether a held part should move to a span that begins at a time.
 func (e *Entry) gainsEnough(held Span, at, now int64) bool {
-	return held.From-max(now, e.StartFor(at, now)-int64(core.ArmAhead)) >= int64(core.MoveGain(time.Duration(held.From-now)))
+	lead := e.Margins().Lead
+	return held.From-max(now, e.StartFor(at, now)-int64(core.ArmAhead+lead)) >= int64(core.MoveGain(time.Duration(held.From-now)+lead))
 }
 
 // A mover is a hold that may come earlier, as a snapshot has it.

@@ -24,6 +24,8 @@ type Queue struct {
 	version uint64
 	// expected has the nodes of each class that are up or only absent. It is nil until those are known.
 	expected []int32
+	// margins is by class, and nil if none has any.
+	margins []Margins
 }
 
 // Start says that the planner may now read the time.
@@ -32,12 +34,13 @@ func (q *Queue) Start() { q.started = true }
 // Version counts every change that could alter a reserved start.
 func (q *Queue) Version() uint64 { return q.version }
 
-// Own gives a described entry its owner. It must come before Add.
+// Own gives a described entry its owner and its margins. It must come before Add.
 func (q *Queue) Own(e *Entry, account, user string) {
 	e.family, e.Owner = q.index.familyOf(e.Needs, q.planner.lots), q.Tree.Member(account, user)
 	for i, classes := range e.family.byNeed {
 		e.Needs[i].Classes = classes
 	}
+	q.allow(e)
 }
 
 // Add queues an entry. It asks for no pass.

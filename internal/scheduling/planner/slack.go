@@ -13,7 +13,7 @@ func (e *Entry) Lead() int64 {
 	if e.part == nil {
 		return 0
 	}
-	return int64(core.ArmAhead) + e.part.spec.Slack
+	return int64(core.ArmAhead+e.Margins().Lead) + e.part.spec.Slack
 }
 
 // spanFrom returns when a part's span would begin, for the start that a hold has.

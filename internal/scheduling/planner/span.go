@@ -51,14 +51,18 @@ const (
 	spareEach = 256
 )
 
-func spareFor(held Span) []Span {
-	nodes := Total(held.Take)
-	if nodes < spareFrom {
+// spareFor returns the spares of a claim whose span begins at a time. One whose nodes have prologs has more.
+func spareFor(job uint64, from int64, c *Claim) []Span {
+	nodes := Total(c.GetTake())
+	spares := 1 + nodes/spareEach
+	if c.GetProlog() {
+		spares = SparesFor(nodes)
+	} else if nodes < spareFrom {
 		return nil
 	}
-	take := make([]int32, len(held.Take))
-	take[slices.Index(held.Take, slices.Max(held.Take))] = 1 + nodes/spareEach
-	return []Span{{held.Job, held.From, held.From + int64(core.ArmAhead+core.StartWindow), take}}
+	take := make([]int32, len(c.Take))
+	take[slices.Index(c.Take, slices.Max(c.Take))] = spares
+	return []Span{{job, from, from + c.Lead + int64(core.ArmAhead+core.StartWindow), take}}
 }
 
 // within reports whether some nodes of each lot are among the free ones.

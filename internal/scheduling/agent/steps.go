@@ -1,0 +1,308 @@
+package agent
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+)
+
+// A node's steps around a job. It may leave for tidying from any, and a share that takes it changes none until it has run.
+//
+//	idle ─> inProlog ─> prepared ─> staging ─> staged ─> tidying ─> idle
+//	                                   └─────> unstaged
+const (
+	idle     = wire.NodeStep_NODE_STEP_UNSPECIFIED
+	inProlog = wire.NodeStep_NODE_STEP_PROLOG
+	prepared = wire.NodeStep_NODE_STEP_PREPARED
+	staging  = wire.NodeStep_NODE_STEP_STAGING
+	staged   = wire.NodeStep_NODE_STEP_STAGED
+	unstaged = wire.NodeStep_NODE_STEP_STAGE_FAILED
+	tidying  = wire.NodeStep_NODE_STEP_TIDYING
+)
+
+// preparing is an agent's account of what its nodes do before and after jobs. The invariants:
+//  1. A share takes a node that has a prolog only after one for its job, with no run since.
+//  2. A node that has been used for a job is idle again only after its epilog.
+//  3. A prolog runs to its end or its limit, even if its job no longer wants the node.
+type preparing struct {
+	chores   Chores
+	programs *site.Programs
+	// What the next report must mention.
+	steppedNodes    []*node
+	choreTimes      []*wire.ChoreTime
+	programsChanged bool
+}
+
+// readiness is one node's part of that.
+type readiness struct {
+	step wire.NodeStep
+	// order says what it is being prepared for. It is nil if that is nothing.
+	order *wire.PrepareNodes
+	task  *task
+	// owed is the job that it has been used for since its last epilog, or nil.
+	owed *wire.StartShare
+	// trouble says why its stage-in failed.
+	trouble string
+	// A simulated node has the times of each kind of chore, and may be sick.
+	takes    [epilog + 1]*Takes
+	ailments []Ailment
+}
+
+func (a *Agent) setStep(nodes []*node, step wire.NodeStep) {
+	for _, n := range nodes {
+		n.step = step
+	}
+	a.steppedNodes = append(a.steppedNodes, nodes...)
+}
+
+// prepare takes the nodes that are idle, and those that are already in the order's berth.
+func (a *Agent) prepare(order *wire.PrepareNodes) {
+	nodes := a.own(order.Nodes)
+	a.steppedNodes = append(a.steppedNodes, nodes...)
+	a.proceed(order, slices.DeleteFunc(nodes, func(n *node) bool {
+		return n.down || n.share != nil || n.step != idle && n.order.GetBerth() != order.Berth
+	}))
+}
+
+// proceed takes nodes as far as an order asks.
+func (a *Agent) proceed(order *wire.PrepareNodes, nodes []*node) {
+	for _, n := range nodes {
+		n.order = order
+	}
+	for _, alike := range groupBy(nodes, func(n *node) wire.NodeStep { return n.step }) {
+		switch step := alike[0].step; {
+		case step == idle:
+			a.runProlog(order, alike)
+		case step == prepared && order.StageLimit > 0:
+			a.setStep(alike, staging)
+			a.perform(&wire.Chore{Kind: stage, Job: order.Job, Limit: order.StageLimit}, alike, 0, a.endStage)
+		}
+	}
+	for _, alike := range groupBy(nodes, func(n *node) *share { return n.share }) {
+		a.answerIfPrepared(alike[0].share)
+	}
+}
+
+// resume has nodes go on from a step, or tidied if they have been dismissed.
+func (a *Agent) resume(nodes []*node, step wire.NodeStep) {
+	type likeness struct {
+		order     *wire.PrepareNodes
+		dismissed bool
+	}
+	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.order, n.step == tidying} }) {
+		order := alike[0].order
+		if step != idle && (order == nil || alike[0].step == tidying) {
+			a.tidy(alike, nil)
+			continue
+		}
+		if a.setStep(alike, step); order != nil {
+			a.proceed(order, alike)
+		}
+	}
+}
+
+func (a *Agent) runProlog(order *wire.PrepareNodes, nodes []*node) {
+	a.owe(order.Job, nodes)
+	a.setStep(nodes, inProlog)
+	for _, alike := range groupBy(nodes, func(n *node) bool { return a.has(n, prolog) }) {
+		if a.has(alike[0], prolog) {
+			chore := &wire.Chore{Kind: prolog, Job: order.Job, Limit: int64(a.programs.Prolog.Limit)}
+			a.perform(chore, alike, order.Berth+uint64(order.Round), a.endProlog)
+		} else {
+			a.resume(alike, prepared)
+		}
+	}
+}
+
+func (a *Agent) endProlog(nodes []*node, trouble string) {
+	if trouble != "" {
+		a.blame(indices(nodes), PrologFailed, trouble)
+		for _, n := range nodes {
+			n.order = nil
+		}
+		a.refuseOn(nodes, PrologFailed+trouble)
+	}
+	a.resume(nodes, prepared)
+}
+
+// StageFailed begins the reason of a job whose stage-in has.
+const StageFailed = "its prepare command failed"
+
+func (a *Agent) endStage(nodes []*node, trouble string) {
+	if trouble == "" {
+		a.resume(nodes, staged)
+		return
+	}
+	for _, n := range nodes {
+		n.trouble = trouble
+	}
+	a.resume(nodes, unstaged)
+	a.refuseOn(nodes, StageFailed+": "+trouble)
+}
+
+func (a *Agent) owe(job *wire.StartShare, nodes []*node) {
+	for _, n := range nodes {
+		if n.owed == nil && a.has(n, epilog) {
+			if n.owed = job; n.takes[epilog] == nil {
+				a.chores.Owe(&wire.Chore{Kind: epilog, Node: n.name, Job: job, Limit: int64(a.programs.Epilog.Limit)})
+			}
+		}
+	}
+}
+
+// dismiss leaves alone a node that a share has. Each is mentioned in any case.
+func (a *Agent) dismiss(nodes []*node, end *wire.ShareState) {
+	a.steppedNodes = append(a.steppedNodes, nodes...)
+	var done []*node
+	for _, n := range nodes {
+		if n.share != nil {
+			continue
+		}
+		if n.order = nil; n.task == nil {
+			done = append(done, n)
+			continue
+		}
+		if n.step = tidying; n.task.Kind == stage {
+			a.stopTask(n)
+		}
+	}
+	a.tidy(done, end)
+}
+
+// tidy runs the epilogs that some nodes are owed.
+func (a *Agent) tidy(nodes []*node, end *wire.ShareState) {
+	for _, alike := range groupBy(nodes, func(n *node) *wire.StartShare { return n.owed }) {
+		job := alike[0].owed
+		for _, n := range alike {
+			n.owed, n.trouble = nil, ""
+		}
+		if job == nil || !a.has(alike[0], epilog) {
+			a.resume(alike, idle)
+			continue
+		}
+		a.setStep(alike, tidying)
+		chore := &wire.Chore{Kind: epilog, Job: job, Limit: int64(a.programs.Epilog.Limit), End: end}
+		a.perform(chore, alike, job.Job<<8+uint64(job.Attempt), a.endEpilog)
+	}
+}
+
+func (a *Agent) endEpilog(nodes []*node, trouble string) {
+	if trouble != "" {
+		a.blame(indices(nodes), EpilogFailed, trouble)
+		a.refuseOn(nodes, EpilogFailed+trouble)
+	}
+	a.resume(nodes, idle)
+}
+
+// isReady reports whether a share of a job may have the node.
+func (a *Agent) isReady(n *node, job uint64) bool {
+	if n.step == idle {
+		return n.order == nil && !a.has(n, prolog)
+	}
+	return n.order.GetJob().GetJob() == job && (n.step == staged || n.step == prepared && n.order.StageLimit == 0)
+}
+
+// refuseUnready ends a share that has a node which is not prepared for it, and reports whether it has.
+func (a *Agent) refuseUnready(s *share) bool {
+	for _, i := range s.nodes {
+		if n := a.nodes[i]; n != nil && n.share == s && !a.isReady(n, s.job) {
+			a.refuse(s, "node "+n.name+" is not prepared")
+			return true
+		}
+	}
+	return false
+}
+
+// vacate follows the end of a share. One that did not run leaves prepared nodes as they are, for another to take.
+func (a *Agent) vacate(s *share, nodes []*node) {
+	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.step != idle && !s.state.Ran && s.late == nil })
+	if len(nodes) > 0 {
+		a.dismiss(nodes, s.snapshot())
+	}
+}
+
+// armLate has a share that joins a running piece prepare its own nodes, and answer only then.
+func (a *Agent) armLate(s *share, order *wire.ArmShare) {
+	if s.late == nil {
+		nodes := a.own(s.nodes)
+		if slices.ContainsFunc(nodes, func(n *node) bool { return n.order != nil && n.order.Job.Job != s.job }) {
+			a.refuse(s, "its nodes are being prepared for another job")
+			return
+		}
+		s.late = order
+		a.proceed(order.Prepare, slices.DeleteFunc(nodes, func(n *node) bool { return n.order == nil && a.isReady(n, s.job) && order.Prepare.StageLimit == 0 }))
+		a.answerIfPrepared(s)
+	} else {
+		a.answerIfPrepared(s)
+	}
+}
+
+func (a *Agent) answerIfPrepared(s *share) {
+	if s == nil || s.late == nil || s.state.Phase != wire.ShareState_PHASE_UNSPECIFIED {
+		return
+	}
+	if !slices.ContainsFunc(a.own(s.nodes), func(n *node) bool { return !a.isReady(n, s.job) }) {
+		a.setAside(s, s.late)
+	}
+}
+
+// refuseOn ends the shares that were preparing some nodes.
+func (a *Agent) refuseOn(nodes []*node, detail string) {
+	for _, n := range nodes {
+		if n.share != nil {
+			a.refuse(n.share, detail)
+		}
+	}
+}
+
+func (a *Agent) hasSteps() bool { return len(a.steppedNodes) > 0 || a.programsChanged }
+
+// tellSteps adds to a report what has changed.
+func (a *Agent) tellSteps(report *wire.FromAgent) {
+	if !a.hasSteps() {
+		return
+	}
+	slices.SortFunc(a.steppedNodes, byIndex)
+	report.Steps, report.ChoreTimes = describeSteps(slices.Compact(a.steppedNodes)), a.choreTimes
+	if a.programsChanged {
+		report.Programs = a.describePrograms()
+	}
+	a.steppedNodes, a.choreTimes, a.programsChanged = a.steppedNodes[:0], nil, false
+}
+
+// listSteps completes an inventory.
+func (a *Agent) listSteps(inventory *wire.FromAgent) {
+	nodes := slices.SortedFunc(maps.Values(a.nodes), byIndex)
+	inventory.Steps = describeSteps(slices.DeleteFunc(nodes, func(n *node) bool { return n.step == idle }))
+	if programs := a.describePrograms(); programs.Prolog != nil || programs.Epilog != nil {
+		inventory.Programs = programs
+	}
+}
+
+func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
+	type likeness struct {
+		step    wire.NodeStep
+		berth   uint64
+		trouble string
+	}
+	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.step, n.order.GetBerth(), n.trouble} }) {
+		n := alike[0]
+		steps = append(steps, &wire.NodeSteps{Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble})
+	}
+	return steps
+}
+
+func (a *Agent) describePrograms() *wire.NodePrograms {
+	programs := &wire.NodePrograms{}
+	for _, n := range slices.SortedFunc(maps.Values(a.nodes), byIndex) {
+		if a.has(n, prolog) {
+			programs.Prolog = append(programs.Prolog, n.index)
+		}
+		if a.has(n, epilog) {
+			programs.Epilog = append(programs.Epilog, n.index)
+		}
+	}
+	return programs
+}

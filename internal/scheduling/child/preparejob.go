@@ -1,0 +1,91 @@
+package child
+
+import (
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/planner"
+)
+
+// An ordinary job whose nodes need preparing leaves the queue when it takes them, and is pending until it is launched. It has
+// no spares. A node that fails or hangs is replaced by the next to come free, and failing that the job is queued again.
+// None of this is an attempt, so it uses no try.
+
+const preparingReason = "its nodes are being prepared"
+
+// prepareJob reports whether the nodes were free.
+func (c *Child) prepareJob(j *job, take []int32) bool {
+	if !slices.EqualFunc(take, c.fleet.Free(), func(n, free int32) bool { return n <= free }) {
+		return false
+	}
+	j.Dequeue()
+	j.row.Preparation = &rows.Preparation{Berth: c.env.Random(), Until: int64(c.env.Now()) + j.Length}
+	c.saveJob(j)
+	c.followPreparation(j, take)
+	return true
+}
+
+func (c *Child) followPreparation(j *job, take []int32) {
+	// A clock that has been put back must not keep the nodes for longer.
+	until := min(core.Time(j.row.Preparation.Until), c.env.Now()+core.Time(j.Length))
+	p := &preparation{
+		id: j.row.Preparation.Berth, run: j.runID(), piece: j.spec.Pieces[0], want: j.Nodes, owner: j.Owner,
+		start: until - core.Time(c.lengthOfRun(j)), until: until,
+	}
+	p.reviewed = func() { c.reviewJob(c.jobs.get(p.run.Job), p) }
+	task, _ := c.taskOf(j)
+	c.preparer.begin(p, task, take)
+}
+
+// lengthOfRun is how long a job keeps its nodes from its launch.
+func (c *Child) lengthOfRun(j *job) int64 {
+	return int64(j.limit() + core.KillGrace + c.planner.MarginsFor(&j.Entry).Tail)
+}
+
+func (c *Child) reviewJob(j *job, p *preparation) {
+	now, census := c.env.Now(), p.census
+	lacking := census.Passed+census.Pending+census.Overdue < p.want
+	switch end := int64(now) + c.lengthOfRun(j); {
+	case p.berth.Trouble != "":
+		c.finish(j.row, tuttiv1.State_STATE_FAILED, int64(now), agent.StageFailed+" "+p.berth.Trouble)
+		c.archive(j)
+	case !c.fleet.Settled() || c.lobby.Stays(j.ID) || p.isStirred:
+		c.after(&p.telling, dispatchPause, p.reviewed)
+	case lacking && (now >= p.start || !j.Possible(c.lots.ByClass(c.planner.Capacity()))):
+		c.queueAgain(j, "no node could be had in place of one that failed")
+	case !p.ready():
+	case end > int64(p.until) && c.planner.MayStay(census.Own, int64(max(now, p.until)), end) < end:
+		c.queueAgain(j, "its nodes were ready too late for it to end before they are needed")
+	case !c.mayDispatch() || !c.launch(j, census.Own):
+		c.after(&p.telling, dispatchPause, p.reviewed)
+	}
+}
+
+func (c *Child) queueAgain(j *job, why string) {
+	c.unprepare(j)
+	c.note(j, "queued again: "+why)
+	j = c.redescribe(j)
+	c.planner.Add(&j.Entry)
+	c.planner.Replan()
+}
+
+// unprepare ends a job's preparation, if it has one. The caller saves the job, and queues it if it may be.
+func (c *Child) unprepare(j *job) {
+	if saved := j.row.Preparation; saved != nil {
+		j.row.Preparation = nil
+		if p := c.preparer.open[saved.Berth]; p != nil {
+			c.preparer.end(p)
+		}
+	}
+}
+
+// start launches a job that the plan has given nodes, or has them prepared first.
+func (c *Child) start(j *job, s planner.Start) bool {
+	if c.planner.MarginsFor(s.Entry).Lead > 0 {
+		return c.prepareJob(j, s.Take)
+	}
+	return c.launch(j, s.Take)
+}

@@ -1,0 +1,293 @@
+package child
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/leads"
+	"tutti/internal/scheduling/planner"
+)
+
+// The preparer keeps berths filled, for ordinary jobs and holds alike. It has the first pick of nodes that come
+// free. It also counts in the plan all the nodes that have no run and are not free: those of berths, and those that are tidying.
+type preparer struct {
+	*Child
+	open map[uint64]*preparation
+	// stirred lists those that are due for a review, and short those that lack nodes.
+	stirred, short []*preparation
+	tidying        []planner.Span
+	tidyTimer      timers.Timer
+	tidyDue        bool
+	// heardAll is set once the agents have had time to tell this leader of their programs.
+	heardAll bool
+}
+
+// A preparation is one piece's nodes, from when they are named until it has started.
+type preparation struct {
+	id    uint64
+	run   fleet.RunID
+	berth *fleet.Berth
+	piece *tuttiv1.Piece
+	// want falls to zero once its run has taken its nodes.
+	want, spares int32
+	// It is to start by start, and the plan has given it its nodes until until.
+	start, until core.Time
+	owner        *planner.Member
+	cost         int64
+	// reviewed is told of each new census.
+	reviewed func()
+
+	census fleet.Census
+	// home marks the classes that it began with.
+	home           []bool
+	spans          []planner.Span
+	timer, telling timers.Timer
+	// restUntil spaces out the reviews of a wide one.
+	restUntil          core.Time
+	isStirred, isShort bool
+}
+
+// restPerNode is about ten times what a review costs.
+const restPerNode = time.Microsecond
+
+// begin opens a preparation's berth, with some free nodes or, under a new leader, with none.
+func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
+	p.home, p.berth = make([]bool, len(r.cluster.Classes)), r.fleet.OpenBerth(p.id, p.run, task, func() { r.stir(p) })
+	if r.open[p.id] = p; p.want > 0 {
+		p.cost = fairshare.Cost(p.want, time.Duration(task.Limit))
+		p.owner.AddRunning(p.cost)
+	}
+	if take != nil {
+		r.fleet.Enlist(p.berth, take)
+	}
+	r.count(p)
+	r.stir(p)
+}
+
+// handOver follows the run's taking its nodes. The rest are its spares.
+func (r *preparer) handOver(p *preparation) {
+	p.owner.AddRunning(-p.cost)
+	p.want, p.spares, p.cost = 0, 0, 0
+	r.count(p)
+}
+
+// end does nothing for one that has ended.
+func (r *preparer) end(p *preparation) {
+	if r.open[p.id] != p {
+		return
+	}
+	delete(r.open, p.id)
+	p.owner.AddRunning(-p.cost)
+	r.fleet.CloseBerth(p.berth)
+	r.timers.Stop(&p.timer)
+	r.timers.Stop(&p.telling)
+	r.occupancy.setAside(&p.spans, nil)
+	r.times.revise(false)
+}
+
+func (r *preparer) stir(p *preparation) {
+	if !p.isStirred {
+		p.isStirred, r.stirred = true, append(r.stirred, p)
+	}
+}
+
+// ready reports whether the run could start now.
+func (p *preparation) ready() bool { return p.census.Ready >= p.want }
+
+// reserve is how many spares it still wants once prologs have begun to end, for launches that fail.
+func (p *preparation) reserve() int32 { return (p.spares + 1) / 2 }
+
+// safe reports whether nothing would be gained by waiting.
+func (p *preparation) safe() bool {
+	return p.ready() && (p.census.Passed >= p.want+p.reserve() || p.census.Pending == 0)
+}
+
+// lacks returns how many more nodes it should name.
+func (p *preparation) lacks() int32 {
+	spares := p.spares
+	if p.census.Passed > 0 {
+		spares = p.reserve()
+	}
+	return p.want + spares - p.census.Passed - p.census.Pending
+}
+
+// patience is how long a piece's prologs are counted on.
+func (r *preparer) patience(piece *tuttiv1.Piece) (longest time.Duration) {
+	for _, class := range r.cluster.Matching(piece) {
+		longest = max(longest, time.Duration(r.times.kind(int(class)).Lead)/prologsInLead)
+	}
+	return max(longest, time.Second)
+}
+
+// count takes a census, and brings the plan up to date with it.
+func (r *preparer) count(p *preparation) {
+	now, had := r.env.Now(), p.census.Passed+p.census.Pending+p.census.Overdue
+	// One that is late keeps its nodes all the same.
+	until, spareUntil := p.until, p.start.Add(core.StartWindow)
+	if until <= now {
+		until = now.Add(r.patience(p.piece))
+	}
+	if spareUntil <= now {
+		spareUntil = now.Add(core.StartWindow)
+	}
+	if spareUntil == until {
+		spareUntil-- // Two spans that are alike would count as one.
+	}
+	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), func(lot int) bool { return r.planner.Open(lot, int64(until)) })
+	r.occupancy.setAside(&p.spans, []planner.Span{
+		{Job: p.run.Job, Until: int64(until), Take: p.census.Own}, {Job: p.run.Job, Until: int64(spareUntil), Take: p.census.Spare},
+	})
+	if had == 0 || !r.fleet.Settled() {
+		for class, n := range r.lots.ByClass(p.census.Own) {
+			p.home[class] = p.home[class] || n > 0
+		}
+	}
+	next := min(p.census.Next, spareUntil, until)
+	if now < p.start {
+		next = min(next, p.start)
+	}
+	r.timers.Set(&p.timer, next, func() { r.stir(p) })
+	p.restUntil = now.Add(time.Duration(max(0, p.want-1000)) * restPerNode)
+	if p.lacks() > 0 && !p.isShort {
+		p.isShort, r.short = true, append(r.short, p)
+	}
+}
+
+// catchUp brings the plan up to date with the fleet. It starts nothing.
+func (r *preparer) catchUp() {
+	now, resting := r.env.Now(), []*preparation(nil)
+	for i := 0; i < len(r.stirred); i++ { //nolint:intrange // A review may add more.
+		p := r.stirred[i]
+		switch p.isStirred = false; {
+		case r.open[p.id] != p:
+		case now < p.restUntil:
+			p.isStirred, resting = true, append(resting, p)
+			r.timers.Set(&p.timer, p.restUntil, func() {})
+		default:
+			r.count(p)
+			r.after(&p.telling, 0, p.reviewed)
+		}
+	}
+	r.stirred = resting
+	if !r.heardAll && r.fleet.Settled() {
+		r.heardAll = true
+		r.times.ProgramsChanged()
+	}
+	r.fleet.DismissLoose()
+	if r.fleet.TidyingChanged() || r.tidyDue {
+		r.countTidying()
+	}
+}
+
+// behind reports whether a batch has left more for catchUp to do.
+func (r *preparer) behind() bool {
+	return r.fleet.TidyingChanged() || slices.ContainsFunc(r.stirred, func(p *preparation) bool { return p.restUntil <= r.env.Now() })
+}
+
+// fill gives free nodes to the berths that lack them. Those that could not start without go before those that want spares.
+func (r *preparer) fill() {
+	r.short = slices.DeleteFunc(r.short, func(p *preparation) bool {
+		p.isShort = r.open[p.id] == p && p.lacks() > 0
+		return !p.isShort
+	})
+	for _, forSpares := range []bool{false, true} {
+		for _, p := range r.short {
+			if !r.fleet.Settled() || slices.Max(r.fleet.Free()) == 0 {
+				return
+			}
+			lacks := p.want - p.census.Passed - p.census.Pending
+			if forSpares {
+				lacks = p.lacks()
+			}
+			if lacks <= 0 || p.isStirred {
+				continue
+			}
+			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.Free(), p.home, int64(p.start.Add(core.StartWindow)), int64(p.until))
+			if planner.Total(take) > 0 {
+				p.isStirred = true // It is counted here and now.
+				r.fleet.Enlist(p.berth, take)
+				r.count(p)
+				p.isStirred = false
+			}
+		}
+	}
+}
+
+// countTidying expects each node back when its programs should have ended. One that is later is left out, like one that has failed.
+func (r *preparer) countTidying() {
+	now, next, byEnd := r.env.Now(), core.Never, map[core.Time][]int32{}
+	for _, n := range r.fleet.Tidying() {
+		kind := r.times.kind(n.Class)
+		takes := time.Duration(kind.Tail) + core.ArmAhead
+		if n.InProlog {
+			takes += max(time.Duration(kind.Lead)/prologsInLead, leads.Longest(kind.Prolog))
+		}
+		if end := core.Time(time.Duration(n.Since.Add(takes)).Truncate(time.Second)); end > now {
+			if byEnd[end] == nil {
+				byEnd[end] = make([]int32, r.calendar.count())
+			}
+			byEnd[end][n.Lot]++
+			next = min(next, end)
+		}
+	}
+	var spans []planner.Span
+	for _, end := range slices.Sorted(maps.Keys(byEnd)) {
+		spans = append(spans, planner.Span{Until: int64(end), Take: byEnd[end]})
+	}
+	r.occupancy.setAside(&r.tidying, spans)
+	if r.tidyDue = false; next != core.Never {
+		r.timers.Set(&r.tidyTimer, next, func() { r.tidyDue = true })
+	}
+}
+
+func (r *preparer) inOrder() []*preparation {
+	return slices.SortedFunc(maps.Values(r.open), func(a, b *preparation) int { return cmp.Compare(a.id, b.id) })
+}
+
+// recount follows the occupancy's.
+func (r *preparer) recount() {
+	r.tidying, r.tidyDue = nil, true
+	for _, p := range r.inOrder() {
+		p.spans = nil
+		r.count(p)
+		r.stir(p)
+	}
+}
+
+// spans lists what it has in the plan.
+func (r *preparer) spans() (spans []planner.Span) {
+	add := func(more []planner.Span) {
+		for _, s := range more {
+			spans = append(spans, planner.Span{Job: s.Job, From: int64(r.env.Now()), Until: s.Until, Take: slices.Clone(s.Take)})
+		}
+	}
+	for _, p := range r.inOrder() {
+		add(p.spans)
+	}
+	add(r.tidying)
+	return spans
+}
+
+// setAside replaces some spans of nodes that are busy with no run.
+func (y *occupancy) setAside(had *[]planner.Span, spans []planner.Span) {
+	spans = slices.DeleteFunc(spans, func(s planner.Span) bool { return planner.Total(s.Take) == 0 })
+	change := func(these, others []planner.Span, sign int32, apply func([]int32, int64)) {
+		for _, s := range these {
+			if !slices.ContainsFunc(others, func(o planner.Span) bool { return o.Until == s.Until && slices.Equal(o.Take, s.Take) }) {
+				apply(s.Take, s.Until)
+				y.count(&occupant{take: s.Take, until: core.Time(s.Until)}, sign)
+			}
+		}
+	}
+	change(*had, spans, -1, y.planner.Vacate)
+	change(spans, *had, 1, y.planner.Occupy)
+	*had = spans
+}

@@ -1,0 +1,260 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// A node's steps, as in package agent.
+const (
+	idle     = wire.NodeStep_NODE_STEP_UNSPECIFIED
+	inProlog = wire.NodeStep_NODE_STEP_PROLOG
+	prepared = wire.NodeStep_NODE_STEP_PREPARED
+	staging  = wire.NodeStep_NODE_STEP_STAGING
+	staged   = wire.NodeStep_NODE_STEP_STAGED
+	unstaged = wire.NodeStep_NODE_STEP_STAGE_FAILED
+	tidying  = wire.NodeStep_NODE_STEP_TIDYING
+)
+
+// A Berth is the nodes that are being made ready for one run, with its spares. While it is open, that
+// run takes no others, and those of a share that does not start come back to it.
+//
+// The fleet saves nothing of it. Its agents know which nodes it has, and tell a new leader that has opened it again.
+type Berth struct {
+	// Trouble says why its stage-in failed, if it has.
+	Trouble string
+
+	id   uint64
+	run  RunID
+	task *wire.Task
+	// nodes are in the order of joining, which is the order of preference. Some may have left since the last census.
+	nodes  []int32
+	rounds uint32
+	// quickest is how soon the first prolog that this leader saw ended, or zero.
+	quickest time.Duration
+	changed  func()
+}
+
+// A Census is the state of a berth's nodes.
+type Census struct {
+	// Ready may start the run. Passed have had their prolog, and include those.
+	Ready, Passed int32
+	// Pending are in their prolog, and Overdue have been for too long to be counted on.
+	Pending, Overdue int32
+	// Next is when one of the pending is overdue.
+	Next core.Time
+	// Own counts by lot the nodes that the run would take, and Spare the others.
+	Own, Spare []int32
+}
+
+// OpenBerth returns one with no nodes. It calls changed, which must only take note, whenever a census may differ.
+func (f *Fleet) OpenBerth(id uint64, run RunID, task *wire.Task, changed func()) *Berth {
+	b := &Berth{id: id, run: run, task: task, changed: changed}
+	f.berths[id], f.berthOf[run] = b, b
+	return b
+}
+
+// CloseBerth dismisses the nodes that its run has not taken.
+func (f *Fleet) CloseBerth(b *Berth) {
+	for _, n := range b.nodes {
+		if f.pool.nodes[n].berth == b {
+			f.unberth(n)
+		}
+	}
+	delete(f.berths, b.id)
+	delete(f.berthOf, b.run)
+}
+
+// Enlist adds free nodes, which must be there, and has them run their prolog.
+func (f *Fleet) Enlist(b *Berth, take []int32) {
+	picked := f.inOrder(f.pickFree(b.run.Job, take, 0))
+	for _, n := range picked {
+		f.pool.nodes[n].step, f.pool.nodes[n].since = inProlog, f.env.Now()
+		f.berthNode(b, n)
+	}
+	b.rounds++
+	f.effort.named += len(picked)
+	f.sendPrepare(b, picked, &wire.PrepareNodes{Berth: b.id, Round: b.rounds, Job: f.describeJob(b.run, withoutScript(b.task), b.nodes)})
+}
+
+func withoutScript(task *wire.Task) *wire.Task {
+	task = proto.CloneOf(task)
+	task.Script = nil
+	return task
+}
+
+func (f *Fleet) describeJob(id RunID, task *wire.Task, nodes []int32) *wire.StartShare {
+	job := &wire.StartShare{Job: id.Job, Attempt: id.Attempt, Task: task}
+	job.Setting = &wire.Setting{Cluster: f.cluster.Name, Nodes: f.hostList(f.inOrder(slices.Clone(nodes))), Dir: task.Script.GetDir()}
+	return job
+}
+
+// sendPrepare gives each agent its own nodes of an order, if they are still in the berth by its turn.
+func (f *Fleet) sendPrepare(b *Berth, nodes []int32, order *wire.PrepareNodes) {
+	f.byAgent(nodes, func(p *peer, own []int32) {
+		if own = slices.DeleteFunc(own, func(n int32) bool { return f.pool.nodes[n].berth != b }); len(own) > 0 {
+			own := &wire.PrepareNodes{Berth: order.Berth, Nodes: own, Job: order.Job, StageLimit: order.StageLimit, Round: order.Round}
+			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Prepare{Prepare: own}})
+		}
+	})
+}
+
+// byAgent does something for each agent of some nodes, a slice at a time.
+func (f *Fleet) byAgent(nodes []int32, do func(p *peer, own []int32)) {
+	nodes = slices.Clone(nodes)
+	slices.SortStableFunc(nodes, func(a, b int32) int { return f.agentOf(a) - f.agentOf(b) })
+	var groups [][]int32
+	for len(nodes) > 0 {
+		var own []int32
+		own, nodes = f.cutAfter(nodes, 1)
+		groups = append(groups, own)
+	}
+	f.fanOut(urgent, &fanout{count: len(groups), step: func(i int) { do(&f.agents[f.agentOf(groups[i][0])-1], groups[i]) }})
+}
+
+func (f *Fleet) berthNode(b *Berth, n int32) {
+	if node := &f.pool.nodes[n]; node.listed != b {
+		node.listed, b.nodes = b, append(b.nodes, n)
+	}
+	f.pool.nodes[n].berth = b
+	f.pool.update(n)
+	b.changed()
+}
+
+// unberth leaves a node to be dismissed at the end of the batch, unless a share takes it.
+func (f *Fleet) unberth(n int32) {
+	if node := &f.pool.nodes[n]; node.berth != nil {
+		node.berth.changed()
+		node.berth = nil
+	}
+	f.loose = append(f.loose, n)
+	f.pool.update(n)
+}
+
+// readyStep is the step at which the berth's nodes may start its run.
+func (b *Berth) readyStep() wire.NodeStep {
+	if b.task.PrepareLimit > 0 {
+		return staged
+	}
+	return prepared
+}
+
+// Review takes a census of a berth whose run wants so many nodes. It dismisses the nodes of lots that are not usable, and
+// begins the stage-in once enough have had their prolog. A prolog is overdue after patience, or long after others have ended.
+func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func(lot int) bool) Census {
+	c := Census{Next: core.Never, Own: make([]int32, len(f.pool.free)), Spare: make([]int32, len(f.pool.free))}
+	if b.quickest != 0 {
+		patience = min(patience, 2*b.quickest+core.StartWindow)
+	}
+	f.sift(b, usable)
+	var ranked [4][]int32
+	for _, n := range b.nodes {
+		switch node := &f.pool.nodes[n]; {
+		case node.step > prepared:
+			ranked[0] = append(ranked[0], n)
+		case node.step == prepared:
+			ranked[1] = append(ranked[1], n)
+		case f.env.Now() < node.since.Add(patience):
+			ranked[2], c.Next = append(ranked[2], n), min(c.Next, node.since.Add(patience))
+		default:
+			ranked[3] = append(ranked[3], n)
+		}
+		if f.pool.nodes[n].step == b.readyStep() {
+			c.Ready++
+		}
+	}
+	c.Passed, c.Pending, c.Overdue = int32(len(ranked[0])+len(ranked[1])), int32(len(ranked[2])), int32(len(ranked[3]))
+	all := slices.Concat(ranked[:]...)
+	for i, n := range all {
+		if lot := f.pool.nodes[n].bin.lot; int32(i) < want {
+			c.Own[lot]++
+		} else {
+			c.Spare[lot]++
+		}
+	}
+	if b.task.PrepareLimit > 0 && c.Passed >= want && len(ranked[0]) < int(want) {
+		f.stage(b, all[len(ranked[0]):want], all[:want])
+	}
+	return c
+}
+
+// sift leaves in a berth's list only the nodes that it has, and may use.
+func (f *Fleet) sift(b *Berth, usable func(lot int) bool) {
+	listed := b.nodes
+	b.nodes = nil
+	for _, n := range listed {
+		if node := &f.pool.nodes[n]; node.listed == b {
+			node.listed = nil
+		}
+	}
+	for _, n := range listed {
+		switch node := &f.pool.nodes[n]; {
+		case node.berth != b || node.listed == b:
+		case usable(node.bin.lot):
+			node.listed, b.nodes = b, append(b.nodes, n)
+		default:
+			f.unberth(n)
+		}
+	}
+}
+
+func (f *Fleet) stage(b *Berth, nodes, all []int32) {
+	for _, n := range nodes {
+		f.pool.nodes[n].step = staging
+	}
+	f.sendPrepare(b, nodes, &wire.PrepareNodes{Berth: b.id, StageLimit: b.task.PrepareLimit, Job: f.describeJob(b.run, b.task, all)})
+}
+
+// readyIn returns up to so many of a berth's nodes that a share could take now.
+func (f *Fleet) readyIn(b *Berth, most int32) (nodes []int32) {
+	seen := map[int32]bool{} // A node that has left and come back may be listed twice.
+	for _, n := range b.nodes {
+		if node := &f.pool.nodes[n]; int32(len(nodes)) < most && node.berth == b && node.step == b.readyStep() && node.bin.open && !seen[n] {
+			nodes, seen[n] = append(nodes, n), true
+		}
+	}
+	return nodes
+}
+
+func total(take []int32) (sum int32) {
+	for _, n := range take {
+		sum += n
+	}
+	return sum
+}
+
+// covers reports whether a run can have more nodes. Those of its berth are as good as each other, whatever their lots.
+func (f *Fleet) covers(id RunID, take []int32) bool {
+	if b := f.berthOf[id]; b != nil {
+		return int32(len(f.readyIn(b, total(take)))) == total(take)
+	}
+	return f.pool.covers(take)
+}
+
+// pickFor picks nodes that covers has found.
+func (f *Fleet) pickFor(id RunID, take []int32, preferred int) []int32 {
+	b := f.berthOf[id]
+	if b == nil {
+		return f.pickFree(id.Job, take, preferred)
+	}
+	nodes := f.readyIn(b, total(take))
+	for _, n := range nodes {
+		f.unberth(n)
+	}
+	return nodes
+}
+
+// lateOrder returns what a share that joins a running piece must be prepared for.
+func (f *Fleet) lateOrder(s *share) *wire.PrepareNodes {
+	r, task := s.run, s.run.row.Task
+	if task.PrepareLimit > 0 {
+		task = proto.CloneOf(task)
+		task.Script = r.script
+	}
+	return &wire.PrepareNodes{Berth: s.row.Id, StageLimit: task.PrepareLimit, Job: f.describeJob(r.ID, task, f.nodesIn(r))}
+}

@@ -1,0 +1,260 @@
+package fleet
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// A node that is not idle is not free. It is in a share, in a berth, or tidying, and one that is in none of
+// those is loose: it is dismissed at the end of the batch. The fleet takes a step as made once it has ordered
+// it. The agent answers each order with the node's real one.
+type stepping struct {
+	berths  map[uint64]*Berth
+	berthOf map[RunID]*Berth
+	loose   []int32
+	// untidy has the nodes that are tidying, and tidyChanged is set if Tidying may differ.
+	untidy      map[int32]bool
+	tidyChanged bool
+	// programs has, for the prolog and the epilog, the nodes of each class that are known to have one.
+	programs [2][]int32
+	timer    ChoreTimer
+}
+
+// readiness is one node's part of that.
+type readiness struct {
+	step  wire.NodeStep
+	since core.Time
+	// inProlog marks one that was dismissed in its prolog, from which since then counts.
+	inProlog bool
+	berth    *Berth
+	// listed is the last berth to have put it in its list, until that finds it gone.
+	listed *Berth
+	has    [2]bool
+}
+
+// A ChoreTimer learns how long prologs and epilogs take.
+type ChoreTimer interface {
+	// ProgramsChanged says that HasProgram may differ.
+	ProgramsChanged()
+	// Timed tells of a prolog or an epilog that has succeeded for a job, on some nodes of a class.
+	Timed(kind wire.Chore_Kind, class int, job uint64, took time.Duration)
+}
+
+func newStepping(classes int) stepping {
+	return stepping{
+		berths: map[uint64]*Berth{}, berthOf: map[RunID]*Berth{}, untidy: map[int32]bool{},
+		programs: [2][]int32{make([]int32, classes), make([]int32, classes)},
+	}
+}
+
+// SetChoreTimer comes before any session.
+func (f *Fleet) SetChoreTimer(timer ChoreTimer) { f.timer = timer }
+
+// HasProgram reports whether an agent has told this leader that some node of a class has a prolog, and an epilog.
+func (f *Fleet) HasProgram(class int) (prolog, epilog bool) {
+	return f.programs[0][class] > 0, f.programs[1][class] > 0
+}
+
+// HasHeard reports whether any node of a class is in touch.
+func (f *Fleet) HasHeard(class int) bool {
+	for i, n := range f.cluster.Nodes {
+		if n.Class == class && f.pool.nodes[i].bin.open {
+			return true
+		}
+	}
+	return false
+}
+
+// hearSteps comes before the same report's shares.
+func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
+	if report.Greeting != nil {
+		for _, n := range f.cluster.Agents[p.number-1].Nodes {
+			if f.pool.nodes[n].step != idle {
+				f.setStep(int32(n), idle)
+			}
+		}
+	}
+	if report.Greeting != nil || report.Programs != nil {
+		f.hearPrograms(p, report.Programs)
+	}
+	for _, steps := range report.Steps {
+		for _, n := range steps.Nodes {
+			if f.hosts(p.number, n) {
+				f.hearStep(n, steps)
+			}
+		}
+	}
+	for _, t := range report.ChoreTimes {
+		f.hearTime(p, t)
+	}
+}
+
+func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
+	node, b := &f.pool.nodes[n], f.berths[steps.Berth]
+	switch {
+	case steps.Step == idle || steps.Step == tidying:
+		f.setStep(n, steps.Step)
+	case node.step == tidying && node.share == nil: // It is from before its dismissal.
+	case b != nil && node.berth == b:
+		node.step, b.Trouble = max(node.step, steps.Step), cmp.Or(b.Trouble, f.troubleOf(n, steps))
+		b.changed()
+	default:
+		if f.setStep(n, steps.Step); b != nil && f.mayJoin(n) {
+			b.Trouble = cmp.Or(b.Trouble, f.troubleOf(n, steps))
+			f.berthNode(b, n)
+		}
+	}
+}
+
+func (f *Fleet) troubleOf(n int32, steps *wire.NodeSteps) string {
+	if steps.Step != unstaged {
+		return ""
+	}
+	return "on " + f.cluster.Nodes[n].Name + ": " + steps.Trouble
+}
+
+// setStep takes a node out of any berth.
+func (f *Fleet) setStep(n int32, step wire.NodeStep) {
+	node := &f.pool.nodes[n]
+	if step != node.step {
+		node.step, node.since, node.inProlog = step, f.env.Now(), false
+	}
+	f.tidyChanged = f.tidyChanged || step == tidying || f.untidy[n]
+	if delete(f.untidy, n); step == tidying {
+		f.untidy[n] = true
+	}
+	f.unberth(n)
+}
+
+func (f *Fleet) mayJoin(n int32) bool {
+	node := &f.pool.nodes[n]
+	return node.share == nil && !node.stray && !node.down && node.drained == "" && f.agents[f.agentOf(n)-1].state == present
+}
+
+// stir follows any other change to a node.
+func (f *Fleet) stir(n int32) {
+	switch node := &f.pool.nodes[n]; {
+	case node.step == idle:
+	case node.step == tidying:
+		f.tidyChanged = true
+	case node.berth == nil || !f.mayJoin(n):
+		f.unberth(n)
+	}
+}
+
+func (f *Fleet) stirAll(p *peer) {
+	for _, n := range f.cluster.Agents[p.number-1].Nodes {
+		f.stir(int32(n))
+	}
+}
+
+// handBack follows the retiring of a share. Its nodes are still prepared if it never started.
+func (f *Fleet) handBack(s *share) {
+	b := f.berthOf[s.run.ID]
+	for _, n := range s.row.Nodes {
+		if node := &f.pool.nodes[n]; b != nil && node.step == b.readyStep() && !s.started && f.mayJoin(n) {
+			f.berthNode(b, n)
+		} else {
+			f.stir(n)
+		}
+	}
+}
+
+// DismissLoose is called before the plan is brought up to date.
+func (f *Fleet) DismissLoose() {
+	if len(f.loose) == 0 {
+		return
+	}
+	loose := slices.DeleteFunc(f.inOrder(f.loose), func(n int32) bool {
+		node := &f.pool.nodes[n]
+		return node.step == idle || node.step == tidying || node.berth != nil || node.share != nil || node.stray
+	})
+	f.loose = nil
+	for _, n := range loose {
+		node := &f.pool.nodes[n]
+		// The rest of a prolog counts from its beginning.
+		node.inProlog = node.step == inProlog
+		if node.step, f.untidy[n], f.tidyChanged = tidying, true, true; !node.inProlog {
+			node.since = f.env.Now()
+		}
+	}
+	f.byAgent(loose, func(p *peer, own []int32) {
+		// An inventory may have put one back in its berth.
+		if own = slices.DeleteFunc(own, func(n int32) bool { return f.pool.nodes[n].step != tidying }); len(own) > 0 {
+			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Dismiss{Dismiss: &wire.DismissNodes{Nodes: own}}})
+		}
+	})
+}
+
+// A TidyingNode has no job, and will be free once it is idle.
+type TidyingNode struct {
+	Class, Lot int
+	// Since is when it began the prolog that it is still in, if InProlog is set, and otherwise its epilog.
+	Since    core.Time
+	InProlog bool
+}
+
+// TidyingChanged reports whether Tidying may differ from what it last returned.
+func (f *Fleet) TidyingChanged() bool { return f.tidyChanged }
+
+// Tidying lists those nodes.
+func (f *Fleet) Tidying() (nodes []TidyingNode) {
+	f.tidyChanged = false
+	for _, n := range slices.Sorted(maps.Keys(f.untidy)) {
+		if node := &f.pool.nodes[n]; f.mayJoin(n) {
+			nodes = append(nodes, TidyingNode{f.cluster.Nodes[n].Class, node.bin.lot, node.since, node.inProlog})
+		}
+	}
+	return nodes
+}
+
+// aside counts by class the nodes that are in service, and are kept from being free only by their step.
+func (f *Fleet) aside() []int32 {
+	counts := make([]int32, len(f.taken))
+	if len(f.berths)+len(f.untidy) > 0 {
+		for i, n := range f.cluster.Nodes {
+			if node := &f.pool.nodes[i]; node.step != idle && f.mayJoin(int32(i)) {
+				counts[n.Class]++
+			}
+		}
+	}
+	return counts
+}
+
+func (f *Fleet) hearPrograms(p *peer, programs *wire.NodePrograms) {
+	changed := false
+	for kind, list := range [...][]int32{programs.GetProlog(), programs.GetEpilog()} {
+		for _, n := range f.cluster.Agents[p.number-1].Nodes {
+			_, has := slices.BinarySearch(list, int32(n))
+			if node, count := &f.pool.nodes[n], &f.programs[kind][f.cluster.Nodes[n].Class]; has && !node.has[kind] {
+				node.has[kind], *count, changed = true, *count+1, changed || *count == 0
+			} else if !has && node.has[kind] {
+				node.has[kind], *count, changed = false, *count-1, changed || *count == 1
+			}
+		}
+	}
+	if changed && f.timer != nil {
+		f.timer.ProgramsChanged()
+	}
+}
+
+func (f *Fleet) hearTime(p *peer, t *wire.ChoreTime) {
+	var classes []int
+	for _, n := range t.Nodes {
+		if !f.hosts(p.number, n) {
+			continue
+		}
+		if b := f.pool.nodes[n].berth; b != nil && t.Kind == wire.Chore_KIND_PROLOG {
+			b.quickest = cmp.Or(b.quickest, time.Duration(t.Took))
+		}
+		if class := f.cluster.Nodes[n].Class; !slices.Contains(classes, class) && f.timer != nil {
+			classes = append(classes, class)
+			f.timer.Timed(t.Kind, class, t.Job, time.Duration(t.Took))
+		}
+	}
+}
