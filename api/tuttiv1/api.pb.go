@@ -952,7 +952,11 @@ type Piece struct {
 	// PrepareLimit is how long its script's prepare command may take, by default a minute.
 	PrepareLimit float64 `protobuf:"fixed64,240,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
 	// OnNodeLoss says what follows the loss of a node once the piece has started. An alternative without it has its piece's.
-	OnNodeLoss    NodeLoss `protobuf:"varint,220,opt,name=on_node_loss,json=onNodeLoss,proto3,enum=tutti.v1.NodeLoss" json:"on_node_loss,omitempty"`
+	OnNodeLoss NodeLoss `protobuf:"varint,220,opt,name=on_node_loss,json=onNodeLoss,proto3,enum=tutti.v1.NodeLoss" json:"on_node_loss,omitempty"`
+	// Account, partition and qos are for a cluster that keeps its own Slurm. An alternative has only its own.
+	Account       string `protobuf:"bytes,260,opt,name=account,proto3" json:"account,omitempty"`
+	Partition     string `protobuf:"bytes,261,opt,name=partition,proto3" json:"partition,omitempty"`
+	Qos           string `protobuf:"bytes,262,opt,name=qos,proto3" json:"qos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1150,27 @@ func (x *Piece) GetOnNodeLoss() NodeLoss {
 		return x.OnNodeLoss
 	}
 	return NodeLoss_NODE_LOSS_UNSPECIFIED
+}
+
+func (x *Piece) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Piece) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *Piece) GetQos() string {
+	if x != nil {
+		return x.Qos
+	}
+	return ""
 }
 
 // Script is a program to run, and where.
@@ -6032,7 +6057,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fKIND_AFTER_CORR\x10\x04\x12\x12\n" +
 	"\x0eKIND_SINGLETON\x10\x05\":\n" +
 	"\fDependencies\x12*\n" +
-	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xa1\x05\n" +
+	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xee\x05\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -6060,7 +6085,10 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05world\x18\xcd\x01 \x01(\bR\x05world\x12$\n" +
 	"\rprepare_limit\x18\xf0\x01 \x01(\x01R\fprepareLimit\x125\n" +
 	"\fon_node_loss\x18\xdc\x01 \x01(\x0e2\x12.tutti.v1.NodeLossR\n" +
-	"onNodeLoss\"\xf9\x03\n" +
+	"onNodeLoss\x12\x19\n" +
+	"\aaccount\x18\x84\x02 \x01(\tR\aaccount\x12\x1d\n" +
+	"\tpartition\x18\x85\x02 \x01(\tR\tpartition\x12\x11\n" +
+	"\x03qos\x18\x86\x02 \x01(\tR\x03qos\"\xf9\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +

@@ -134,6 +134,9 @@ func describeOption(spec *tuttiv1.JobSpec, option *tuttiv1.Piece) string {
 	if need := site.Need(option).String(); need != "" {
 		what += ", with at least " + need
 	}
+	for _, word := range jobspec.SlurmWords(option) {
+		what += ", " + word
+	}
 	if limit := jobspec.LimitOf(spec, option); limit != spec.Limit {
 		what += ", for " + showDuration(limit)
 	}

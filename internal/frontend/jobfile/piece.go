@@ -74,6 +74,12 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 		piece.Gpus, err = ParseCount(value)
 	case "gpu_type":
 		piece.GpuType = value
+	case "account":
+		piece.Account = value
+	case "partition":
+		piece.Partition = value
+	case "qos":
+		piece.Qos = value
 	case "storage":
 		piece.Storage, err = units.ParseSize(value)
 	case "feature":
@@ -89,7 +95,7 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 		piece.Script = &tuttiv1.Script{}
 		piece.Script.Text, err = LoadScript(value)
 	default:
-		known := []string{"name", "cpus", "memory", "gpus", "gpu_type", "storage", "feature", "script", "limit", "or"}
+		known := []string{"name", "cpus", "memory", "gpus", "gpu_type", "storage", "feature", "account", "partition", "qos", "script", "limit", "or"}
 		return fmt.Errorf("unknown setting %.40q%s", key, suggest.Hint(key, known))
 	}
 	if value == "" {

@@ -18,12 +18,12 @@ import (
 
 // Beside these, the job and each piece may have a name and a limit.
 var jobKeys = []string{
-	"begin", "fixed_start", "book", "account", "user", "priority", "key", "runtime", "exit_code",
+	"begin", "fixed_start", "book", "user", "priority", "key", "runtime", "exit_code",
 	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "piece",
 }
 
 var pieceKeys = []string{
-	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "script", "command", "dir", "output", "env",
+	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "partition", "qos", "script", "command", "dir", "output", "env",
 	"signal", "prepare", "prepare_limit", "max_nodes", "or",
 	"service", "needs", "ready", "ready_limit", "world",
 }
@@ -56,7 +56,7 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 		return nil, err
 	}
 	refuseKeys(top, pieceKeys, "belongs below a [[piece]] line, because each piece has its own")
-	top.Allow(append(jobKeys, "name", "limit")...)
+	top.Allow(append(jobKeys, "name", "limit", "account")...)
 	spec := &tuttiv1.JobSpec{
 		Name: top.Word("name"), Key: top.Word("key"), User: top.Word("user"), Account: top.Word("account"),
 		Priority: int32(top.Int("priority", math.MinInt32, math.MaxInt32)),
@@ -111,7 +111,7 @@ func refuseKeys(t tomlfile.Table, keys []string, why string) {
 
 func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 	refuseKeys(t, jobKeys, "belongs above the first [[piece]], because it applies to the whole job")
-	t.Allow(append(pieceKeys, "name", "limit")...)
+	t.Allow(append(pieceKeys, "name", "limit", "account")...)
 	t.Require("cluster", "nodes")
 	for _, key := range []string{"limit", "ready_limit"} {
 		if t.Has(key) && t.Duration(key) == 0 {
@@ -123,6 +123,7 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 		MaxNodes: int32(t.Int("max_nodes", 1, math.MaxInt32)), Limit: t.Duration("limit").Seconds(),
 		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
 		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),
+		Account: t.Word("account"), Partition: t.Word("partition"), Qos: t.Word("qos"),
 		Storage: t.Size("storage"), Features: t.Words("features"), Script: readScript(t, base),
 		Service: t.Bool("service"), Needs: t.Words("needs"), ReadyLimit: t.Duration("ready_limit").Seconds(), World: t.Bool("world"),
 		PrepareLimit: t.Duration("prepare_limit").Seconds(),

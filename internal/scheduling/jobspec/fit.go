@@ -1,6 +1,7 @@
 package jobspec
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -19,9 +20,9 @@ func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob bool) erro
 	case c == nil:
 		return fmt.Errorf("unknown cluster %.80q%s", option.Cluster, suggest.Hint(option.Cluster, s.ClusterNames()))
 	case c.Slurm != nil:
-		return suitsBridge(c, pieces, hetjob)
+		return cmp.Or(checkSlurmWords(c, option), suitsBridge(c, pieces, hetjob))
 	default:
-		return Fits(c, option)
+		return cmp.Or(checkSlurmWords(c, option), Fits(c, option))
 	}
 }
 
