@@ -20,8 +20,9 @@ import (
 )
 
 func main() {
-	if len(os.Args) == 3 && os.Args[1] == "act" {
-		code, err := act.Play(os.Args[2])
+	plays := map[string]func(string) (int, error){"act": act.Play, "chore": act.PlayChore}
+	if len(os.Args) == 3 && plays[os.Args[1]] != nil {
+		code, err := plays[os.Args[1]](os.Args[2])
 		if err != nil {
 			fmt.Fprintln(os.Stderr, "check act:", err)
 			code = 99

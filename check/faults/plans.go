@@ -46,6 +46,9 @@ var Plans = map[string]Plan{
 		s.loseMachines(ctx, seed, seconds, outsideRestarts((*lane).breakLeaders), outsideRestarts((*lane).breakSlurm), (*lane).removeNodes)
 	},
 
+	// One cluster has a prolog, an epilog and a health check, and its nodes fall sick. It needs those programs.
+	"programs": func(ctx context.Context, s *Site, seed uint64, seconds float64) { s.sicken(ctx, seed, seconds) },
+
 	// After a little over two minutes, every scheduler is down for all but the last 30 s.
 	"outage": func(ctx context.Context, s *Site, _ uint64, seconds float64) {
 		const calm = 130

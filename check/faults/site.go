@@ -53,6 +53,9 @@ func Start(ctx context.Context, tutti, run string, port int, layout record.Layou
 			return nil, s.Stop()
 		}
 	}
+	if s.Programs != "" {
+		s.fail(s.installPrograms())
+	}
 	file := filepath.Join(run, "site.toml")
 	s.writeView(ctx, file, record.Clients, record.Original)
 	if said, err := exec.Command(tutti, "init", "--site", file, "--dir", s.Dir).CombinedOutput(); err != nil {

@@ -85,6 +85,7 @@ type trial struct {
 	jobs   []*job
 
 	drainedBySlurm []string
+	sicknesses     []record.Sickness
 	excusedStarts  int
 }
 
@@ -100,7 +101,10 @@ func Judge(r *record.Record) *Verdict {
 	if t.promises = promises; r.Mixed {
 		t.promises = append(slices.Clone(promises), bridged)
 	}
-	t.drainedBySlurm = r.DrainedBySlurm
+	if r.Programs != "" {
+		t.promises = append(slices.Clone(t.promises), prepared)
+	}
+	t.drainedBySlurm, t.sicknesses = r.DrainedBySlurm, r.Sicknesses
 	t.arrange(r)
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
@@ -124,6 +128,7 @@ func Judge(r *record.Record) *Verdict {
 	t.judgeSettlements()
 	t.judgeInspections()
 	t.judgeNatives(r.Natives)
+	t.judgeChores(r)
 	if r.Restored != nil {
 		t.judgeRestore(r.Restored)
 	}

@@ -34,7 +34,7 @@ func (t *trial) judgeService(listing *record.Call) {
 		bySlurm := slices.Contains(t.drainedBySlurm, node) && slices.ContainsFunc(t.faults, func(fault record.Fault) bool {
 			return fault.Kind == record.Kill && slices.Contains(fault.Procs, record.Controller) && fault.From < listing.Back
 		})
-		t.check(inService, bySlurm || slices.ContainsFunc(t.calls[record.Drain], drained) || slices.ContainsFunc(t.calls[record.Declare], drained),
+		t.check(inService, bySlurm || t.wasSick(node, listing) || slices.ContainsFunc(t.calls[record.Drain], drained) || slices.ContainsFunc(t.calls[record.Declare], drained),
 			"the listing at %.2f has %s as drained", listing.Sent, node)
 	}
 }

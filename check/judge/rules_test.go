@@ -8,11 +8,13 @@ import (
 	"tutti/check/record"
 )
 
-// forgeries are changes to the honest record, with the rule that must catch each.
-var forgeries = []struct {
+// A forgery is a change to the honest record, with the rule that must catch it.
+type forgery struct {
 	rule  *rule
 	forge func(f *forge)
-}{
+}
+
+var forgeries = []forgery{
 	{nearT, func(f *forge) { f.note(flow).Start = 115.1 }},
 	{nearT, func(f *forge) { f.end(flow).History[0].T = 109 }},
 	{nearT, func(f *forge) { f.fault(record.Freeze, 109.7, 115.7, "a-agent-1"); f.note(flow).Start = 115.8 }},
@@ -343,7 +345,7 @@ func TestAnHonestRecordBreaksNoRule(t *testing.T) {
 
 func TestEachRuleCatchesItsForgeries(t *testing.T) {
 	forged := map[*rule]bool{}
-	for i, forgery := range forgeries {
+	for i, forgery := range slices.Concat(forgeries, choreForgeries) {
 		f := honest()
 		forgery.forge(f)
 		if forged[forgery.rule] = true; len(Judge(&f.Record).failures[forgery.rule]) == 0 {

@@ -135,6 +135,10 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		if piece.Act != nil {
 			sent.Script = &tuttiv1.Script{Text: p.command(ask, piece), Dir: "/", Output: p.output(), Append: true}
 		}
+		if piece.Prepare != nil {
+			sent.Script.Prepare = act.Chore{Act: *piece.Prepare, Kind: record.Stage, Folder: p.Programs}.Command(p.Program)
+			sent.PrepareLimit = record.StageLimit
+		}
 		if ask.NoFolder {
 			sent.Script.Dir = filepath.Join(p.Notes, "absent")
 		}

@@ -90,6 +90,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Mixed {
 		roles = append(roles, p.bridged, p.natives, p.inspections, p.bookings)
 	}
+	if p.Programs != "" {
+		roles = append(roles, p.stagings)
+	}
 	for i, role := range append(roles, p.households, p.astray) {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}

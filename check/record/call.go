@@ -150,6 +150,8 @@ type Piece struct {
 	GPUs    int    `json:"gpus,omitempty"`
 	Needs   Kind   `json:"needs,omitzero"`
 	Act     *Act   `json:"act,omitempty"`
+	// Prepare is what its prepare command does, if it has one.
+	Prepare *Act `json:"prepare,omitempty"`
 	// Or names another cluster on which the same piece may run in its place.
 	Or string `json:"or,omitempty"`
 }

@@ -26,6 +26,12 @@ func Create(path string) (*Log, error) {
 	return &Log{file: file}, err
 }
 
+// Append opens a log that other processes add to as well.
+func Append(path string) (*Log, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	return &Log{file: file}, err
+}
+
 // Add writes one line at once, so that it outlives the process.
 func (l *Log) Add(value any) {
 	line, err := json.Marshal(value)
@@ -90,7 +96,7 @@ func Read(dir string) (*Record, error) {
 			r.Notes = append(r.Notes, note)
 		}
 	}
-	return r, errors.Join(callsErr, notesErr, faultsErr, r.readRestored(filepath.Join(dir, RestoredFile)), r.readSlurmLog(dir))
+	return r, errors.Join(callsErr, notesErr, faultsErr, r.readRestored(filepath.Join(dir, RestoredFile)), r.readSlurmLog(dir), r.readChores(dir))
 }
 
 var duplicateID = regexp.MustCompile(`Duplicate jobid on nodes (\S+), set to state DRAIN`)

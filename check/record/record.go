@@ -24,6 +24,9 @@ type Record struct {
 	Faults []Fault
 	// Natives are the notes of jobs that were given to Slurm itself.
 	Natives []Note
+	// Chores and Sicknesses are those of a site with the admin's programs.
+	Chores     []Chore
+	Sicknesses []Sickness
 	// Restored is what followed a restore, if there was one. That is its first call.
 	Restored *Record
 	// DrainedBySlurm has the nodes that slurmctld's log says it drained, for a job id that it gave out twice.

@@ -54,6 +54,8 @@ type Layout struct {
 	Relays bool `json:"relays,omitempty"`
 	// Mixed adds a cluster that keeps its own Slurm, many kinds of node, real MPI programs and bookings.
 	Mixed bool `json:"mixed,omitempty"`
+	// Programs, if set, is the folder of the prolog, epilog and health check of Prepared.
+	Programs string `json:"programs,omitempty"`
 }
 
 // shape gives a cluster's number of nodes, and of nodes for each agent.
@@ -163,6 +165,10 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 		replicas(cluster)
 		if l.Relays && cluster == Relayed {
 			add("agents_per_relay = 4")
+		}
+		if l.Programs != "" && cluster == Prepared {
+			add("prolog = '%[1]s/prolog'\nepilog = '%[1]s/epilog'\nhealth = '%[1]s/health'", l.Programs)
+			add("prolog_limit = '%ds'\nhealth_interval = '%ds'", PrologLimit, HealthInterval)
 		}
 		nodes, each := l.shape(cluster)
 		if size == Grown && cluster != Rank {
