@@ -14,6 +14,7 @@ type Pass struct {
 	buckets [256]int32
 	// Looks counts how often a search has looked at a class since Reset, as a measure of its work.
 	Looks int
+	sums  sums
 }
 
 // Reset makes p a copy of base from now on.

@@ -21,6 +21,8 @@ type Timeline struct {
 	start int64
 	// Each of columns is either the one in own, or borrowed from another timeline.
 	columns, own []*column
+	// edits counts the changes.
+	edits uint64
 }
 
 // NewTimeline returns a timeline on which every node is always free.
@@ -49,6 +51,7 @@ func (t *Timeline) Clone() *Timeline {
 // borrow makes t equal to src for as long as src does not change. Each class is copied
 // only when t first changes it.
 func (t *Timeline) borrow(src *Timeline) {
+	t.edits++
 	t.lots, t.start, t.columns = src.lots, src.start, append(t.columns[:0], src.columns...)
 	for len(t.own) < len(t.columns) {
 		t.own = append(t.own, &column{})
@@ -63,6 +66,7 @@ func (t *Timeline) Detach() {
 }
 
 func (t *Timeline) writable(class int) *column {
+	t.edits++
 	c := t.own[class]
 	if t.columns[class] != c {
 		c.copyFrom(t.columns[class])

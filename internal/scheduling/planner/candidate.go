@@ -93,15 +93,10 @@ func (p *Planner) waysOf(job uint64) []*part {
 	return ways
 }
 
-// keeps reports whether the part has nodes, or is about to, that are its workflow's whatever its joint start.
-func (pt *part) keeps() bool {
-	return pt.state == offered || pt.state == asked || pt.state == pinned
-}
-
 // singleOut has the other ways of a part's workflow stand back, since the parent has turned to this one.
 func (p *Planner) singleOut(pt *part) {
 	for _, other := range p.waysOf(workflowOf(pt.spec)) {
-		if other != pt && (other.state == offered || other.state == pinned) {
+		if other != pt && other.state.keepsStart() {
 			p.become(other, deferred)
 			p.recount(other)
 		}
@@ -122,7 +117,7 @@ func (p *Planner) quotedView(spec *wire.Part) *plan.Timeline {
 // standsBack reports whether a part whose turn has come should leave the nudge to another way of its workflow.
 func (p *pass) standsBack(pt *part, at int64) bool {
 	ways := p.planner.waysOf(workflowOf(pt.spec))
-	if slices.ContainsFunc(ways, (*part).keeps) {
+	if slices.ContainsFunc(ways, func(way *part) bool { return p.stateOf(way).keepsStart() || p.stateOf(way) == asked }) {
 		return true
 	}
 	// The workflow's own part comes last in the queue, wherever it is in order of preference.
@@ -132,7 +127,7 @@ func (p *pass) standsBack(pt *part, at int64) bool {
 	}
 	ownAt := p.find(&own.Entry, 0)
 	// One that a crowded pass has put off will nudge in a moment.
-	return ownAt <= at && (p.worthANudge(own, ownAt) || own.state == deferred && p.turnHasCome(own, ownAt))
+	return ownAt <= at && (p.worthANudge(own, ownAt) || p.stateOf(own) == deferred && p.turnHasCome(own, ownAt))
 }
 
 // extras is how many more nodes than it needs each piece would take.
@@ -169,10 +164,10 @@ func (p *pass) keepExtra(pt *part, at int64) (spans []Span) {
 // keptByAlternative returns what one of a part's alternatives keeps in this pass, or nil.
 func (p *pass) keptByAlternative(pt *part) []Span {
 	for _, other := range p.planner.parts.alternatives[pt.ID] {
-		if other.state == pinned {
-			return other.pin
+		if p.stateOf(other) == pinned {
+			return p.pinOf(other)
 		}
-		if other.state == offered && p.lastKept != nil && p.lastKept[0].Job == other.ID {
+		if p.stateOf(other) == offered && p.lastKept != nil && p.lastKept[0].Job == other.ID {
 			return p.lastKept
 		}
 	}

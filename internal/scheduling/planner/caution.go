@@ -27,26 +27,44 @@ func plannedInFull(degree uint8) int {
 
 // beCautious follows a start that was not sure.
 func (p *pass) beCautious(start Span) {
-	p.unsure = true
+	p.unsure, p.unsureOf = true, append(p.unsureOf[:0], start.Take...)
+}
+
+func (c *pace) retryOf(s scope) *uint8 {
+	if s.quotes {
+		return &c.retryQuotes
+	}
+	return &c.retry
+}
+
+// learnFrom follows a slice of a pass.
+func (c *pace) learnFrom(p *pass) {
+	if p.frontier.until > c.frontier.until {
+		c.frontier, p.frontier = p.frontier, c.frontier
+		p.frontier.until = 0
+	}
+	if len(p.unsureOf) == 0 {
+		return
+	}
 	degree := min(p.pruning.caution+1, mostCaution)
 	for plannedInFull(degree) <= p.pruning.cutAfter {
 		degree++
 	}
-	for lot, n := range start.Take {
+	for lot, n := range p.unsureOf {
 		if n > 0 {
-			p.planner.pace.caution[lot] = caution{degree: degree}
+			c.caution[lot] = caution{degree: degree}
 		}
 	}
-	p.planner.pace.retry = degree
+	*c.retryOf(p.scope), p.unsureOf = degree, p.unsureOf[:0]
 }
 
 // beBolder follows a pass that was sure of all that it wanted.
-func (p *pass) beBolder() {
+func (c *pace) beBolder(p *pass) {
 	for lot, l := range p.pruning.lots {
-		if c := &p.planner.pace.caution[lot]; l.wanted && c.degree > 0 {
-			c.enough++
-			if c.enough == bolderAfter {
-				*c = caution{degree: c.degree - 1}
+		if of := &c.caution[lot]; l.wanted && of.degree > 0 {
+			of.enough++
+			if of.enough == bolderAfter {
+				*of = caution{degree: of.degree - 1}
 			}
 		}
 	}

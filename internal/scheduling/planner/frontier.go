@@ -23,8 +23,8 @@ type frontier struct {
 
 // noteFrontier is called as a pass leaves the front.
 func (p *pass) noteFrontier() {
-	f, costly := &p.planner.pace.frontier, time.Duration(p.done())*workTime > shortPass
-	if costly && !p.detached && len(p.planner.parts.asks) > 0 && f.until-p.now < int64(frontierLife/2) {
+	f, costly := &p.frontier, time.Duration(p.done())*workTime > shortPass
+	if costly && !p.detached && len(p.planner.parts.asks) > 0 && p.planner.pace.frontier.until-p.now < int64(frontierLife/2) {
 		f.until, f.version, f.mark = p.now+int64(frontierLife), p.version, p.walk.Mark()
 		f.line.CopyFrom(&p.line.Timeline)
 	}

@@ -84,10 +84,9 @@ func (p *pass) keepHope(pt *part, claimed []Span) {
 		return
 	}
 	hope, own := h.Row.Hope, slices.Concat(h.spans, claimed)
-	p.planner.replanIn(time.Duration(hope.Until - p.now))
-	if p.mayStartSoonAfter(pt, p.hopedFrom(&pt.Entry, hope), own) {
-		h.doubtAt = 0
-	} else if p.planner.doubtHope(h, p.now) {
+	p.passAgainAt(hope.Until)
+	hasRoom := p.mayStartSoonAfter(pt, p.hopedFrom(&pt.Entry, hope), own)
+	if p.hopes = append(p.hopes, hopeFound{h, hasRoom}); !hasRoom && h.doubtAt != 0 && h.doubtAt <= p.now {
 		return
 	}
 	p.keep(p.reserveHope(&pt.Entry, hope, p.lastStart(pt.family), own))
@@ -121,17 +120,17 @@ func (p *pass) mayStartSoonAfter(pt *part, first int64, own []Span) (fits bool) 
 	return fits || p.firstWithAbsent(pt, first, last) != NoRoom
 }
 
-// doubtHope asks the parent, once in a session, to end a hope on all of the workflow's clusters. It first gives a
-// survey time to move the hope, and reports whether that time is over. No survey knows of the room that other hopes keep.
-func (p *Planner) doubtHope(h *Hold, now int64) bool {
+// noteHope asks the parent, once in a session, to end a hope that has no room on all of the workflow's clusters. It first gives a
+// survey time to move the hope. No survey knows of the room that other hopes keep.
+func (p *Planner) noteHope(h *Hold, hasRoom bool, now int64) {
 	h.doubtAt = cmp.Or(h.doubtAt, now+int64(core.AimPatience))
-	if now < h.doubtAt {
+	switch {
+	case hasRoom:
+		h.doubtAt = 0
+	case now < h.doubtAt:
 		p.replanIn(time.Duration(h.doubtAt - now))
-		return false
-	}
-	if h.doubtedIn != p.parts.session {
+	case h.doubtedIn != p.parts.session:
 		h.doubtedIn = p.parts.session
 		p.host.Nudge(&wire.Nudge{Job: h.part.ID, HopeLost: true})
 	}
-	return true
 }

@@ -69,7 +69,7 @@ func (p *Planner) movers(now int64) map[uint64]mover {
 func (p *Planner) nudgeToMove(jobs []uint64) {
 	for _, job := range jobs {
 		if pt := p.parts.byJob[job]; pt != nil && pt.hold != nil && p.leftToSurveys(pt.hold, int64(p.env.Now())) {
-			p.host.Nudge(p.offerTurn(pt))
+			p.offerTurn(pt)
 		}
 	}
 }
@@ -97,7 +97,7 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 	p.ahead += float64(pt.Cost)
 	h := pt.hold
 	if !p.quotes {
-		h.reachedAt = p.now
+		p.reached = append(p.reached, h)
 	}
 	if pt.claimsRoom(p.now) && pt.family.inFocus(p.focus) {
 		p.movable--
@@ -118,7 +118,7 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 			return nil
 		}
 	}
-	p.besideUndecided(pt.family, last+pt.Length, func() { more = p.claimMove(pt, first, last, own) })
+	p.besideUndecided(pt.family, func() { more = p.claimMove(pt, first, last, own) })
 	return more
 }
 
@@ -143,11 +143,10 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 		p.beCautious(p.spanAt(&pt.Entry, p.now))
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
-		pt.pin = more
 	case !pt.gainsEnough(held, at, p.now):
 		more = nil // No nudge follows, so nothing would end the claim.
 	case pt.state == watching:
-		p.nudges = append(p.nudges, p.planner.offerTurn(pt))
+		p.decide(pt, offered).nudges = true
 	}
 	p.ownHold = Span{}
 	held.reserve(line)
@@ -193,7 +192,7 @@ func (p *pass) anyHoldFitsNow() bool {
 	for p.movable > 0 && len(p.movers) > 0 {
 		h := p.movers[len(p.movers)-1]
 		pt, length := h.part, h.part.lacksFrom(p.now)
-		if pt.state == watching && p.line.Fits(pt.Needs, p.now, length) && !p.vetoes.forbid(pt.family, pt.Nodes, p.now+length) {
+		if p.stateOf(pt) == watching && p.line.Fits(pt.Needs, p.now, length) && !p.vetoes.forbid(pt.family, pt.Nodes, p.now+length) {
 			return true
 		}
 		p.movers, p.work = p.movers[:len(p.movers)-1], p.work+lookWork

@@ -48,9 +48,9 @@ type pace struct {
 	later   timers.Timer
 	laterAt core.Time
 
-	// caution is by lot. retry is the least for a pass that follows one that was too bold.
-	caution []caution
-	retry   uint8
+	// caution is by lot. retry is the least for a pass that follows one that was too bold, and retryQuotes the same for those that quote.
+	caution            []caution
+	retry, retryQuotes uint8
 
 	// hasty is set from when a pass has used its slice up on the way to an urgent hold, until a whole one
 	// has done without that search. A copy moves no hold, so even one that could start now would be missed.
@@ -160,6 +160,7 @@ func (p *Planner) reviewHolds(now core.Time) {
 func (p *Planner) beginPass(now core.Time, s scope) {
 	c := &p.pace
 	p.reviewHolds(now)
+	p.index.prune()
 	pass, work, end := c.quick, 0, tooBold
 	var roomNow, started bool
 	for end == tooBold && work < sliceWork {
@@ -171,17 +172,15 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 			pass.detach()
 			c.quick, c.long, c.nextLong = newPass(), pass, now.Add(sliceWork*workTime)
 		}
-		pass.carryOut()
+		p.carryOut(pass)
 		work += pass.done()
 	}
 	if end != tooBold {
-		c.retry = 0
-		pass.beBolder()
+		*c.retryOf(s) = 0
+		c.beBolder(pass)
 	}
 	p.parts.lapsed = p.parts.lapsed && (end != finished || s.focus != nil)
-	pass.putOffAsks()
-	pass.send()
-	p.dropAnsweredAsks()
+	p.putOffAsks(pass)
 	// Starts and decay change the order, which may let a job into room that others kept.
 	switch {
 	case end == tooBold, end == outOfWork && started:
@@ -216,7 +215,7 @@ func (p *Planner) resumePass(now core.Time) {
 	end := outOfWork
 	if current || !old {
 		end = pass.run(pass.done() + sliceWork)
-		pass.send()
+		p.takeNote(pass)
 	}
 	if old && (!current || len(pass.starts) > 0 && pass.mayPassArrival(pass.lastStarted)) {
 		for _, s := range pass.starts {
@@ -227,7 +226,7 @@ func (p *Planner) resumePass(now core.Time) {
 		return
 	}
 	if len(pass.starts) > 0 {
-		pass.carryOut()
+		p.carryOut(pass)
 		p.replanIn(afterStarts)
 	}
 	if current {

@@ -33,6 +33,12 @@ const (
 	resting
 )
 
+// keepsStart reports whether a part keeps a start for the parent to decide on.
+func (s partState) keepsStart() bool { return s == offered || s == pinned }
+
+// inLine reports whether a part that has no hold is waiting for this cluster, and not for others.
+func (s partState) inLine() bool { return s == watching || s == deferred || s == offered }
+
 const (
 	// keepFor is how long an offered or pinned part waits for the parent.
 	keepFor = time.Second
@@ -136,11 +142,6 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 	return pt
 }
 
-// inLine reports whether the part is waiting for this cluster, and not for others.
-func (pt *part) inLine() bool {
-	return pt.hold == nil && (pt.state == watching || pt.state == deferred || pt.state == offered)
-}
-
 // refile tells passes when they may skip the part.
 func (p *Planner) refile(pt *part) {
 	kind, from := pt.family.kindOf(pt.Nodes), pt.NotBefore
@@ -151,7 +152,7 @@ func (p *Planner) refile(pt *part) {
 		kind, from = kindFixed, plan.Never
 	case pt.hold != nil || pt.state == asked || pt.state == pinned || neverLeftOut:
 		kind, from = kindVisited, math.MinInt64
-	case pt.inLine():
+	case pt.state.inLine():
 	case pt.former.until != 0 && pt.former.stands(int64(p.env.Now())):
 		from = max(from, min(pt.From, pt.former.from))
 	case pt.From == plan.Never:
@@ -254,12 +255,16 @@ func (p *Planner) setHold(pt *part, h *Hold) {
 	p.become(pt, offered)
 }
 
-// offerTurn has a part keep its start for the parent, and returns the nudge that says so.
-func (p *Planner) offerTurn(pt *part) *wire.Nudge {
+// offerTurn has a part keep its start for the parent, and says so.
+func (p *Planner) offerTurn(pt *part) {
+	p.become(pt, offered)
+	p.nudge(pt)
+}
+
+func (p *Planner) nudge(pt *part) {
 	nudge := &wire.Nudge{Job: pt.ID}
 	if pt.hold != nil {
 		nudge.Revision = pt.hold.Row.Committed.Revision
 	}
-	p.become(pt, offered)
-	return nudge
+	p.host.Nudge(nudge)
 }

@@ -28,7 +28,7 @@ const (
 // A pass gives entries, in rank order, the earliest start that fits, and starts the ordinary
 // jobs whose start is now. It starts exactly what planning the whole queue would, but does
 // far less. Past the front of the queue it leaves out entries that cannot matter, and it
-// stops once no contender fits now and no ask is open.
+// stops once no contender fits now and no ask is open. It only reads the planner, and has all that it decides in its findings.
 type pass struct {
 	sweep
 	planner *Planner
@@ -66,9 +66,12 @@ type pass struct {
 	stale, open bool
 	// lifted is what would give way to the part that is being visited, and is off the line meanwhile.
 	lifted []Span
-	// unsure is set once the cutoffs hide whether something is due now.
-	unsure bool
-	vetoes vetoes
+	// unsure is set once the cutoffs hide whether something is due now. That would take unsureOf.
+	unsure   bool
+	unsureOf []int32
+	// frontier is made as it leaves the front, if it is worth keeping.
+	frontier frontier
+	vetoes   vetoes
 
 	findings
 	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
@@ -107,7 +110,9 @@ const (
 	outOfWork
 )
 
-func newPass() *pass { return &pass{} }
+func newPass() *pass {
+	return &pass{findings: findings{turnOf: map[*part]int{}, spent: map[*band]int{}}}
+}
 
 func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.planner, p.scope, p.version, p.work = planner, s, planner.version, passWork
@@ -116,6 +121,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.ahead, p.frontWork = 0, planner.horizonWork()
 	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
+	p.findings.reset()
 	p.vetoes = vetoes{margins: p.vetoes.margins[:0]}
 	p.keepFromAll()
 	p.movable, p.lastKept, p.arrivals = 0, nil, nil
@@ -123,7 +129,6 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	if !s.quotes {
 		p.findMovers()
 	}
-	planner.index.prune()
 	p.pruning.reset(&planner.index, s.focus)
 	p.walk.Keep(p.skips.reset(&planner.index))
 	p.pastFront, p.excused = false, 0
@@ -189,7 +194,7 @@ func (p *pass) visit(e *Entry) {
 		freed := p.freedFor(pt)
 		v = p.visitPart(pt)
 		p.keepFreed(pt, freed)
-		if pt.hold == nil && (pt.state == offered || pt.state == pinned) {
+		if pt.hold == nil && p.stateOf(pt).keepsStart() {
 			p.undecided, p.oldest = p.undecided+p.ahead-before, min(p.oldest, pt.ID)
 		}
 	}
@@ -224,7 +229,7 @@ func (p *pass) inFront(pt *part) bool {
 	switch {
 	case len(p.cutoffs) > 0:
 		return false
-	case pt.state == asked && pt.ID < p.oldest:
+	case p.stateOf(pt) == asked && pt.ID < p.oldest:
 		return p.ahead-p.undecided < p.frontWork
 	}
 	return p.ahead < p.frontWork
@@ -233,7 +238,7 @@ func (p *pass) inFront(pt *part) bool {
 // wanted reports whether visiting more entries could change anything.
 func (p *pass) wanted() bool {
 	asks := p.planner.parts.asks
-	for p.answered < len(asks) && asks[p.answered].state != asked {
+	for p.answered < len(asks) && p.stateOf(asks[p.answered]) != asked {
 		p.answered++
 	}
 	if p.quotes && p.answered == len(asks) {

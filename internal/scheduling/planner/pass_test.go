@@ -94,7 +94,6 @@ func (r *rig) startsWith(pass *pass, level uint8) (starts []string, end outcome)
 	end = pass.run(1 << 40)
 	for _, s := range pass.starts {
 		starts = append(starts, fmt.Sprint(s.Entry.ID, s.Take))
-		r.offer(s.Entry)
 	}
 	return starts, end
 }

@@ -112,7 +112,7 @@ func (p *pass) fitsNow(h *prospect) *shape {
 	tooLong := int64(plan.Never)
 	for _, s := range f.shapes[f.shapeFrom(*smallest):] {
 		*smallest = s.nodes
-		length := s.bands[0].shortest
+		length := p.shortest(s)
 		if length >= tooLong {
 			continue
 		}
@@ -146,20 +146,20 @@ func (p *pass) takeStock() {
 		}
 	}
 	for _, pt := range p.planner.parts.asks {
-		if pt.state == asked {
+		if p.stateOf(pt) == asked {
 			want(pt.family, p.askedUpTo(pt), pt.Length)
 		}
 	}
 	for i := r.next; i < len(r.prospects); i++ {
 		if s := p.fitsNow(&r.prospects[i]); s != nil {
 			r.prospects[i].counted = true
-			want(r.prospects[i].family, p.now, s.bands[0].shortest)
+			want(r.prospects[i].family, p.now, p.shortest(s))
 		}
 	}
 	for _, h := range p.movers {
 		want(h.part.family, p.now, 0)
 	}
-	r.caution = p.planner.pace.retry
+	r.caution = *p.planner.pace.retryOf(p.scope)
 	for lot, c := range p.planner.pace.caution {
 		if r.lots[lot].wanted {
 			r.caution = max(r.caution, c.degree)

@@ -49,7 +49,7 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 	mayStart := false
 	for _, pt := range p.planner.parts.asks[p.answered:] {
 		switch {
-		case pt.state != asked:
+		case p.stateOf(pt) != asked:
 		case pt.hold == nil && p.inFront(pt), p.needsWholePlan(pt):
 			return true, true
 		case pt.hold != nil:
@@ -89,26 +89,34 @@ type foundQuote struct {
 	until core.Time
 }
 
-// putOffAsks answers the asks that the pass has not reached.
-func (p *pass) putOffAsks() {
-	for _, pt := range p.planner.parts.asks {
-		switch found := pt.found; {
+// putOffAsks follows a pass, and answers the asks that it has not reached.
+func (p *Planner) putOffAsks(pass *pass) {
+	for _, pt := range p.parts.asks {
+		switch {
 		case pt.state != asked:
-		case pt.hold != nil:
-			p.addQuote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "it is too far down the queue to move"})
-			p.planner.MoveFailed(pt.hold)
-		// That pass did not count an owner's other alternatives against this one.
-		case found != nil && int64(found.until) > p.now && (!pt.isAlternative() || p.now > p.planner.parts.foundAt+int64(keepFor)):
-			pt.found = nil
+		// A long pass did not count an owner's other alternatives against this one.
+		case pass.hasFound(pt) && (!pt.isAlternative() || pass.now > p.parts.foundAt+int64(keepFor)):
 			if pt.isAlternative() {
-				p.planner.parts.foundAt = p.now
+				p.parts.foundAt = pass.now
 			}
-			p.addExactQuote(pt, found.Quote)
-			p.planner.become(pt, offered)
+			pass.answerAsFound(pt)
+		case pt.hold != nil:
+			pass.addQuote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "it is too far down the queue to move"})
+			p.MoveFailed(pt.hold)
 		default:
-			p.putOff(pt, leftOut)
+			pass.putOff(pt, leftOut)
 		}
 	}
+	p.takeNote(pass)
+	p.dropAnsweredAsks()
+}
+
+func (p *pass) hasFound(pt *part) bool { return pt.found != nil && int64(pt.found.until) > p.now }
+
+func (p *pass) answerAsFound(pt *part) {
+	p.addExactQuote(pt, pt.found.Quote)
+	p.decide(pt, offered)
+	p.stale = true
 }
 
 func (p *pass) startsWithinHorizon(pt *part) bool {
@@ -118,7 +126,7 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 
 // yieldingTo returns what a part's quote or move may overlook: lower holds, and lower parts that are about to have one.
 func (p *pass) yieldingTo(pt *part) []Span {
-	if pt.state != asked {
+	if p.stateOf(pt) != asked {
 		return p.yieldingToMove(pt)
 	}
 	spans := p.lowerThan(pt.clout())
@@ -143,7 +151,7 @@ func (p *pass) answerAsk(pt *part, at int64) {
 		p.putOff(pt, at)
 	case pt.ask.Dry:
 		p.addExactQuote(pt, p.roomFor(pt, at, p.lastStart(pt.family)))
-		p.planner.become(pt, awaitingPartners)
+		p.decide(pt, awaitingPartners)
 	default:
 		p.quoteAndPin(pt, at, p.lastStart(pt.family))
 	}
@@ -179,18 +187,17 @@ func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 func (p *pass) addQuote(q *wire.Quote) { p.answers = append(p.answers, answer{quote: q}) }
 
 func (p *pass) addExactQuote(pt *part, q *wire.Quote) {
-	p.planner.parts.quotes++
-	q.Id, q.Serial = pt.ask.Id, p.planner.parts.quotes
-	p.addQuote(q)
+	q.Id = pt.ask.Id
+	p.answers = append(p.answers, answer{quote: q, exact: true})
 }
 
 func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.addExactQuote(pt, p.roomFor(pt, at, last))
-	p.planner.become(pt, pinned)
-	pt.firm, pt.view, p.stale = pt.ask.Firm, nil, true
+	t := p.decide(pt, pinned)
+	p.stale = true
 	if len(pt.family.lots) > 1 || p.lifted != nil || pt.Nodes+Total(pt.extras()) >= spareFrom {
-		pt.view = &plan.Timeline{}
-		p.atWorst(pt.family, func() { pt.view.CopyFrom(&p.line.Timeline) })
+		t.view = &plan.Timeline{}
+		p.atWorst(pt.family, func() { t.view.CopyFrom(&p.line.Timeline) })
 	}
 }
 
@@ -199,9 +206,9 @@ func (p *pass) quoteAndPin(pt *part, at, last int64) {
 func (p *pass) putOff(pt *part, at int64) {
 	if pt.spec.Booked && (at == leftOut || len(p.cutoffs) > 0) {
 		if pt.ask.Dry {
-			p.planner.become(pt, awaitingPartners)
+			p.decide(pt, awaitingPartners)
 		} else {
-			p.planner.become(pt, deferred)
+			p.decide(pt, deferred)
 		}
 		p.answers = append(p.answers, answer{part: pt})
 		return
@@ -217,7 +224,7 @@ func (p *pass) putOff(pt *part, at int64) {
 	q.Estimate, q.Reason = int64(start), reason
 	if !pt.ask.Dry {
 		q.Surveyed, q.Hope = at < 0 && p.planner.surveysSoon(pt), p.hopeFor(pt, at)
-		p.planner.become(pt, deferred)
+		p.decide(pt, deferred)
 		if at >= 0 {
 			p.addExactQuote(pt, q)
 		} else {
@@ -225,12 +232,12 @@ func (p *pass) putOff(pt *part, at int64) {
 		}
 		return
 	}
-	p.planner.become(pt, awaitingPartners)
+	p.decide(pt, awaitingPartners)
 	if !pt.ask.Precise {
 		p.addQuote(q)
 		return
 	}
-	p.answers = append(p.answers, answer{q, pt})
+	p.answers = append(p.answers, answer{quote: q, part: pt})
 }
 
 func (p *Planner) dropAnsweredAsks() {
@@ -240,7 +247,7 @@ func (p *Planner) dropAnsweredAsks() {
 			p.retract(&pt.Entry)
 			p.stopNearing(&pt.Entry)
 		}
-		pt.ask = nil
+		pt.ask, pt.found = nil, nil
 	}
 	p.parts.asks = p.parts.asks[:0]
 }

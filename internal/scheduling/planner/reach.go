@@ -19,7 +19,7 @@ type allowance struct {
 // count follows a change to a part's state, hold or reach.
 func (a *allowance) count(pt *part) {
 	var work int64
-	if pt.reach > 0 && (pt.hold != nil || pt.state == offered || pt.state == pinned) {
+	if pt.reach > 0 && (pt.hold != nil || pt.state.keepsStart()) {
 		work = pt.fullCost()
 	}
 	if more := work - pt.allowed; more != 0 {
@@ -33,13 +33,21 @@ func (p *Planner) horizonWork() float64 {
 	return p.policy.Horizon.Seconds() * float64(Total(p.capacity))
 }
 
-// inReach reports whether a waiting part may be promised a start as far off as its reach.
-func (p *Planner) inReach(pt *part, now int64) bool {
+// inReach reports whether a waiting part may be promised a start as far off as its reach, once some turns have been taken.
+func (p *Planner) inReach(pt *part, now int64, turns []turn) bool {
 	if pt.reach == 0 || pt.From > now+pt.reach || pt.NotBefore > int64(core.Time(now).Add(p.beginHorizon())) {
 		return false
 	}
 	a, horizon := &p.parts.allowance, p.horizonWork()
-	return float64(a.total) < clusterAllowance*horizon && float64(a.byOwner[pt.Owner]) < ownerAllowance*horizon
+	total, owners := a.total, a.byOwner[pt.Owner]
+	for _, t := range turns {
+		if t.part.reach > 0 && t.part.allowed == 0 && t.state.keepsStart() {
+			if total += t.part.fullCost(); t.part.Owner == pt.Owner {
+				owners += t.part.fullCost()
+			}
+		}
+	}
+	return float64(total) < clusterAllowance*horizon && float64(owners) < ownerAllowance*horizon
 }
 
 // nudgeIfDue follows a survey or an aim. No pass need go as deep as a part that is in reach, and none
@@ -51,8 +59,8 @@ func (p *Planner) nudgeIfDue(pt *part) {
 	}
 	now := p.env.Now()
 	near := pt.aimed && pt.slipsUntil == 0 && pt.From <= int64(now.Add(p.policy.Horizon))
-	if near && pt.clout() > p.holds.floor && len(p.holds.placed) > 0 || p.inReach(pt, int64(now)) {
-		p.host.Nudge(p.offerTurn(pt))
+	if near && pt.clout() > p.holds.floor && len(p.holds.placed) > 0 || p.inReach(pt, int64(now), nil) {
+		p.offerTurn(pt)
 		p.ReplanSoon()
 	}
 }

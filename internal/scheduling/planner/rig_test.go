@@ -106,7 +106,7 @@ func (r *rig) Advance() core.Time {
 	r.clock.Run(now)
 	r.PlanIfDue(now)
 	for _, pass := range []*pass{r.pace.quick, r.pace.long, long} {
-		if pass != nil && len(pass.nudges)+len(pass.answers) > 0 {
+		if pass != nil && len(pass.turns)+len(pass.answers) > 0 {
 			r.Fatal("a batch has ended with findings that the parent will never hear")
 		}
 	}

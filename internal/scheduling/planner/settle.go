@@ -3,7 +3,6 @@ package planner
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -85,9 +84,9 @@ func (p *pass) reserveSettled(pt *part, w waiter) visit {
 			p.keepJoint(w)
 		}
 		if pt.former.stands(p.now) {
-			p.planner.replanIn(time.Duration(pt.former.until - p.now))
-		} else if left := pt.appliesUntil() - p.now; left > 0 {
-			p.planner.replanIn(time.Duration(left))
+			p.passAgainAt(pt.former.until)
+		} else if until := pt.appliesUntil(); until > p.now {
+			p.passAgainAt(until)
 		}
 	}
 	for _, s := range wanted {

@@ -179,19 +179,13 @@ func (p *pass) leftBeside(lot int32, from, until int64, least int32) int32 {
 	return fewest
 }
 
-// besideUndecided runs look while the line has the undecided room on a family's lots, up to a time.
-func (p *pass) besideUndecided(f *family, end int64, look func()) {
-	lay := func(sign int32) {
-		for _, lot := range f.lots {
-			p.vetoes.eachStep(lot, p.now, end, func(from, until int64, nodes int32) {
-				p.line.Add(lot, from, until, sign*nodes)
-				p.work += lookWork
-			})
-		}
+// besideUndecided runs look while the line has the undecided room on a family's lots.
+func (p *pass) besideUndecided(f *family, look func()) {
+	if p.vetoes.room == nil {
+		look()
+		return
 	}
-	lay(-1)
-	look()
-	lay(1)
+	p.line.Beside(p.vetoes.room, f.lots, look)
 }
 
 // allowedNow takes a job's span from now, which is not yet in the line. It returns one that no undecided room vetoes: the same,

@@ -83,7 +83,7 @@ func (p *pass) visitJob(e *Entry) visit {
 			p.beCautious(p.spanAt(e, at))
 		}
 	case e.filed && e.Since <= p.version: // or it has left the queue since the copy was made
-		p.planner.retract(e)
+		p.spend(e)
 		p.lastStarted = p.walk.Mark()
 		p.starts, p.work = append(p.starts, Start{e, slices.Clone(reserved.Take)}), p.work+startWork
 	}
@@ -98,22 +98,22 @@ func (p *pass) visitPart(pt *part) visit {
 	p.without(p.lifted, func() {
 		if pt.hold != nil {
 			own = p.visitHeld(pt)
-		} else if at := p.takeTurn(pt); pt.pin == nil && !p.isShort(w) {
+		} else if at := p.takeTurn(pt); !p.isShort(w) {
 			own = p.ownStart(pt, at)
 		}
 	})
 	p.keepUndecided(own...)
 	if pt.state == pinned {
 		own = pt.pin
+	} else if p.stateOf(pt) == pinned {
+		p.decide(pt, pinned).pin = own
 	}
 	if pt.hold != nil {
 		p.keepHopeBeside(pt, own)
 	}
 	p.lifted = nil
 	if pt.hold == nil && pt.From != 0 && pt.From < p.now-int64(overdue) {
-		// Its start has not come about. A survey will have the parent look at it again.
-		p.planner.tellAgain(pt)
-		p.planner.version++
+		p.overdue = append(p.overdue, pt)
 	}
 	switch {
 	case pt.hold != nil:
@@ -158,10 +158,10 @@ func (p *pass) reserveJoint(w waiter, own []Span) (v visit, reserved Span) {
 
 // ownStart returns the room for its earliest start, if a part keeps that while the parent is deciding.
 func (p *pass) ownStart(pt *part, at int64) (own []Span) {
-	if pt.state != pinned && pt.state != offered || at < 0 {
+	if !p.stateOf(pt).keepsStart() || at < 0 {
 		return nil
 	}
-	p.besideUndecided(pt.family, plan.Never, func() {
+	p.besideUndecided(pt.family, func() {
 		first := p.spanAt(&pt.Entry, at)
 		first.Take = slices.Clone(first.Take)
 		if own = p.reserveIfSure(&pt.Entry, first); own != nil {
@@ -170,9 +170,6 @@ func (p *pass) ownStart(pt *part, at int64) (own []Span) {
 			p.lastKept = own
 		}
 	})
-	if pt.state == pinned {
-		pt.pin = own
-	}
 	return own
 }
 
@@ -180,7 +177,7 @@ func (p *pass) ownStart(pt *part, at int64) (own []Span) {
 func (p *pass) findOwn(pt *part) int64 {
 	at := p.find(&pt.Entry, 0)
 	if p.vetoes.room != nil && at >= 0 && (pt.state == offered || p.worthANudge(pt, at)) {
-		p.besideUndecided(pt.family, plan.Never, func() {
+		p.besideUndecided(pt.family, func() {
 			var ok bool
 			if at, ok = p.line.Earliest(pt.Needs, at, p.lastStart(pt.family), pt.Length); !ok {
 				at = leftOut
@@ -218,18 +215,18 @@ func (p *pass) takeTurn(pt *part) (at int64) {
 		p.ahead, p.stale = p.ahead+float64(pt.Cost), true
 		return unplanned
 	}
-	if pt.state != asked && !pt.inLine() {
+	if state := p.stateOf(pt); state != asked && !state.inLine() {
 		return unplanned
 	}
 	at = p.findOwn(pt)
 	switch {
 	case p.doubtsTurn(pt, at):
-	case pt.state == asked:
+	case p.stateOf(pt) == asked:
 		p.answerAsk(pt, at)
 	case p.worthANudge(pt, at) && !p.standsBack(pt, at):
 		p.nudge(pt, at)
 	}
-	if pt.state == pinned || pt.state == offered || pt.inLine() && pt.wide {
+	if state := p.stateOf(pt); state.keepsStart() || state.inLine() && pt.wide {
 		p.countAhead(&pt.Entry, at)
 		p.ahead += float64(pt.fullCost() - pt.Cost) // of an alternative
 	}
@@ -242,7 +239,7 @@ func (p *pass) doubtsTurn(pt *part, at int64) bool {
 	if !p.turnHasCome(pt, at) || p.sure(p.spanAt(&pt.Entry, at)) {
 		return false
 	}
-	if pt.state == asked || pt.state == watching && at == p.now && pt.family.inFocus(p.focus) {
+	if state := p.stateOf(pt); state == asked || state == watching && at == p.now && pt.family.inFocus(p.focus) {
 		p.beCautious(p.spanAt(&pt.Entry, at))
 	}
 	return true
@@ -250,15 +247,17 @@ func (p *pass) doubtsTurn(pt *part, at int64) bool {
 
 // nudge has a part keep its start for the parent, since its joint start may be out of date. But room that has just been
 // kept in vain is not kept again for a start that the joint one rules out. A long line of parts would idle it for a second each.
-func (p *pass) nudge(pt *part, at int64) {
-	p.nudges = append(p.nudges, p.planner.offerTurn(pt))
+func (p *pass) nudge(pt *part, at int64) *turn {
+	t := p.decide(pt, offered)
+	t.nudges = true
 	if p.planner.parts.lapsed && !pt.spec.AtOnce && pt.From > at+int64(core.StartWindow) {
-		p.planner.become(pt, awaitingPartners)
+		t.state = awaitingPartners
 	}
+	return t
 }
 
 func (p *pass) worthANudge(pt *part, at int64) bool {
-	return pt.state == watching && p.turnHasCome(pt, at) && (!pt.apart || at == p.now || p.inFront(pt))
+	return p.stateOf(pt) == watching && p.turnHasCome(pt, at) && (!pt.apart || at == p.now || p.inFront(pt))
 }
 
 // visitPartOfCopy is visitPart for a detached pass. The part may have changed since, or gone.
@@ -274,8 +273,8 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	if pt.filed && pt.hold == nil && pt.state == watching {
 		at := p.findOwn(pt)
 		if !p.doubtsTurn(pt, at) && p.worthANudge(pt, at) && !p.standsBack(pt, at) && !p.mayPassArrival(p.walk.Mark()) {
-			pt.found = &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
-			p.nudge(pt, at)
+			found := &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
+			p.nudge(pt, at).found = found
 			p.keepUndecided(p.ownStart(pt, at)...)
 		}
 	}
@@ -303,7 +302,7 @@ func (p *pass) horizonOf(pt *part) int64 {
 	switch {
 	case pt.spec.Booked:
 		return p.lastOffered(pt)
-	case pt.state == asked && p.planner.inReach(pt, p.now):
+	case p.stateOf(pt) == asked && p.planner.inReach(pt, p.now, p.turns):
 		return max(p.turnBy, p.now+pt.reach)
 	}
 	return p.turnBy
