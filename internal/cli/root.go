@@ -36,6 +36,8 @@ var verbs = []verb{
 	{"output", newOutputCommand},
 	{"exec", newExecCommand},
 	{"run", newRunCommand},
+	{"pieces", newPiecesCommand},
+	{"restart-piece", newRestartPieceCommand},
 	{"clusters", newClustersCommand},
 	{"nodes", newNodesCommand},
 	{"share", newShareCommand},

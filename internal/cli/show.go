@@ -107,6 +107,7 @@ func (s jobSheet) addPieces(job *tuttiv1.Job) {
 		for _, other := range others {
 			s.Add("  or", describeOption(job.Spec, other))
 		}
+		s.addIf(jobspec.Outlives(piece.OnNodeLoss), "  On node loss", jobspec.NodeLossWord(piece.OnNodeLoss))
 		s.addIf(piece.Script.GetDir() != "", "  Folder", piece.Script.GetDir())
 		if warning := piece.Script.GetWarning(); warning != nil {
 			s.Add("  Warning", jobspec.DescribeSignal(warning.Signal)+", "+showDuration(warning.Before)+" before the limit")

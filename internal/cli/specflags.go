@@ -43,7 +43,7 @@ type specFlags struct {
 }
 
 // pieceFlags describe the only piece, so they do not go with several.
-var pieceFlags = []string{"cluster", "nodes", "cpus", "memory", "gpus", "gpu-type", "storage", "feature"}
+var pieceFlags = []string{"cluster", "nodes", "cpus", "memory", "gpus", "gpu-type", "storage", "feature", "on-node-loss"}
 
 func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	f := &specFlags{set: set}
@@ -63,6 +63,7 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.StringVar(&f.piece.GpuType, "gpu-type", "", "the `type` of those GPUs")
 	set.Var(size(&f.piece.Storage), "storage", "the least local storage on each node, a `size`")
 	set.StringSliceVar(&f.piece.Features, "feature", nil, "a `feature` that each node must have; may be repeated")
+	set.Var(typedFlag[tuttiv1.NodeLoss]{&f.piece.OnNodeLoss, jobspec.ParseNodeLoss, nil}, "on-node-loss", "`what` follows the loss of a node: requeue (the default), replace or continue")
 	set.StringArrayVar(&f.pieces, "piece", nil, "one `piece` of a workflow, as corvid:64[,gpus=4][,script=FILE][,or=fenwick:128]...; repeat it")
 	set.StringVar(&f.command, "command", "", "shell `commands` to run, in place of a script")
 	set.StringVarP(&f.job.Name, "name", "J", "", "the job's `name` (default: that of its file)")

@@ -186,7 +186,10 @@ type Task struct {
 	// World lists the pieces whose steps form one MPI world, if this is one of them.
 	World []int32 `protobuf:"varint,204,rep,packed,name=world,proto3" json:"world,omitempty"`
 	// PrepareLimit is the piece's, if it has a stage-in.
-	PrepareLimit  int64 `protobuf:"varint,180,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
+	PrepareLimit int64            `protobuf:"varint,180,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
+	OnNodeLoss   tuttiv1.NodeLoss `protobuf:"varint,220,opt,name=on_node_loss,json=onNodeLoss,proto3,enum=tutti.v1.NodeLoss" json:"on_node_loss,omitempty"`
+	// Restarts counts the times that the piece's script has been started again in this attempt.
+	Restarts      uint32 `protobuf:"varint,221,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +395,20 @@ func (x *Task) GetWorld() []int32 {
 func (x *Task) GetPrepareLimit() int64 {
 	if x != nil {
 		return x.PrepareLimit
+	}
+	return 0
+}
+
+func (x *Task) GetOnNodeLoss() tuttiv1.NodeLoss {
+	if x != nil {
+		return x.OnNodeLoss
+	}
+	return tuttiv1.NodeLoss(0)
+}
+
+func (x *Task) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
 	}
 	return 0
 }
@@ -811,7 +828,9 @@ type RunStatus struct {
 	// Dismissed is the outcome with which the parent had this piece stopped, and not the others.
 	Dismissed Outcome `protobuf:"varint,202,opt,name=dismissed,proto3,enum=tutti.wire.Outcome" json:"dismissed,omitempty"`
 	// LastWords is as in the state of the share with the script.
-	LastWords     string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
+	LastWords string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
+	// Changes is set once the piece has outlived a node, or been restarted. Nodes, lead and port are then the present ones.
+	Changes       *Changes `protobuf:"bytes,220,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1138,13 @@ func (x *RunStatus) GetLastWords() string {
 	return ""
 }
 
+func (x *RunStatus) GetChanges() *Changes {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1182,6 +1208,104 @@ func (x *Silence) GetAwaited() bool {
 	return false
 }
 
+// Changes is what has become of a piece's nodes and script since its start.
+type Changes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Latest has the last few of count events, for the job's history.
+	Count  uint32           `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Latest []*tuttiv1.Event `protobuf:"bytes,2,rep,name=latest,proto3" json:"latest,omitempty"`
+	// FirstNodes is the host list with which it started.
+	FirstNodes string `protobuf:"bytes,3,opt,name=first_nodes,json=firstNodes,proto3" json:"first_nodes,omitempty"`
+	// Version rises whenever its nodes, lead or port change, and when it comes to await something or ceases to.
+	Version uint32 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// Awaits says what keeps it from being whole, if anything does.
+	Awaits string `protobuf:"bytes,5,opt,name=awaits,proto3" json:"awaits,omitempty"`
+	// Loss is the first of its latest losses. A script's failure from then until felt_until is put down to it.
+	Loss          *End  `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
+	FeltUntil     int64 `protobuf:"varint,7,opt,name=felt_until,json=feltUntil,proto3" json:"felt_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Changes) Reset() {
+	*x = Changes{}
+	mi := &file_tutti_wire_run_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Changes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Changes) ProtoMessage() {}
+
+func (x *Changes) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_run_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Changes.ProtoReflect.Descriptor instead.
+func (*Changes) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Changes) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Changes) GetLatest() []*tuttiv1.Event {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
+func (x *Changes) GetFirstNodes() string {
+	if x != nil {
+		return x.FirstNodes
+	}
+	return ""
+}
+
+func (x *Changes) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Changes) GetAwaits() string {
+	if x != nil {
+		return x.Awaits
+	}
+	return ""
+}
+
+func (x *Changes) GetLoss() *End {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *Changes) GetFeltUntil() int64 {
+	if x != nil {
+		return x.FeltUntil
+	}
+	return 0
+}
+
 // Streak is one signal, sent so many times in a row.
 type Signals_Streak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1193,7 +1317,7 @@ type Signals_Streak struct {
 
 func (x *Signals_Streak) Reset() {
 	*x = Signals_Streak{}
-	mi := &file_tutti_wire_run_proto_msgTypes[8]
+	mi := &file_tutti_wire_run_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1329,7 @@ func (x *Signals_Streak) String() string {
 func (*Signals_Streak) ProtoMessage() {}
 
 func (x *Signals_Streak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_run_proto_msgTypes[8]
+	mi := &file_tutti_wire_run_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1364,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xe9\x05\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xbd\x06\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1269,7 +1393,10 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\treadiness\x18\xca\x01 \x01(\v2\x15.tutti.wire.ReadinessR\treadiness\x12\x19\n" +
 	"\aservice\x18\xcb\x01 \x01(\bR\aservice\x12\x15\n" +
 	"\x05world\x18\xcc\x01 \x03(\x05R\x05world\x12$\n" +
-	"\rprepare_limit\x18\xb4\x01 \x01(\x03R\fprepareLimitB\x06\n" +
+	"\rprepare_limit\x18\xb4\x01 \x01(\x03R\fprepareLimit\x125\n" +
+	"\fon_node_loss\x18\xdc\x01 \x01(\x0e2\x12.tutti.v1.NodeLossR\n" +
+	"onNodeLoss\x12\x1b\n" +
+	"\brestarts\x18\xdd\x01 \x01(\rR\brestartsB\x06\n" +
 	"\x04_gid\"7\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x14\n" +
@@ -1297,7 +1424,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x9e\t\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xce\t\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1339,12 +1466,23 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x122\n" +
 	"\tdismissed\x18\xca\x01 \x01(\x0e2\x13.tutti.wire.OutcomeR\tdismissed\x12\x1e\n" +
 	"\n" +
-	"last_words\x18\xcb\x01 \x01(\tR\tlastWordsB\x0f\n" +
+	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12.\n" +
+	"\achanges\x18\xdc\x01 \x01(\v2\x13.tutti.wire.ChangesR\achangesB\x0f\n" +
 	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
-	"\aawaited\x18\x03 \x01(\bR\aawaited*\xc6\x01\n" +
+	"\aawaited\x18\x03 \x01(\bR\aawaited\"\xdf\x01\n" +
+	"\aChanges\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12'\n" +
+	"\x06latest\x18\x02 \x03(\v2\x0f.tutti.v1.EventR\x06latest\x12\x1f\n" +
+	"\vfirst_nodes\x18\x03 \x01(\tR\n" +
+	"firstNodes\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\rR\aversion\x12\x16\n" +
+	"\x06awaits\x18\x05 \x01(\tR\x06awaits\x12#\n" +
+	"\x04loss\x18\x06 \x01(\v2\x0f.tutti.wire.EndR\x04loss\x12\x1d\n" +
+	"\n" +
+	"felt_until\x18\a \x01(\x03R\tfeltUntil*\xc6\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +
@@ -1372,7 +1510,7 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),            // 0: tutti.wire.Outcome
 	(Basis)(0),              // 1: tutti.wire.Basis
@@ -1384,32 +1522,39 @@ var file_tutti_wire_run_proto_goTypes = []any{
 	(*End)(nil),             // 7: tutti.wire.End
 	(*RunStatus)(nil),       // 8: tutti.wire.RunStatus
 	(*Silence)(nil),         // 9: tutti.wire.Silence
-	(*Signals_Streak)(nil),  // 10: tutti.wire.Signals.Streak
-	(*tuttiv1.Script)(nil),  // 11: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 12: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 13: tutti.v1.Warning
-	(*tuttiv1.Signal)(nil),  // 14: tutti.v1.Signal
+	(*Changes)(nil),         // 10: tutti.wire.Changes
+	(*Signals_Streak)(nil),  // 11: tutti.wire.Signals.Streak
+	(*tuttiv1.Script)(nil),  // 12: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 13: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 14: tutti.v1.Warning
+	(tuttiv1.NodeLoss)(0),   // 15: tutti.v1.NodeLoss
+	(*tuttiv1.Signal)(nil),  // 16: tutti.v1.Signal
+	(*tuttiv1.Event)(nil),   // 17: tutti.v1.Event
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	11, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	12, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	13, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	12, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	13, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	14, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
 	3,  // 3: tutti.wire.Task.readiness:type_name -> tutti.wire.Readiness
-	14, // 4: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	10, // 5: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
-	6,  // 6: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0,  // 7: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
-	0,  // 8: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	9,  // 9: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	7,  // 10: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
-	1,  // 11: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
-	0,  // 12: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
-	14, // 13: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 4: tutti.wire.Task.on_node_loss:type_name -> tutti.v1.NodeLoss
+	16, // 5: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	11, // 6: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	6,  // 7: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0,  // 8: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
+	0,  // 9: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	9,  // 10: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	7,  // 11: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	1,  // 12: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
+	0,  // 13: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
+	10, // 14: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
+	17, // 15: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
+	7,  // 16: tutti.wire.Changes.loss:type_name -> tutti.wire.End
+	16, // 17: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -1425,7 +1570,7 @@ func file_tutti_wire_run_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,8 @@ const (
 	Witness_KIND_JOB_HELD Witness_Kind = 70
 	// It ended such a hold by itself.
 	Witness_KIND_JOB_RELEASED Witness_Kind = 71
+	// A simulated node failed, and the rest of its share ran on: piece, nodes as at the share's start, lost.
+	Witness_KIND_NODE_SHED Witness_Kind = 220
 	// An agent's share of a piece ended its wait for others, or was ready for them: piece, nodes.
 	Witness_KIND_RUN_BEGUN Witness_Kind = 200
 	Witness_KIND_RUN_READY Witness_Kind = 201
@@ -77,6 +79,7 @@ var (
 		181: "KIND_CHORE_ENDED",
 		70:  "KIND_JOB_HELD",
 		71:  "KIND_JOB_RELEASED",
+		220: "KIND_NODE_SHED",
 		200: "KIND_RUN_BEGUN",
 		201: "KIND_RUN_READY",
 	}
@@ -97,6 +100,7 @@ var (
 		"KIND_CHORE_ENDED":    181,
 		"KIND_JOB_HELD":       70,
 		"KIND_JOB_RELEASED":   71,
+		"KIND_NODE_SHED":      220,
 		"KIND_RUN_BEGUN":      200,
 		"KIND_RUN_READY":      201,
 	}
@@ -157,7 +161,9 @@ type Witness struct {
 	Restarts uint32  `protobuf:"varint,18,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	Where    string  `protobuf:"bytes,80,opt,name=where,proto3" json:"where,omitempty"`
 	// Chore is a Chore.Kind.
-	Chore         int32 `protobuf:"varint,180,opt,name=chore,proto3" json:"chore,omitempty"`
+	Chore int32 `protobuf:"varint,180,opt,name=chore,proto3" json:"chore,omitempty"`
+	// Lost names one node. In a start, it is the one that the share replaces.
+	Lost          string `protobuf:"bytes,220,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +336,13 @@ func (x *Witness) GetChore() int32 {
 		return x.Chore
 	}
 	return 0
+}
+
+func (x *Witness) GetLost() string {
+	if x != nil {
+		return x.Lost
+	}
+	return ""
 }
 
 // Pass holds the inputs of one planning pass and what the child made of them.
@@ -689,7 +702,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\x95\a\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xbf\a\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -711,7 +724,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x04pass\x18\x11 \x01(\v2\x10.tutti.wire.PassR\x04pass\x12\x1a\n" +
 	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
 	"\x05where\x18P \x01(\tR\x05where\x12\x15\n" +
-	"\x05chore\x18\xb4\x01 \x01(\x05R\x05chore\"\x87\x03\n" +
+	"\x05chore\x18\xb4\x01 \x01(\x05R\x05chore\x12\x13\n" +
+	"\x04lost\x18\xdc\x01 \x01(\tR\x04lost\"\x9c\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +
@@ -729,6 +743,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x10KIND_CHORE_ENDED\x10\xb5\x01\x12\x11\n" +
 	"\rKIND_JOB_HELD\x10F\x12\x15\n" +
 	"\x11KIND_JOB_RELEASED\x10G\x12\x13\n" +
+	"\x0eKIND_NODE_SHED\x10\xdc\x01\x12\x13\n" +
 	"\x0eKIND_RUN_BEGUN\x10\xc8\x01\x12\x13\n" +
 	"\x0eKIND_RUN_READY\x10\xc9\x01\"\x9b\x05\n" +
 	"\x04Pass\x12\x10\n" +

@@ -68,7 +68,7 @@ func TestLoadRefuses(t *testing.T) {
 		"limit = 90\n" + piece:                 ":1: limit: the duration \"90\" needs a unit",
 		"\nbegin = '01/02/2027'\n" + piece:     ":2: begin:",
 		piece + piece + "gpu = 4":              `:7: unknown key "gpu"; did you mean "gpus"?`,
-		piece + "comment = 'x'":                   ":4: comment belongs above the first [[piece]]",
+		piece + "comment = 'x'":                ":4: comment belongs above the first [[piece]]",
 		"\ncluster = 'a'":                      ":2: cluster belongs below a [[piece]] line",
 		"env = {A = '1'}\n" + piece:            ":1: env belongs below a [[piece]] line",
 		piece + "script = 'none.sh'":           ":4: open ",

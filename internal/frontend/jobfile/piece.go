@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/suggest"
 	"tutti/internal/text/units"
 )
@@ -91,11 +92,13 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 		if err == nil && limit == 0 {
 			err = errors.New("a limit must be above 0")
 		}
+	case "on_node_loss":
+		piece.OnNodeLoss, err = jobspec.ParseNodeLoss(value)
 	case "script":
 		piece.Script = &tuttiv1.Script{}
 		piece.Script.Text, err = LoadScript(value)
 	default:
-		known := []string{"name", "cpus", "memory", "gpus", "gpu_type", "storage", "feature", "account", "partition", "qos", "script", "limit", "or"}
+		known := []string{"name", "cpus", "memory", "gpus", "gpu_type", "storage", "feature", "account", "partition", "qos", "script", "limit", "on_node_loss", "or"}
 		return fmt.Errorf("unknown setting %.40q%s", key, suggest.Hint(key, known))
 	}
 	if value == "" {

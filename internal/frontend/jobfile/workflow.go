@@ -24,7 +24,7 @@ var jobKeys = []string{
 
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "partition", "qos", "script", "command", "dir", "output", "env",
-	"signal", "prepare", "prepare_limit", "max_nodes", "or",
+	"signal", "prepare", "prepare_limit", "max_nodes", "on_node_loss", "or",
 	"service", "needs", "ready", "ready_limit", "world",
 }
 
@@ -120,7 +120,8 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 	}
 	return &tuttiv1.Piece{
 		Name: t.Word("name"), Cluster: t.Word("cluster"), Nodes: int32(t.Int("nodes", 1, math.MaxInt32)),
-		MaxNodes: int32(t.Int("max_nodes", 1, math.MaxInt32)), Limit: t.Duration("limit").Seconds(),
+		OnNodeLoss: tomlfile.Parsed(t, "on_node_loss", jobspec.ParseNodeLoss),
+		MaxNodes:   int32(t.Int("max_nodes", 1, math.MaxInt32)), Limit: t.Duration("limit").Seconds(),
 		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
 		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),
 		Account: t.Word("account"), Partition: t.Word("partition"), Qos: t.Word("qos"),

@@ -31,7 +31,7 @@ func Run(job *step.Job, args []string) (int, error) {
 	}
 	// With no size, it is likely a monitor or a chore, which must hold up no other step.
 	w.Overlap = w.Overlap || w.Tasks+w.MaxNodes+w.PerNode+w.CPUsPerTask == 0 && !w.GPUs.Asks()
-	own, err := job.Join()
+	own, err := job.JoinFor(&w.Shape)
 	if err != nil {
 		return 1, err
 	}
@@ -60,7 +60,7 @@ func Slurms(job *step.Job, args []string) (int, error) {
 }
 
 func runLines(job *step.Job, lines []*words) (int, error) {
-	own, err := job.Join()
+	own, err := job.JoinFor(&lines[0].Shape)
 	if err != nil {
 		return 1, err
 	}

@@ -186,7 +186,7 @@ func (a *Agent) SetDown(nodeNames []string, down bool) {
 		if down {
 			a.crash(n)
 		}
-		if down && n.share != nil {
+		if down && n.share != nil && !a.shed(n) {
 			a.stop(n.share, &wire.KillShare{Share: n.share.state.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE}, "node "+name+" failed")
 		}
 	}

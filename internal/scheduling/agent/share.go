@@ -146,7 +146,7 @@ func (a *Agent) witness(s *share, kind wire.Witness_Kind, at core.Time) {
 	a.env.Witness(&wire.Witness{
 		Kind: kind, At: int64(min(at-a.env.Now(), 0)),
 		Job: s.job, Attempt: s.order.Attempt, Piece: s.order.Task.GetPiece(),
-		Nodes: s.hosts, Outcome: s.state.Outcome, Restarts: jobspec.RestartsOf(s.order),
+		Nodes: s.hosts, Lost: s.order.Replaces, Outcome: s.state.Outcome, Restarts: jobspec.RestartsOf(s.order),
 	})
 }
 

@@ -76,7 +76,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.forecaster = c.newForecaster()
 	c.occupancy = occupancy{
 		env: env, timers: &c.timers, planner: c.planner, forecaster: &c.forecaster,
-		runs: map[fleet.RunID]*occupant{}, busy: make([]int32, len(cluster.Classes)),
+		runs: map[fleet.RunID]*occupant{}, busy: make([]int32, len(cluster.Classes)), mender: mender{runs: map[fleet.RunID]*occupant{}},
 	}
 	c.preparer = preparer{Child: c, open: map[uint64]*preparation{}}
 	c.times = timekeeper{Child: c, row: &rows.ChildLeads{}, lastTimed: map[int][2]uint64{}}
@@ -132,6 +132,7 @@ func (c *Child) Advance() core.Time {
 	}
 	c.preparer.fill()
 	c.book.armDue(now)
+	c.mend()
 	if c.mayPlan() && c.timers.Next() > now {
 		c.planner.PlanIfDue(now)
 	}

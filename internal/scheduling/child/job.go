@@ -113,6 +113,7 @@ func (c *Child) followJob(j *job, run *fleet.Run) {
 		c.keepPlace(j, run)
 		c.jobChanged(j, run.Status)
 	}}
+	o.piece, o.priority = j.spec.Pieces[0], func() int64 { return j.Priority }
 	c.occupancy.jobs++
 	c.occupancy.occupy(o, j.limit(), core.Time(j.row.Until))
 }
@@ -121,8 +122,10 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 	row := j.row
 	if status.Ended == 0 {
 		c.lobby.Changed(row.Ticket)
-		if status.Output != row.Run.Output {
-			row.Run = &wire.RunStatus{Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error, NodeSeconds: row.Run.NodeSeconds}
+		if status.Output != row.Run.Output || status.Changes != nil && !proto.Equal(status.Changes, row.Run.Changes) {
+			row.Run = &wire.RunStatus{
+				Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error, NodeSeconds: row.Run.NodeSeconds, Changes: status.Changes,
+			}
 			c.saveJob(j)
 		}
 		return
@@ -175,7 +178,7 @@ func (c *Child) note(j *job, text string) {
 func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row := j.row
 	if status.Started != 0 {
-		row.History = append(row.History, startEvent(status))
+		row.History = append(row.History, eventsOf(status)...)
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
 	}
 	c.note(j, "requeued: "+lossOf(status))

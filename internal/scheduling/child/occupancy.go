@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
@@ -22,7 +23,8 @@ type occupancy struct {
 	planner    *planner.Planner
 	forecaster *forecaster
 
-	runs map[fleet.RunID]*occupant
+	runs   map[fleet.RunID]*occupant
+	mender mender
 	// remains counts those that have ended, and keep nodes for a script that may be alive.
 	remains int
 	// jobs counts the ordinary jobs that have runs, or have finished and are fenced.
@@ -40,6 +42,9 @@ type occupant struct {
 	owner *planner.Member
 	nodes int32
 	cost  int64
+	// piece is what it asked for, and priority returns its job's.
+	piece    *tuttiv1.Piece
+	priority func() int64
 	// changed is told of every change to the run. It is nil for the remains of one that has ended.
 	changed func()
 	askers  askers
@@ -71,6 +76,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 	case !slices.Equal(run.Take, o.take):
 		l.occupancy.reserve(o, o.until)
 	}
+	l.occupancy.mender.follow(o)
 	o.changed()
 	l.noteNews(o)
 }
@@ -84,6 +90,7 @@ func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	y.forecaster.Started(o.run.ID.Job)
 	o.planned = until
 	y.reserve(o, until.Add(o.run.Overtime()))
+	y.mender.follow(o)
 }
 
 // allowOvertime lets a run make up the time that it was frozen, as far as no hold or

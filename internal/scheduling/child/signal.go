@@ -10,6 +10,15 @@ import (
 )
 
 func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) error {
+	if request.Signal.GetRestart() {
+		job := c.lobby.Describe(request.Id)
+		if j := c.jobs.get(request.Id); j != nil {
+			job = c.details(j.row, call)
+		}
+		if err := jobspec.CheckRestart(c.site, job, request); err != nil {
+			return err
+		}
+	}
 	err := c.lobby.Signal(call, request, func(id uint64, signal *tuttiv1.Signal) {
 		j := c.jobs.get(id)
 		c.saveJob(j)

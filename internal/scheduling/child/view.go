@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -92,6 +93,9 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 		est := o.of(v.queued)
 		s.Start, s.Reason, s.Cause, s.Forecast = est.start.Seconds(), est.reason, o.causeOf(v.queued, est.start, est.reason), est.shown()
 	}
+	if awaits := v.run.GetChanges().GetAwaits(); awaits != "" && v.state == tuttiv1.State_STATE_RUNNING {
+		s.Reason = "it waits for " + awaits
+	}
 	if v.fenced != "" {
 		s.Reason, s.Cause = v.fenced, tuttiv1.Cause_CAUSE_UNAVAILABLE
 	}
@@ -131,7 +135,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 		job.Runs = []*tuttiv1.PieceRun{jobspec.PieceRun(spec.Pieces[0].Nodes, row.Run)}
 	}
 	if run := c.runOf(c.jobs.get(row.Id)); row.Run.GetStarted() != 0 && (run == nil || launched(run)) {
-		job.History = append(job.History, startEvent(row.Run))
+		job.History = append(job.History, eventsOf(row.Run)...)
 	}
 	if jobspec.Finished(row.State) {
 		job.History = append(job.History, &tuttiv1.Event{At: job.Ended, Text: jobspec.Word(row.State)})
@@ -141,5 +145,5 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 }
 
 func startEvent(run *wire.RunStatus) *tuttiv1.Event {
-	return &tuttiv1.Event{At: core.Time(run.Started).Seconds(), Text: "started on " + run.Nodes}
+	return &tuttiv1.Event{At: core.Time(run.Started).Seconds(), Text: "started on " + cmp.Or(run.Changes.GetFirstNodes(), run.Nodes)}
 }

@@ -106,7 +106,7 @@ func leadMoved(r *Run) bool {
 func (f *Fleet) reviewArming(r *Run) core.Time {
 	now := f.env.Now()
 	switch {
-	case r.decided() || r.Going && r.unarmed == 0:
+	case r.decided() || r.Going && r.unarmed == 0 || r.changed():
 		return core.Never
 	case now >= r.deadline() && r.unarmed == 0:
 		f.miss(r, "no go came in time")

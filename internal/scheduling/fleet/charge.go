@@ -22,14 +22,14 @@ func (f *Fleet) charge(s *share, lasted time.Duration) {
 		f.revise(r).Partial = true
 	}
 	used := r.row.NodeSeconds
-	if r.row.Scripted && s.row.Lead {
+	if r.row.Scripted && s.row.Lead && !s.hasLeft() {
 		r.row.ScriptLasted = max(r.row.ScriptLasted, int64(lasted))
 		for _, kept := range r.kept {
-			kept.chargeUpTo(r.row.ScriptLasted)
+			kept.chargeUpTo(kept.scriptTime())
 		}
 	}
-	s.chargeUpTo(max(int64(lasted), r.row.ScriptLasted))
-	if r.row.NodeSeconds != used {
+	s.chargeUpTo(max(int64(lasted), s.scriptTime()))
+	if r.row.NodeSeconds != used || s.hasLeft() {
 		f.save(r)
 	}
 }
@@ -55,12 +55,12 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 		r.row.Graces += float64(len(s.row.Nodes)) * time.Duration(s.row.Grace).Seconds()
 	}
 	if !script && r.Status.ScriptEnded != 0 {
-		lasted = min(lasted, time.Duration(r.row.ScriptLasted+s.row.Grace))
+		lasted = min(lasted, time.Duration(s.scriptTime()+s.row.Grace))
 	}
 	f.charge(s, s.chargeable(lasted))
 	if script && end.Ran {
 		for _, kept := range r.kept {
-			kept.setCharge(min(kept.row.Charged, r.row.ScriptLasted+kept.row.Grace))
+			kept.setCharge(min(kept.row.Charged, kept.scriptTime()+kept.row.Grace))
 		}
 		f.save(r)
 	}
@@ -74,9 +74,9 @@ func (r *Run) used() float64 {
 		return 0
 	case row.Nodes > 0 && !r.servesHetjob():
 		// Its other nodes may have been charged, and freed, before the script's end was heard of, or its machine given up.
-		return min(row.NodeSeconds, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()+row.Graces)
+		return row.FormerSeconds + min(row.NodeSeconds, max(0, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()-row.Lags)+row.Graces)
 	}
-	return row.NodeSeconds
+	return row.FormerSeconds + row.NodeSeconds
 }
 
 // adoptScript gives a loaded run of formats 1 to 4 what bounds its charge: its script's end if that has been
@@ -84,7 +84,7 @@ func (r *Run) used() float64 {
 func (r *Run) adoptScript() {
 	row, status := r.row, r.Status
 	switch {
-	case !row.Scripted || row.Nodes > 0 || status.ScriptEnded != 0:
+	case !row.Scripted || row.Nodes > 0 || status.ScriptEnded != 0 || r.changed():
 	case r.lead != nil || slices.ContainsFunc(r.lost, func(s *share) bool { return s.row.Lead }):
 		names, _ := hostlist.Expand(status.Nodes) // The fleet wrote it.
 		row.Nodes = int32(len(names))
@@ -96,7 +96,11 @@ func (r *Run) adoptScript() {
 func (s *share) chargeUpTo(lasted int64) { s.setCharge(max(lasted, s.row.Charged)) }
 
 func (s *share) setCharge(lasted int64) {
-	s.run.row.NodeSeconds += float64(len(s.row.Nodes)) * time.Duration(lasted-s.row.Charged).Seconds()
+	sum := &s.run.row.NodeSeconds
+	if s.hasLeft() {
+		sum = &s.run.row.FormerSeconds
+	}
+	*sum += float64(len(s.row.Nodes)) * time.Duration(lasted-s.row.Charged).Seconds()
 	s.row.Charged = lasted
 }
 
@@ -117,7 +121,7 @@ func (s *share) lastedInTouch() time.Duration {
 	if !s.started {
 		return 0
 	}
-	start := max(r.lastStart, core.Time(r.Status.Started))
+	start := max(r.lastStart, core.Time(r.Status.Started), core.Time(s.row.Recruit.GetStart()))
 	return min(max(0, s.agent.lostAt.Sub(start)-time.Duration(r.row.Frozen)), time.Duration(r.row.Task.Limit))
 }
 

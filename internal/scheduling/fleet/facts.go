@@ -18,7 +18,9 @@ import (
 // noteRan takes word that a share started.
 func (f *Fleet) noteRan(s *share, state *wire.ShareState) {
 	s.started = true
-	s.run.lastStart = max(s.run.lastStart, f.startTime(s, state))
+	if s.row.Recruit == nil {
+		s.run.lastStart = max(s.run.lastStart, f.startTime(s, state))
+	}
 }
 
 // noteStop takes a share's outcome, which comes before its end if something of it has a grace.
@@ -171,7 +173,7 @@ func (f *Fleet) startTime(s *share, state *wire.ShareState) core.Time {
 	start := core.Time(s.run.row.Start)
 	switch {
 	case state.Rebooted:
-		return start
+		return s.start()
 	case s.run.leased():
 		return max(start, start+core.Time(state.Started-s.row.Window.GetOpens()))
 	}
@@ -185,7 +187,7 @@ func (f *Fleet) stopTime(s *share, state *wire.ShareState) core.Time {
 	start, at := core.Time(r.row.Start), min(p.aliveAt+stopped-p.reading(), f.env.Now())
 	if state.Rebooted {
 		// Its agent knows only how long it ran, and of a run that the reboot ended, only at least how long.
-		length := stopped - core.Time(state.Started)
+		start, length := s.start(), stopped-core.Time(state.Started)
 		if jobspec.Lost(state.Outcome) {
 			return min(at, max(start+length-drift(length), s.lastAlive()))
 		}

@@ -49,6 +49,9 @@ func LongestUnheard(nodeTimeout time.Duration) time.Duration {
 func (f *Fleet) surelyEnded(s *share) core.Time {
 	r := s.run
 	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
+	if s.row.Recruit != nil {
+		life += core.StartDeadline // Its limit counts from the run's last start, and then from its own.
+	}
 	if s.mayStandBy() && life+r.Overtime() >= time.Duration(r.row.Fence)-oldestRenewal {
 		life += oldestRenewal // With its limit so near its fence, it outwaits a script that may be frozen.
 	}
@@ -68,7 +71,7 @@ func (f *Fleet) surelyStopped(s *share) core.Time {
 	case r.Status.Started == 0:
 		return min(dead, f.surelyAfter(start, time.Duration(r.row.FirstFence)))
 	}
-	return min(dead, f.surelyAfter(max(start, s.agent.renewed), time.Duration(r.row.Fence)))
+	return min(dead, f.surelyAfter(max(s.start(), s.agent.renewed), time.Duration(r.row.Fence)))
 }
 
 // mayStandBy reports whether the share may be running the tasks of another's script. An ended run no longer knows of a hetjob.

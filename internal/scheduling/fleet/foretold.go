@@ -16,7 +16,7 @@ func (f *Fleet) hearExit(s *share, state *wire.ShareState) {
 // takeExit stops waiting for the answers, and reports whether the run has a new fact to be judged by.
 func (f *Fleet) takeExit(s *share) bool {
 	exit := s.row.Exit
-	if exit == nil || s.row.Stopped {
+	if exit == nil || s.row.Stopped || s.hasLeft() {
 		return false
 	}
 	s.row.Stopped, s.row.Unharmed = true, true

@@ -91,12 +91,15 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 	switch r := s.run; {
 	case r.decided():
 		f.sendKill(s.agent, s.row.Id, r.killedAs())
+	case s.hasLeft():
+		f.stopIfLeft(s)
 	case phase != wire.ShareState_PHASE_UNSPECIFIED:
 		f.sendLease(s)
 		f.sendSignals(s)
 		f.sendCues(s)
 		if s.row.Lead {
 			f.sendRoster(r)
+			f.sendPlaces(r)
 		}
 	case s.row.Window == nil:
 		f.sendArm(s)
@@ -140,6 +143,7 @@ func (f *Fleet) restore(s *share) {
 		f.giveUpLeftBehind(s)
 	case !s.neverOrdered():
 		f.lose(s)
+	case f.restoreUnordered(s):
 	case r.decided():
 		f.retire(s)
 		f.noteUnordered(s)

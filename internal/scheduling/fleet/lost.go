@@ -21,9 +21,10 @@ import (
 
 // giveUp stops waiting for a share that may be running until stopped.
 func (f *Fleet) giveUp(s *share, stopped core.Time, presumed *wire.End) {
+	left := f.outlive(s, presumed)
 	f.writeOff(s)
 	s.row.GivenUp, s.row.Fence, s.row.Started = int64(f.env.Now()), int64(stopped), s.started
-	if !s.row.Stopped {
+	if !s.row.Stopped && !left {
 		s.row.Presumed = presumed
 	}
 	f.enrolLost(s)
@@ -33,8 +34,12 @@ func (f *Fleet) giveUp(s *share, stopped core.Time, presumed *wire.End) {
 
 // lose retires a share that may have run, and of which its agent has shown that nothing is left.
 func (f *Fleet) lose(s *share) {
+	loss := s.failure("the agent of " + f.hostList(s.row.Nodes) + " restarted")
+	left := f.outlive(s, loss)
 	f.writeOff(s)
-	f.noteVanished(s, s.failure("the agent of "+f.hostList(s.row.Nodes)+" restarted"))
+	if !left {
+		f.noteVanished(s, loss)
+	}
 	f.judge(s.run)
 	f.keep(s)
 }
@@ -73,7 +78,7 @@ func (s *share) failure(detail string) *wire.End {
 		// No step can have reached it, so it is like one that missed its start.
 		end.Outcome, end.At = wire.Outcome_OUTCOME_NOT_STARTED, r.row.Start+int64(usualLaunch)
 	default:
-		end.At = min(end.At, r.row.Start)
+		end.At = min(end.At, int64(s.start()))
 	}
 	return end
 }
@@ -115,7 +120,7 @@ func (f *Fleet) enrolLost(s *share) {
 
 func (f *Fleet) loadLost(r *Run, row *rows.FleetShare) {
 	s := &share{row: row, run: r, agent: &f.agents[f.cluster.Nodes[row.Nodes[0]].Agent-1], started: row.Started || r.Status.Started != 0}
-	if row.Presumed == nil && !row.Stopped { // It is of formats 1 to 4.
+	if row.Presumed == nil && !row.Stopped && !s.hasLeft() { // It is of formats 1 to 4.
 		row.Presumed = &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Start, Detail: r.Status.Detail, CostsTry: true}
 	}
 	f.enrolLost(s)
@@ -191,6 +196,7 @@ func (f *Fleet) reconcileLost(p *peer, states map[uint64]*wire.ShareState) {
 			continue
 		case s.leftBehind() && (s.row.Fence != 0 || s.run.inDoubt()):
 			continue // Its agent knows nothing of it, so whether it lasted stays in doubt.
+		case s.hasLeft():
 		case s.neverOrdered():
 			f.noteUnstarted(s, f.tooLate(), false)
 		default:
@@ -210,6 +216,11 @@ func (s *share) runsScript() bool { return s.run.row.Scripted && s.row.Lead && !
 
 // hearLost takes an agent's account of a lost share.
 func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
+	f.hearShed(s, state)
+	if s.hasLeft() {
+		f.hearLeft(s, state)
+		return
+	}
 	if state.Ran && !s.started {
 		f.noteRan(s, state)
 		f.save(s.run)

@@ -31,9 +31,11 @@ func (f *Fleet) nodesIn(r *Run) []int32 {
 	others := make([]int32, 0, len(r.shares))
 	for _, shares := range [...][]*share{r.shares, r.bundles} {
 		for _, s := range shares {
-			if s.row.Lead {
+			switch {
+			case !s.member():
+			case s.row.Lead:
 				lead = s.row.Nodes
-			} else {
+			default:
 				others = append(others, s.row.Nodes...)
 			}
 		}

@@ -10,6 +10,9 @@ func (f *Fleet) sendArm(s *share) {
 	s.asked = f.env.Now()
 	// The agent's own patience matters only if no leader is left to disarm it.
 	patience := s.run.deadline().Sub(s.asked) + time.Second
+	if s.row.Recruit != nil {
+		patience = mendPatience
+	}
 	order := &wire.ArmShare{Share: s.row.Id, Job: s.row.Job, Nodes: s.row.Nodes, Patience: int64(patience)}
 	if r := s.run; s.row.Lead && r.script != nil && r.leased() {
 		order.WantsPort, order.KeepsPort = true, r.script.Hetjob && r.ID.Piece > 0
@@ -38,6 +41,9 @@ func (f *Fleet) startOrder(s *share) *wire.StartShare {
 	}
 	if r.script != nil {
 		f.addScript(order, s)
+	}
+	if s.row.Recruit.GetStart() != 0 {
+		f.adjustOrder(order, s)
 	}
 	return order
 }

@@ -14,6 +14,8 @@ import (
 // hear takes in an agent's account of a share. Progress must follow.
 func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	r := s.run
+	f.hearShed(s, state)
+	f.hearRecruit(s, state)
 	if state.Ran && !s.started {
 		f.noteRan(s, state)
 		r.unstarted--
@@ -36,10 +38,12 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	f.hearLaunch(r, state)
 	f.hearReadiness(s, state)
 	switch {
+	case state.Phase == wire.ShareState_PHASE_UNSPECIFIED && s.row.Recruit != nil:
 	case state.Phase == wire.ShareState_PHASE_UNSPECIFIED:
 		f.heardArmed(s, state.Port)
 	case s.mayOutlive(state):
 		f.giveUpLeftBehind(s)
+	case f.hearLeaving(s, state):
 	case state.Phase == wire.ShareState_PHASE_ENDED:
 		f.hearUnfit(s, state)
 		f.retire(s)
@@ -67,7 +71,7 @@ func (f *Fleet) hearLaunch(r *Run, state *wire.ShareState) {
 		status := f.revise(r)
 		status.Output, status.Error = state.Output, state.Error
 	}
-	if state.Told != 0 && state.Told != r.Status.Told {
+	if state.Told != 0 && state.Told != r.Status.Told && !r.changed() {
 		f.revise(r).Told = state.Told
 	}
 }
@@ -114,7 +118,7 @@ func (f *Fleet) progress(r *Run) {
 		}
 		f.noteLease(r)
 	}
-	if r.Status.Ended == 0 && (r.size() == 0 || r.outlasted(f.env.Now())) {
+	if r.Status.Ended == 0 && !r.mending() && (r.size() == 0 || r.outlasted(f.env.Now())) {
 		f.presume(r)
 		status := f.revise(r)
 		status.Ended = max(int64(cmp.Or(r.lastEnd, f.env.Now())), status.Started)
@@ -146,6 +150,9 @@ func (f *Fleet) noteLease(r *Run) {
 		if s.lease == least {
 			r.atLeastLease++
 		}
+	}
+	if least == math.MaxInt64 {
+		least, r.atLeastLease = r.leaseToGive(), 0 // Nothing of it runs, and its recruits will have that.
 	}
 	r.Status = proto.CloneOf(r.Status)
 	r.Status.Lease = least

@@ -45,6 +45,7 @@ func (f *Fleet) redateRun(r *Run, move func(...*int64)) {
 			move(&end.At)
 		}
 	}
+	f.redateChanges(r, move)
 	for _, s := range r.lost {
 		was := s.row.GivenUp
 		move(&s.row.GivenUp)

@@ -76,6 +76,7 @@ func (f *Fleet) loadRun(row *rows.FleetRun) error {
 		lastStart: core.Time(row.LastStart), lastEnd: core.Time(row.LastEnd), presumed: &rows.FleetLosses{},
 	}
 	f.runs[r.ID] = r
+	r.stale = r.changed()
 	if r.Status.Ended != 0 {
 		r.toldEnd = r.Status
 	}

@@ -75,6 +75,11 @@ type Run struct {
 	toldEnd *wire.RunStatus
 	// vetting counts the shares that are being vetted. Until there are none, it is not Ready.
 	vetting int
+	// wants counts the vacancies that have no recruit, from recruitAt on.
+	wants     int32
+	recruitAt core.Time
+	// stale is set if its shares have changed since its status and its script were brought up to date.
+	stale bool
 	// cancelled is what a hetjob's script is told of its other pieces. The parent repeats it to a new leader.
 	cancelled []int32
 }
@@ -179,6 +184,9 @@ func (f *Fleet) Extend(id RunID, lease time.Duration) {
 		r.row.LeaseBound = max(r.wanted, min(r.wanted, math.MaxInt64/factor)*factor)
 		f.save(r)
 	}
+	if r.mending() {
+		f.reviewSoon(r) // It may have no share to answer.
+	}
 	pace := brisk
 	if core.Time(r.row.Start+r.Status.Lease).Sub(f.env.Now()) > ampleLease {
 		pace = leisurely
@@ -244,7 +252,7 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 		row:      &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}},
 	}
 	if !f.env.Faultless() {
-		r.row.FirstFence, r.row.Fence = int64(f.nodeTimeout+firstMargin), int64(f.fence())
+		r.row.FirstFence, r.row.Fence = int64(f.nodeTimeout+firstMargin), int64(f.fenceFor(task))
 	}
 	if r.script != nil {
 		// The other nodes are kept for the script for as long as it may run.

@@ -48,7 +48,9 @@ func (f *Fleet) hearEndpoint(s *share, endpoint *wire.Endpoint) {
 	if s.endpoint == nil {
 		s.endpoint = cmp.Or(endpoint, &wire.Endpoint{Trouble: "its agent runs no commands for this job"})
 		s.run.endpoints++
-		if s.run.endpoints >= s.run.size() {
+		if s.run.changed() {
+			f.announceSoon(s.run)
+		} else if s.run.endpoints >= s.run.size() {
 			f.sendRoster(s.run)
 		}
 	}
@@ -57,20 +59,21 @@ func (f *Fleet) hearEndpoint(s *share, endpoint *wire.Endpoint) {
 // sendRoster tells the script of its nodes as they now are. It adds their endpoints once
 // all are running, after which none can be swapped.
 func (f *Fleet) sendRoster(r *Run) {
-	if r.script == nil || !r.Going || r.decided() {
+	if r.script == nil || !r.Going || r.decided() || r.lead == nil {
 		return
 	}
 	lead, groups := r.lead, r.row.Meeting.GetGroups()
-	if r.size() < 2 && (groups == nil || lead.endpoint != nil) {
+	if !r.changed() && r.size() < 2 && (groups == nil || lead.endpoint != nil) {
 		return
 	}
 	nodes := f.nodesIn(r)
 	roster := &wire.Roster{Share: lead.row.Id, Nodes: f.hostList(nodes), Cpus: f.cpus(nodes), NodeGpus: f.unlikeGPUs(nodes), Groups: groups}
-	if len(r.bundles) == 0 && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.endpoint == nil }) {
+	roster.Missing, roster.Version = int32(len(r.row.Vacancies)), r.Status.Changes.GetVersion()
+	if len(r.bundles) == 0 && !slices.ContainsFunc(r.shares, func(s *share) bool { return s.member() && s.endpoint == nil }) {
 		places := make([]int32, len(r.shares))
 		roster.Endpoints = append(make([]*wire.Endpoint, 0, len(r.shares)), &wire.Endpoint{})
 		for _, s := range r.shares {
-			if s != lead {
+			if s != lead && s.member() {
 				places[s.place], roster.Endpoints = int32(len(roster.Endpoints)), append(roster.Endpoints, s.endpoint)
 			}
 		}

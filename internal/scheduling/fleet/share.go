@@ -33,6 +33,8 @@ type share struct {
 	knocked core.Time
 	// inquiry is set while it is vetted, or its news is withheld from its run.
 	inquiry *inquiry
+	// port was found free as a recruit was armed.
+	port int32
 }
 
 // mayStart reports whether any leader may have told the share to start.
@@ -113,6 +115,7 @@ func (f *Fleet) enrol(r *Run, row *rows.FleetShare) *share {
 	if !s.started {
 		r.unstarted++
 	}
+	s.enrolRecruit()
 	f.assign(s, s)
 	f.count(s, true)
 	return s

@@ -1,7 +1,10 @@
 package fleet
 
 import (
+	"slices"
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // Signal passes users' signals on to the processes of a run that is going. Repeating it
@@ -10,6 +13,9 @@ func (f *Fleet) Signal(id RunID, signals *wire.Signals) {
 	r := f.runs[id]
 	if r == nil || r.decided() || signals.GetCount() <= r.row.Signals.GetCount() {
 		return
+	}
+	if slices.ContainsFunc(jobspec.SignalsAfter(signals, r.row.Signals.GetCount()), (*tuttiv1.Signal).GetRestart) {
+		f.restartByOwner(r)
 	}
 	r.row.Signals = signals
 	f.save(r)
@@ -31,8 +37,8 @@ func (f *Fleet) Deaf(id RunID) bool {
 }
 
 func (f *Fleet) sendSignals(s *share) {
-	if r := s.run; r.row.Signals != nil && r.script != nil && s.mayStart() {
-		order := &wire.SignalShare{Share: s.row.Id, Signals: r.row.Signals}
+	if r := s.run; r.row.Signals != nil && r.script != nil && s.mayStart() && !s.hasLeft() {
+		order := &wire.SignalShare{Share: s.row.Id, Signals: s.signals()}
 		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: order}})
 	}
 }

@@ -78,7 +78,7 @@ func (f *Fleet) reviewShare(s *share) core.Time {
 
 // endReview sums up what has become of a run's shares, of which some need another look at next.
 func (f *Fleet) endReview(r *Run, next core.Time) {
-	next = min(next, f.noteSilence(r), f.reviewLost(r))
+	next = min(next, f.noteSilence(r), f.reviewLost(r), f.mend(r))
 	if due := r.decidedAt.Add(answerPatience); r.decided() && f.env.Now() < due {
 		next = min(next, due)
 	}
@@ -89,7 +89,7 @@ func (f *Fleet) endReview(r *Run, next core.Time) {
 			next = min(next, due)
 		}
 	}
-	if next != core.Never && r.size()+len(r.lost) > 0 && !r.timer.Pending() {
+	if next != core.Never && (r.size()+len(r.lost) > 0 || r.mending()) && !r.timer.Pending() {
 		f.reviewAt(r, next)
 	}
 }
@@ -113,7 +113,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 	case r.pastCaring():
 		// A leader that could not hear until now gives the agent time to say what was used.
 		due = min(due, max(stopped, f.hearing.heardBy))
-	case r.row.Task.NoRequeue && !r.decided():
+	case r.row.Task.NoRequeue && !r.decided() && !f.dispensable(s):
 		due = max(due, f.leftAloneUntil(s))
 	}
 	if now >= due {
@@ -278,7 +278,7 @@ func (f *Fleet) silenceOf(r *Run) (silence *wire.Silence) {
 // lastHeard returns when an agent that is out of touch was last heard, as far as is known.
 // It was in touch when it was given the share, give or take the life of a session.
 func (s *share) lastHeard() core.Time {
-	given := core.Time(s.run.row.Start).Add(-core.ArmAhead)
+	given := s.start().Add(-core.ArmAhead)
 	if s.agent.lostAt < given.Add(-core.SilenceShown) {
 		return given
 	}

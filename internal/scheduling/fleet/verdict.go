@@ -25,6 +25,9 @@ func (f *Fleet) judge(r *Run) {
 	if r.Status.Ended != 0 && !jobspec.Lost(r.Status.Outcome) {
 		return
 	}
+	if r.over() {
+		f.callOff(r)
+	}
 	cause := r.cause(r.presumed)
 	if cause == nil {
 		return
@@ -58,6 +61,9 @@ func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 	}
 	if !row.Scripted && own.GetOutcome() != wire.Outcome_OUTCOME_FAILED && (r.size() > len(r.kept) || row.KilledAt != 0 || cmp.Or(losses...) != nil) {
 		own = nil // It completes, or times out, only if all of its shares do.
+	}
+	if row.Scripted && own.GetOutcome() == wire.Outcome_OUTCOME_FAILED {
+		losses = append(losses, jobspec.Explains(own.At, r.Status))
 	}
 	var killed *wire.End
 	if row.KilledAt != 0 {
@@ -165,6 +171,7 @@ func (r *Run) killedAs() wire.Outcome { return r.ifStarted(r.row.Stop.Outcome) }
 // stopShares ends all the shares of a run that has just been decided.
 func (f *Fleet) stopShares(r *Run) {
 	r.Ready, r.decidedAt = r.Going, f.env.Now()
+	f.callOff(r)
 	f.forShares(r, urgent, func(s *share) {
 		if !s.row.Kept {
 			f.sendKill(s.agent, s.row.Id, r.killedAs())

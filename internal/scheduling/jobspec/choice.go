@@ -85,6 +85,7 @@ func optionOf(piece *tuttiv1.Piece, n int32) *tuttiv1.Piece {
 	option := proto.CloneOf(Options(piece)[n])
 	option.Or, option.Script, option.Alternative, option.Limit = nil, nil, n, cmp.Or(option.Limit, piece.Limit)
 	passOnRole(option, piece)
+	option.OnNodeLoss = cmp.Or(option.OnNodeLoss, piece.OnNodeLoss)
 	return option
 }
 

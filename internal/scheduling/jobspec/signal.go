@@ -77,13 +77,16 @@ func ParseWarning(text string) (*tuttiv1.Warning, error) {
 
 // DescribeSignal says what a checked signal is, and who gets it.
 func DescribeSignal(signal *tuttiv1.Signal) string {
+	if signal.Restart {
+		return "a restart"
+	}
 	whom := [...]string{"its steps", "its script", "all its processes"}
 	return fmt.Sprintf("signal %s to %s", SignalName(signal.Number), whom[signal.Target])
 }
 
 // CheckSignal refuses one that is missing or out of range.
 func CheckSignal(signal *tuttiv1.Signal) error {
-	if number := signal.GetNumber(); number < 1 || number > maxSignal {
+	if number := signal.GetNumber(); (number < 1 || number > maxSignal) && !signal.GetRestart() {
 		return fmt.Errorf("the signal's number is %d, and must be from 1 to %d", number, maxSignal)
 	}
 	if _, known := tuttiv1.Signal_Target_name[int32(signal.Target)]; !known {
@@ -98,6 +101,9 @@ func checkWarning(warning *tuttiv1.Warning) error {
 	}
 	if inRange := warning.Before >= 0 && warning.Before <= maxBefore; !inRange {
 		return fmt.Errorf("the warning comes %v s before the limit, and must be from 0 to %d", warning.Before, maxBefore)
+	}
+	if warning.Signal.GetRestart() {
+		return errors.New("a warning must be a signal, and not a restart")
 	}
 	return CheckSignal(warning.Signal)
 }

@@ -32,7 +32,7 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 			return err
 		}
 		// Only its known fields are kept.
-		signal := &tuttiv1.Signal{Number: request.Signal.Number, Target: request.Signal.Target}
+		signal := &tuttiv1.Signal{Number: request.Signal.Number, Target: request.Signal.Target, Restart: request.Signal.Restart}
 		for _, id := range running {
 			l.host.Note(id, call.User+" sent "+jobspec.DescribeSignal(signal))
 			send(id, signal)

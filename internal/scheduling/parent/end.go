@@ -90,6 +90,7 @@ func (r *runner) stop(w *workflow, v verdict) {
 
 // stepStopping waits until the attempt has ended everywhere. Only then are all the facts in.
 func (r *runner) stepStopping(w *workflow) {
+	r.followChanges(w, w.runs())
 	if !w.every((*part).ended) {
 		r.tellOfPartners(w)
 		r.releaseParts(w, outcomeFor(w.row.Culprit.State))

@@ -22,6 +22,7 @@ func (r *runner) stepRunning(w *workflow) {
 		r.starts.dropFallback(w)
 		r.markStarted(w, runs)
 	}
+	r.followChanges(w, runs)
 	r.tellOfPartners(w)
 	switch v, bad := r.judge(w); {
 	case bad && r.mayBeCleared(w, v):

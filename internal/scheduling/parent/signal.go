@@ -15,6 +15,11 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 	if err := p.checkPiece(request.Id, request.Piece); err != nil {
 		return err
 	}
+	if request.Signal.GetRestart() {
+		if err := jobspec.CheckRestart(p.site, cmp.Or(p.lookUp(request.Id), p.lobby.Describe(request.Id)), request); err != nil {
+			return err
+		}
+	}
 	err := p.lobby.Signal(call, request, func(id uint64, signal *tuttiv1.Signal) {
 		w := p.live[id]
 		w.addSignal(signal, request.Piece)

@@ -89,7 +89,7 @@ func (r *runner) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, 
 		}
 	}
 	if piece := jobspec.Cause(ends...); piece >= 0 {
-		return verdicts[piece].besideFrozen(runs), true
+		return r.besideLoss(w, verdicts[piece].besideFrozen(runs), runs), true
 	}
 	return verdict{}, false
 }

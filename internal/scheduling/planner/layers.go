@@ -22,6 +22,8 @@ type layers struct {
 	base *plan.Timeline
 	// padded also has the holds' spare nodes. No hold is refused for their sake.
 	padded *plan.Timeline
+	// forRuns is what it has for running jobs that may lose a node.
+	forRuns []Span
 }
 
 func newLayers(count int, lots plan.Lots, closed []Span) layers {

@@ -244,6 +244,7 @@ func (p *Planner) heldRoom(now int64, yield func(spans []Span, decided bool)) {
 	for _, h := range p.holds.armed {
 		yield(h.spare, true)
 	}
+	yield(p.forRuns, true)
 	for _, f := range p.holds.fallbacks {
 		yield(f.spans, false)
 	}

@@ -46,6 +46,9 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
 	own = append(own, ofNamedPieces(order)...)
+	if task.Restarts > 0 {
+		own = append(own, fmt.Sprint("TUTTI_RESTARTS=", task.Restarts))
+	}
 	if task.Where != "" {
 		own = append(own, "TUTTI_WHERE="+task.Where, fmt.Sprint("TUTTI_ALTERNATIVE=", task.Alternative))
 	}

@@ -13,7 +13,7 @@ const SlurmsCommands = "TUTTI_SLURM_COMMANDS"
 var (
 	// ofSomeRuns are those that a run may lack, and must then not inherit.
 	ofSomeRuns = slices.Concat(
-		prefixed("TUTTI_", "ARRAY_ID ARRAY_INDEX NODE RANK TASKS WHERE ALTERNATIVE PIECE_NAME"), []string{SlurmsCommands},
+		prefixed("TUTTI_", "ARRAY_ID ARRAY_INDEX NODE RANK TASKS RESTARTS WHERE ALTERNATIVE PIECE_NAME"), []string{SlurmsCommands},
 		prefixed("SLURM_ARRAY_", "JOB_ID TASK_ID TASK_COUNT TASK_MIN TASK_MAX TASK_STEP"),
 		prefixed("SLURM_STEP_", "ID NODELIST NUM_NODES NUM_TASKS TASKS_PER_NODE GPUS LAUNCHER_PORT RESV_PORTS"),
 		prefixed("SLURM_", "STEPID HET_SIZE PACK_SIZE RESTART_COUNT JOB_ACCOUNT WORKING_CLUSTER"))

@@ -35,6 +35,8 @@ type driver struct {
 	streams  *streams
 	hub      *hub
 	stop     func()
+	// shrunk ends once the job has gone on without one of the step's nodes.
+	shrunk context.Context
 
 	mu    sync.Mutex
 	codes []int // by rank
@@ -54,7 +56,7 @@ func (j *Job) drive(parts []*Part, tasks []*task) (int, error) {
 	if err != nil {
 		return 1, err
 	}
-	d := &driver{Job: j, parts: parts, tasks: tasks, streams: streams, codes: make([]int, len(tasks))}
+	d := &driver{Job: j, parts: parts, tasks: tasks, streams: streams, codes: make([]int, len(tasks)), shrunk: context.Background()}
 	for _, p := range parts {
 		d.taskSets = append(d.taskSets, p.taskSets...)
 	}
@@ -63,12 +65,13 @@ func (j *Job) drive(parts []*Part, tasks []*task) (int, error) {
 		j.partners.leave()
 	})
 	d.hub = newHub(tasks, j.partners.with(d.taskSets), d.collapsed, j.Warn)
+	defer d.followRoster()()
 	return d.conclude(d.connect())
 }
 
 // GiveUp returns as Run does, for a step that failed before it began.
 func (j *Job) GiveUp(err error) (int, error) {
-	d := &driver{Job: j}
+	d := &driver{Job: j, shrunk: context.Background()}
 	d.fail(err, 1)
 	return d.conclude(false)
 }
@@ -99,13 +102,13 @@ func (d *driver) catch(sig syscall.Signal) bool {
 }
 
 func (d *driver) connect() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), Endurance)
+	ctx, cancel := context.WithTimeout(d.shrunk, Endurance)
 	defer cancel()
 	all, ctx := errgroup.WithContext(ctx)
 	for _, f := range d.taskSets {
 		all.Go(func() error {
 			if err := f.connect(ctx, f.group.patience()); err != nil {
-				return fmt.Errorf("cannot run tasks on %s: %w", f.name, f.group.explain(err, f.way))
+				return fmt.Errorf("cannot run tasks on %s: %w", f.name, f.explain(err))
 			}
 			return nil
 		})
@@ -119,6 +122,7 @@ func (d *driver) run(signals <-chan os.Signal) {
 	d.launched = true
 	var launching, following sync.WaitGroup
 	for _, f := range d.taskSets {
+		go f.hangUpIfDropped()
 		launching.Go(func() { f.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: f.launch}}) })
 	}
 	launching.Wait()
@@ -161,7 +165,7 @@ func (d *driver) run(signals <-chan os.Signal) {
 
 // follow stays with one agent's tasks to their end.
 func (d *driver) follow(f *taskSet) {
-	err := f.group.explain(f.follow(d.hear), f.way)
+	err := f.explain(f.follow(d.hear))
 	if err == nil {
 		return
 	}
@@ -176,6 +180,9 @@ func (d *driver) follow(f *taskSet) {
 		d.mu.Lock()
 		d.orphaned = status.Signaled()
 		d.mu.Unlock()
+	}
+	if errors.Is(err, errNodeLost) {
+		code = 1
 	}
 	if !errors.Is(err, errPartEnded) {
 		d.fail(fmt.Errorf("%s: %w", f.name, err), code)

@@ -77,7 +77,7 @@ func (g *Group) patience() time.Duration {
 // would be blamed for that, or carry on without the tasks' work. But if the node turns
 // out to be sound, only the connection was lost, and nobody will stop the job.
 func (d *driver) linger(signals <-chan os.Signal) {
-	ctx, cancel := context.WithTimeout(context.Background(), Patience)
+	ctx, cancel := context.WithTimeout(d.shrunk, Patience)
 	defer cancel()
 	if d.orphaned {
 		// Whatever killed the supervisor may be about to kill its caller too, and that is the script's affair.

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"time"
 
@@ -71,13 +72,9 @@ func (j *Job) Launched() bool { return j.launched }
 
 // Join finds this process's job, and waits until all its nodes have started.
 func (j *Job) Join() (*Group, error) {
-	mark := os.Getenv(MarkName)
-	if mark == "" {
-		return nil, errors.New("this works only inside a job's script; put the command in one, and submit that")
-	}
-	allocator, err := DialAllocator(mark)
+	allocator, mark, err := dialOwn()
 	if err != nil {
-		return nil, fmt.Errorf("the job is ending, or its script runs on another machine: %w", err)
+		return nil, err
 	}
 	j.own = &Group{Environment: os.Environ(), allocator: allocator, link: NewLink(allocator, allocator)}
 	if err := j.own.readLayout(); err != nil {
@@ -86,7 +83,19 @@ func (j *Job) Join() (*Group, error) {
 	if j.own.layout.Version != Version {
 		return nil, j.handOver(mark, allocator)
 	}
+	j.own.Environment = jobenv.WithNodes(j.own.Environment, j.own.layout.Order, j.own.layout.Roster)
 	return j.own, nil
+}
+
+// dialOwn reaches the watchdog above this process, which has the mark.
+func dialOwn() (allocator *net.UnixConn, mark string, err error) {
+	if mark = os.Getenv(MarkName); mark == "" {
+		return nil, "", errors.New("this works only inside a job's script; put the command in one, and submit that")
+	}
+	if allocator, err = DialAllocator(mark); err != nil {
+		return nil, "", fmt.Errorf("the job is ending, or its script runs on another machine: %w", err)
+	}
+	return allocator, mark, nil
 }
 
 // Run runs one step, whose parts are in the order of their groups. It returns the highest

@@ -30,6 +30,8 @@ type taskSet struct {
 	close func() error
 	// more holds a token when its supervisor wants more input, and ended is closed once it is gone.
 	more, ended chan struct{}
+	// dropped is closed if its nodes leave the job.
+	dropped chan struct{}
 }
 
 func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskSet {
@@ -37,7 +39,7 @@ func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskS
 		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
 		Unbuffered: r.Unbuffered, Umask: int32(r.umask()), Limits: jobenv.Self().Limits,
 	}
-	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{})}
+	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{}), dropped: make(chan struct{})}
 }
 
 // connect reaches a supervisor, and starts no task. Late is as for Dial.

@@ -6,18 +6,11 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
 )
-
-// rosterPoll is how often a step that is early looks for the roster.
-const rosterPoll = 2 * time.Millisecond
 
 // An allocator is where a script's processes learn where its nodes are, and take turns
 // at their CPUs and GPUs. It is open until the watchdog begins to stop the script.
@@ -25,33 +18,37 @@ type allocator struct {
 	folder folder
 	memory *memory
 	order  *wire.StartShare
-	layout func() *wire.Layout
+	// The lock on reading guards latest, and the slot of each node that the script has had.
+	reading sync.Mutex
+	latest  *layout
+	slots   map[string]int32
 	// lost is called when a step's supervisor has been killed.
 	lost func()
 	// compare answers the timing of the script's watchdog.
 	compare func(*wire.Timing) *wire.Timing
 
 	mu      sync.Mutex
-	used    []int32      // the CPUs that steps have on each node
+	used    []int32      // the CPUs that steps have, by slot
 	gpus    map[gpu]bool // those that steps have
 	steps   int32
 	waiting []*turn
 }
 
-// A gpu is one device, on the node at a position in the roster.
+// A gpu is one device, on the node that has a slot.
 type gpu struct{ node, device int32 }
 
 // A turn is one step's claim.
 type turn struct {
 	*wire.Claim
+	// layout is the one that its nodes are positions in.
+	layout  *layout
 	grant   *wire.Grant
 	granted chan struct{}
 	gpus    []gpu
 }
 
 func openAllocator(f folder, m *memory, spec *rows.WatchdogSpec, lost func(), compare func(*wire.Timing) *wire.Timing) (*socket, error) {
-	a := &allocator{folder: f, memory: m, order: spec.Order, lost: lost, compare: compare, gpus: map[gpu]bool{}}
-	a.layout = sync.OnceValue(a.awaitLayout)
+	a := &allocator{folder: f, memory: m, order: spec.Order, lost: lost, compare: compare, gpus: map[gpu]bool{}, slots: map[string]int32{}}
 	return openSocket(step.Allocator(filepath.Base(spec.Scratch)), a.serve)
 }
 
@@ -59,17 +56,22 @@ func (a *allocator) serve(conn *net.UnixConn) {
 	link := step.NewLink(conn, conn)
 	caller, err := step.PeerOf(conn)
 	ours, allocates := err == nil && isOurs(caller), a.order.Task.GetScript() != nil
+	t := &turn{Claim: &wire.Claim{}, granted: make(chan struct{})}
 	if ours && allocates {
-		link.Send(a.latestLayout())
+		t.layout = a.layout()
+		link.Send(a.withCancelled(t.layout.Layout))
 	} else {
 		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
 	}
-	t := &turn{Claim: &wire.Claim{}, granted: make(chan struct{})}
 	if !ours || link.Receive(t.Claim) != nil {
 		return
 	}
 	if t.Timing != nil {
 		link.Send(&wire.Grant{Timing: a.compare(t.Timing)})
+		return
+	}
+	if allocates && t.Watch {
+		a.watch(link, t.layout)
 		return
 	}
 	if !allocates || !a.enter(t) {
@@ -92,61 +94,25 @@ func (a *allocator) serve(conn *net.UnixConn) {
 	}
 }
 
-// latestLayout adds which of a hetjob's pieces have been cancelled.
-func (a *allocator) latestLayout() *wire.Layout {
-	layout := a.layout()
+// withCancelled adds which of a hetjob's pieces have been cancelled.
+func (a *allocator) withCancelled(layout *wire.Layout) *wire.Layout {
 	if !a.order.Task.Script.Hetjob {
 		return layout
 	}
-	return &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Cancelled: findCues(a.folder, a.memory).Cancelled}
-}
-
-func (a *allocator) awaitLayout() *wire.Layout {
-	order := proto.CloneOf(a.order)
-	order.Task.Script = &tuttiv1.Script{Hetjob: order.Task.Script.Hetjob}
-	setting := order.Setting
-	roster := &wire.Roster{
-		Nodes: setting.Nodes, Cpus: setting.Cpus, NodeGpus: setting.NodeGpus, Endpoint: make([]int32, len(order.Nodes)), Endpoints: []*wire.Endpoint{{}},
-	}
-	if setting.BatchEnv != nil {
-		return &wire.Layout{Refusal: "on a Slurm cluster only Slurm starts tasks: use srun"}
-	}
-	if len(setting.Cpus) > len(order.Nodes) {
-		roster = a.awaitRoster()
-	}
-	a.used = make([]int32, len(roster.Cpus))
-	return &wire.Layout{Order: order, Roster: roster, Version: step.Version}
-}
-
-func (a *allocator) awaitRoster() *wire.Roster {
-	for ; ; time.Sleep(rosterPoll) {
-		if roster := findRoster(a.folder, a.memory); roster != nil {
-			return roster
-		}
-	}
-}
-
-// findRoster returns nil until all of the script's nodes have started.
-func findRoster(f folder, m *memory) *wire.Roster {
-	if roster := (&wire.Roster{}); f.read(rosterFile, roster) == nil {
-		return roster
-	}
-	for _, order := range m.orders() {
-		if len(order.GetRoster().GetEndpoints()) > 0 {
-			return order.GetRoster()
-		}
-	}
-	return nil
+	return &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Places: layout.Places, Cancelled: findCues(a.folder, a.memory).Cancelled}
 }
 
 // enter queues a claim, unless it is malformed.
 func (a *allocator) enter(t *turn) bool {
 	if t.Required < 0 || int(t.Required) > len(t.Cpus) || len(t.Cpus) > len(t.Candidates) || len(t.Gpus) > 0 && len(t.Gpus) != len(t.Cpus) ||
-		slices.ContainsFunc(t.Candidates, func(n int32) bool { return n < 0 || int(n) >= len(a.used) }) {
+		slices.ContainsFunc(t.Candidates, func(n int32) bool { return n < 0 || int(n) >= len(t.layout.slots) }) {
 		return false
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	for _, slot := range t.layout.slots {
+		a.used = append(a.used, make([]int32, max(0, int(slot)+1-len(a.used)))...)
+	}
 	if !a.admit(t) {
 		a.waiting = append(a.waiting, t)
 	}
@@ -158,7 +124,7 @@ func (a *allocator) leave(t *turn) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for i, n := range t.grant.GetNodes() {
-		a.used[n] -= t.Cpus[i]
+		a.used[t.layout.slots[n]] -= t.Cpus[i]
 	}
 	for _, g := range t.gpus {
 		delete(a.gpus, g)
@@ -169,8 +135,8 @@ func (a *allocator) leave(t *turn) {
 // admit grants a claim if there is room, on the least used nodes. A step that
 // wants more CPUs than a node has may have it to itself.
 func (a *allocator) admit(t *turn) bool {
-	cpus := a.layout().Roster.Cpus
-	byUse := func(m, n int32) int { return cmp.Compare(a.used[m], a.used[n]) }
+	cpus, used := t.layout.Roster.GetCpus(), func(n int32) int32 { return a.used[t.layout.slots[n]] }
+	byUse := func(m, n int32) int { return cmp.Compare(used(m), used(n)) }
 	rest := slices.Clone(t.Candidates)
 	slices.SortStableFunc(rest[:t.Required], byUse)
 	slices.SortStableFunc(rest[t.Required:], byUse)
@@ -181,7 +147,7 @@ func (a *allocator) admit(t *turn) bool {
 			break
 		}
 		free, enough := a.freeGPUs(t, len(nodes), n)
-		if need := t.Cpus[len(nodes)]; enough && (need == 0 || a.used[n] == 0 || a.used[n]+need <= cpus[n]) {
+		if need := t.Cpus[len(nodes)]; enough && (need == 0 || used(n) == 0 || used(n)+need <= cpus[n]) {
 			nodes, gpus = append(nodes, n), append(gpus, free...)
 		} else if place < int(t.Required) {
 			return false
@@ -191,7 +157,7 @@ func (a *allocator) admit(t *turn) bool {
 		return false
 	}
 	for i, n := range nodes {
-		a.used[n] += t.Cpus[i]
+		a.used[t.layout.slots[n]] += t.Cpus[i]
 	}
 	t.grant, t.gpus = &wire.Grant{Step: a.steps, Nodes: nodes}, gpus
 	for _, g := range gpus {
@@ -207,8 +173,8 @@ func (a *allocator) freeGPUs(t *turn, entry int, node int32) (free []gpu, enough
 	if len(t.Gpus) == 0 {
 		return nil, true
 	}
-	for device := range min(t.GpusOnNode, step.GPUsOn(a.layout(), node)) {
-		if g := (gpu{node, device}); len(free) < int(t.Gpus[entry]) && !a.gpus[g] {
+	for device := range min(t.GpusOnNode, step.GPUsOn(t.layout.Layout, node)) {
+		if g := (gpu{t.layout.slots[node], device}); len(free) < int(t.Gpus[entry]) && !a.gpus[g] {
 			free = append(free, g)
 		}
 	}

@@ -25,6 +25,8 @@ const (
 	reportFile = "account"
 	// rosterFile is written by the agent, once the script's other shares have started.
 	rosterFile = "roster"
+	// placesFile is written by the agent, with where the job's pieces are.
+	placesFile = "places"
 	// swapFile is written by the agent if some of the script's other nodes have been replaced.
 	swapFile = "swap"
 	// signalsFile is written by the agent, with the signals that users have sent.

@@ -30,7 +30,7 @@ func openOutput(order *wire.StartShare, name string) (*os.File, error) {
 		return file, err
 	}
 	info, err := file.Stat()
-	first := jobspec.RestartsOf(order) == 0
+	first := jobspec.RestartsOf(order)+order.Task.Restarts == 0
 	if err != nil || !info.Mode().IsRegular() || first && info.Size() == 0 {
 		return file, err
 	}

@@ -227,7 +227,9 @@ func (s *Scripts) Kill(order *wire.KillShare) {
 // Introduce leaves a roster for the script's watchdog.
 func (s *Scripts) Introduce(roster *wire.Roster) {
 	name := rosterFile
-	if len(roster.Endpoints) == 0 {
+	if roster.Places != nil {
+		name = placesFile
+	} else if len(roster.Endpoints) == 0 {
 		name = swapFile
 	}
 	s.handles[roster.Share].leave(name, roster, &wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: roster}})

@@ -1,0 +1,136 @@
+package watchdog
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+)
+
+const (
+	// rosterPoll is how often a step that is early looks for the roster.
+	rosterPoll = 2 * time.Millisecond
+	// watchPoll is how often a change is looked for, while some process of the script waits for one.
+	watchPoll = 100 * time.Millisecond
+)
+
+// A layout is where a script's nodes and partners were at one time. It never changes.
+type layout struct {
+	*wire.Layout
+	// slots has a number for each of the roster's nodes, which that node keeps in every later layout.
+	slots []int32
+	// stamp tells apart the states of the files that it was read from.
+	stamp string
+}
+
+// layout returns the latest, once all of the script's nodes have started.
+func (a *allocator) layout() *layout {
+	a.reading.Lock()
+	defer a.reading.Unlock()
+	if stamp := a.stamp(); a.latest == nil || stamp != a.latest.stamp {
+		a.latest = &layout{Layout: a.awaitLayout(), stamp: stamp}
+		for _, name := range jobenv.NodeNames(a.latest.Roster.GetNodes()) {
+			if _, known := a.slots[name]; !known {
+				a.slots[name] = int32(len(a.slots))
+			}
+			a.latest.slots = append(a.latest.slots, a.slots[name])
+		}
+	}
+	return a.latest
+}
+
+func (a *allocator) stamp() (stamp string) {
+	describe := func(file os.FileInfo, err error) {
+		if err == nil {
+			stamp += fmt.Sprintln(file.Name(), file.Sys().(*syscall.Stat_t).Ino, file.Size(), file.ModTime())
+		}
+	}
+	describe(os.Stat(a.folder.path(rosterFile)))
+	describe(os.Stat(a.folder.path(placesFile)))
+	if inbox, err := a.memory.inbox.Stat(); err == nil {
+		stamp += fmt.Sprint(inbox.Size())
+	}
+	return stamp
+}
+
+func (a *allocator) awaitLayout() *wire.Layout {
+	order := proto.CloneOf(a.order)
+	order.Task.Script = &tuttiv1.Script{Hetjob: order.Task.Script.Hetjob}
+	setting := order.Setting
+	if setting.BatchEnv != nil {
+		return &wire.Layout{Refusal: "on a Slurm cluster only Slurm starts tasks: use srun", Order: order, Places: a.places(setting.Nodes)}
+	}
+	roster := findRoster(a.folder, a.memory)
+	for ; roster == nil && len(setting.Cpus) > len(order.Nodes); roster = findRoster(a.folder, a.memory) {
+		time.Sleep(rosterPoll)
+	}
+	if roster == nil {
+		roster = &wire.Roster{
+			Nodes: setting.Nodes, Cpus: setting.Cpus, NodeGpus: setting.NodeGpus, Endpoint: make([]int32, len(order.Nodes)), Endpoints: []*wire.Endpoint{{}},
+		}
+	}
+	return &wire.Layout{Order: order, Roster: roster, Version: step.Version, Places: a.places(roster.Nodes)}
+}
+
+// places returns all that the agent has told of the job's pieces. Until it has, the script's own has some nodes.
+func (a *allocator) places(nodes string) []*wire.Place {
+	piece := a.order.Task.Piece
+	places := []*wire.Place{{Piece: piece, Nodes: nodes, Lead: a.order.Setting.Host}}
+	for _, roster := range rostersIn(a.folder, placesFile, a.memory) {
+		places = jobspec.MergePlaces(places, roster.Places...)
+	}
+	places[slices.IndexFunc(places, func(place *wire.Place) bool { return place.Piece == piece })].Port = int32(jobenv.Port(a.order, int(piece)))
+	return places
+}
+
+// findRoster returns the latest, or nil until all of the script's nodes have started.
+func findRoster(f folder, m *memory) (latest *wire.Roster) {
+	for _, roster := range rostersIn(f, rosterFile, m) {
+		if len(roster.Endpoints) > 0 && roster.Version >= latest.GetVersion() {
+			latest = roster
+		}
+	}
+	return latest
+}
+
+// rostersIn returns the one in a file, and all that the agent could not save.
+func rostersIn(f folder, name string, m *memory) (all []*wire.Roster) {
+	if roster := (&wire.Roster{}); f.read(name, roster) == nil {
+		all = append(all, roster)
+	}
+	for _, order := range m.orders() {
+		if roster := order.GetRoster(); roster != nil {
+			all = append(all, roster)
+		}
+	}
+	return all
+}
+
+// watch sends each layout after one, until the caller has gone.
+func (a *allocator) watch(link *step.Link, sent *layout) {
+	gone := make(chan struct{})
+	go func() {
+		_ = link.Receive(&wire.Claim{}) // It has no more to say, so this is the connection's end.
+		close(gone)
+	}()
+	for {
+		select {
+		case <-gone:
+			return
+		case <-time.After(watchPoll):
+		}
+		if latest := a.layout(); latest != sent {
+			sent = latest
+			link.Send(sent.Layout)
+		}
+	}
+}
