@@ -79,7 +79,9 @@ func (f *Fleet) Enlist(b *Berth, take []int32) {
 	}
 	b.rounds++
 	f.effort.named += len(picked)
-	f.sendPrepare(b, picked, &wire.PrepareNodes{Berth: b.id, Round: b.rounds, Job: f.describeJob(b.run, withoutScript(b.task), b.nodes)})
+	job := f.describeJob(b.run, b.task, b.nodes)
+	job.Task = withoutScript(b.task)
+	f.sendPrepare(b, picked, &wire.PrepareNodes{Berth: b.id, Round: b.rounds, Job: job})
 }
 
 func withoutScript(task *wire.Task) *wire.Task {

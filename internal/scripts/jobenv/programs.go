@@ -1,5 +1,15 @@
 package jobenv
 
+import (
+	"cmp"
+	"fmt"
+	"os/user"
+	"slices"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
 // programPath is for the admin's programs. Slurm gives them none.
 const programPath = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin"
 
@@ -10,3 +20,50 @@ func OfCluster(cluster string) []string {
 
 // OfNode returns what one that runs for a node is told of it.
 func OfNode(node string) []string { return []string{"TUTTI_NODE=" + node, "SLURMD_NODENAME=" + node} }
+
+// ofJobOn describes a job to a process that runs for one of its nodes, before or after it. Owner may be nil.
+func ofJobOn(order *wire.StartShare, node string, owner *user.User) []string {
+	task, setting := order.Task, order.Setting
+	owner = cmp.Or(owner, &user.User{Username: task.User})
+	nodes := NodeNames(cmp.Or(setting.GetNodes(), node))
+	list, place := cmp.Or(setting.GetNodes(), node), slices.Index(nodes, node)
+	env := append(OfNode(node),
+		fmt.Sprint("TUTTI_JOB_ID=", order.Job), fmt.Sprint("TUTTI_PIECE=", task.Piece), "TUTTI_NODES="+list,
+		fmt.Sprint("SLURM_JOB_ID=", order.Job), fmt.Sprint("SLURM_JOBID=", order.Job), "SLURM_JOB_NAME="+task.Name,
+		"SLURM_JOB_USER="+owner.Username, "SLURM_JOB_UID="+owner.Uid, "SLURM_UID="+owner.Uid, "SLURM_JOB_GID="+owner.Gid,
+		"SLURM_JOB_ACCOUNT="+task.Account, "SLURM_JOB_NODELIST="+list, "SLURM_NODELIST="+list, fmt.Sprint("SLURM_JOB_NUM_NODES=", len(nodes)),
+	)
+	if place >= 0 {
+		env = append(env, fmt.Sprint("SLURM_NODEID=", place))
+	}
+	return slices.Concat(env, ofArray(task))
+}
+
+// OfStageIn returns what a prepare command is told on a node, beside what its script would be.
+func OfStageIn(order *wire.StartShare, node string, gpus int, owner *user.User) []string {
+	return slices.Concat(ofJobOn(order, node, owner), ofGPUs(gpus, nil), []string{"SLURM_CLUSTER_NAME=" + order.Setting.GetCluster()})
+}
+
+// OfProlog returns all that a prolog or an epilog is told. Nothing of it is the job's own environment, since it runs as root.
+func OfProlog(chore *wire.Chore, cluster string, gpus int, owner *user.User) []string {
+	order, context := chore.Job, "prolog_slurmd"
+	env := slices.Concat(OfCluster(cluster), ofJobOn(order, chore.Node, owner), ofGPUs(gpus, nil), []string{
+		"SLURM_JOB_PARTITION=" + cluster, fmt.Sprint("SLURM_JOB_RESTART_COUNT=", jobspec.RestartsOf(order)), "SLURM_JOB_OVERSUBSCRIBE=NO", "SLURM_JOB_EXCLUSIVE=NODE",
+	})
+	if dir := order.Setting.GetDir(); dir != "" {
+		env = append(env, "SLURM_JOB_WORK_DIR="+dir)
+	}
+	if chore.Kind == wire.Chore_KIND_EPILOG {
+		context, env = "epilog_slurmd", append(env, ofExit(chore.End.GetExitCode())...)
+	}
+	return append(env, "SLURM_SCRIPT_CONTEXT="+context)
+}
+
+// ofExit takes a shell's exit code, in which one over 128 is a signal.
+func ofExit(code int32) []string {
+	signal := int32(0)
+	if code > 128 && code <= 128+64 {
+		code, signal = 0, code-128
+	}
+	return []string{fmt.Sprint("SLURM_JOB_EXIT_CODE=", code<<8|signal), fmt.Sprintf("SLURM_JOB_EXIT_CODE2=%d:%d", code, signal), "SLURM_JOB_DERIVED_EC=0"}
+}

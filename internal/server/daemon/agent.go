@@ -17,7 +17,7 @@ import (
 func (d *daemon) runAgent(ctx context.Context) error {
 	w := d.newWorld()
 	if d.guest {
-		return d.driveAgent(ctx, w, nil, false)
+		return d.driveAgent(ctx, w, nil, nil, false)
 	}
 	if err := d.noteNewcomer(); err != nil {
 		return err
@@ -38,10 +38,14 @@ func (d *daemon) runAgent(ctx context.Context) error {
 	} else {
 		scripts.Links = d.Folder.Links()
 	}
-	return d.driveAgent(ctx, w, scripts, above == "")
+	chores, err := scripts.OpenChores(d.home.Programs(), d.Site.Group(d.Addr.Group), d.log)
+	if err != nil {
+		return err
+	}
+	return d.driveAgent(ctx, w, scripts, chores, above == "")
 }
 
-func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts, noCgroup bool) error {
+func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts, chores agent.Chores, noCgroup bool) error {
 	place, err := d.place()
 	if err != nil {
 		return err
@@ -52,7 +56,8 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		stateMachine.SetMachine(d.credential.Generation)
 		stateMachine.SetPlace(place)
 		stateMachine.SetNoCgroup(noCgroup)
-		if !d.hooks.faults().Simulated {
+		if chores != nil && !d.hooks.faults().Simulated {
+			stateMachine.SetChores(chores)
 			stateMachine.UseHealthCheck(d.healthCheck(w))
 		}
 		return stateMachine

@@ -57,7 +57,7 @@ func Down(f folder.Folder) (int, error) {
 		wg.Go(func() {
 			ran, stopErr := stopHolder(p)
 			if stopErr == nil && p.IsAgent() {
-				stopErr = watchdog.StopAll(p.Data())
+				stopErr = errors.Join(watchdog.StopAll(p.Data()), watchdog.StopChores(p.Programs()))
 			}
 			mu.Lock()
 			defer mu.Unlock()
