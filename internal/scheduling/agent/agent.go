@@ -149,6 +149,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.signal(order.Signal)
 	case *wire.ToAgent_Visit:
 		a.visit(order.Visit)
+	case *wire.ToAgent_Cue:
+		a.cue(order.Cue)
 	case *wire.ToAgent_Knock:
 		a.knock(order.Knock)
 	case *wire.ToAgent_Check:

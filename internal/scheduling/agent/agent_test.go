@@ -201,6 +201,7 @@ func (w *watchdogs) Kill(*wire.KillShare)                               { w.call
 func (w *watchdogs) Renew(*wire.Renewal)                                { w.calls = append(w.calls, "renew") }
 func (w *watchdogs) Signal(*wire.SignalShare)                           {}
 func (w *watchdogs) Check(_ *wire.StartShare, done func(*wire.Checked)) { done(&wire.Checked{}) }
+func (w *watchdogs) Cue(*wire.CueShare)                                 {}
 func (w *watchdogs) Introduce(*wire.Roster)                             { w.calls = append(w.calls, "introduce") }
 func (w *watchdogs) Forget(uint64)                                      { w.calls = append(w.calls, "forget") }
 

@@ -25,6 +25,8 @@ type Scripts interface {
 	Introduce(roster *wire.Roster)
 	// Signal delivers those of the signals that the script's processes have not had.
 	Signal(order *wire.SignalShare)
+	// Cue lets a script that waits begin, and tells a hetjob's which pieces it has to do without.
+	Cue(order *wire.CueShare)
 	// Check tests the machine, and rehearses the launch unless that is nil. It calls done as
 	// part of a later batch, with the trouble and the mounts that it found.
 	Check(launch *wire.StartShare, done func(*wire.Checked))
@@ -70,6 +72,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		a.begin(s, core.Time(news.Started))
 	}
 	a.hearFence(s, news)
+	a.hearReadiness(s, news)
 	s.state.Stalled, s.state.Rebooted = news.Stalled, news.Rebooted
 	if news.Stopped != 0 || news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.Stopped, s.state.Outcome, s.state.Killed = news.Stopped, news.Outcome, news.Killed && s.state.Detail == ""

@@ -25,18 +25,18 @@ type share struct {
 	fence   Fence
 	thawed  core.Time
 	changed bool
-	hosts   string // nodes as a host list, once a witness has needed it
+	waited  core.Time // how long it ran before its cue
+	hosts   string    // nodes as a host list, once a witness has needed it
 }
 
 func (s *share) snapshot() *wire.ShareState { return proto.CloneOf(s.state) }
 
 // fate returns how a running share without a script ends, if nothing changes.
 func (s *share) fate() (at core.Time, outcome wire.Outcome, exitCode int32) {
-	started, task := core.Time(s.state.Started), s.order.Task
-	at, outcome = Cutoff(s.order, started, s.state, s.fence)
-	resumed := started + core.Time(s.state.FrozenFor)
-	if runtime := core.Time(task.GetRuntime()); s.state.FrozenAt == 0 && runtime <= at-resumed {
-		return resumed + runtime, Verdict(task.GetExitCode()), task.GetExitCode()
+	at, outcome = Cutoff(s.order, core.Time(s.state.Started), s.state, s.fence)
+	span, exitCode, _ := s.work()
+	if exits := s.afterWorking(span, at); exits != core.Never {
+		return exits, Verdict(exitCode), exitCode
 	}
 	return max(at, s.thawed), outcome, 0
 }
@@ -56,6 +56,9 @@ func (a *Agent) wakeAt(s *share, at core.Time) {
 func (a *Agent) wake(s *share) {
 	now := a.env.Now()
 	switch {
+	case s.state.Ran && s.readyAt() != core.Never:
+		a.setReady(s, s.readyAt())
+		a.awaitEnd(s)
 	case s.state.Ran && s.freezesFirst():
 		a.freeze(s, s.fence.At)
 		a.awaitEnd(s)
@@ -64,6 +67,8 @@ func (a *Agent) wake(s *share) {
 		s.state.ExitCode = exitCode
 		if outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
 			s.state.Detail = jobspec.CutShort
+		} else if outcome == wire.Outcome_OUTCOME_FAILED {
+			_, _, s.state.Detail = s.work()
 		}
 		a.end(s, at, outcome)
 	case s.order == nil:
@@ -84,7 +89,7 @@ func (a *Agent) awaitEnd(s *share) {
 	if s.freezesFirst() {
 		at = s.fence.At
 	}
-	a.wakeAt(s, at)
+	a.wakeAt(s, min(at, s.readyAt()))
 }
 
 // stop ends a share before its time. Without a detail, that is on its scheduler's order.

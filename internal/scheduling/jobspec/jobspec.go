@@ -3,6 +3,7 @@
 package jobspec
 
 import (
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -47,6 +48,9 @@ func Times(spec *tuttiv1.JobSpec, piece int) (limit, runtime time.Duration) {
 	limit = core.DurationOf(LimitOf(spec, spec.Pieces[piece]))
 	if spec.Runtime == nil {
 		return limit, limit
+	}
+	if spec.Pieces[piece].Service {
+		return limit, math.MaxInt64
 	}
 	return limit, core.DurationOf(*spec.Runtime)
 }

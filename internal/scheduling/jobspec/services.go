@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -64,9 +63,6 @@ func addRole(task *wire.Task, spec *tuttiv1.JobSpec) {
 	}
 	if piece.Service {
 		task.ExitCode = 0
-		if spec.Runtime != nil {
-			task.Runtime = math.MaxInt64
-		}
 	}
 	if task.Script == nil {
 		return
