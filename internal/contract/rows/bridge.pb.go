@@ -85,7 +85,10 @@ type BridgeState struct {
 	// HandOvers counts the leaders that have given way since Slurm last answered.
 	HandOvers uint32 `protobuf:"varint,2,opt,name=hand_overs,json=handOvers,proto3" json:"hand_overs,omitempty"`
 	// Era is added to the count in each label. A restore uses attempts again, so it begins a new one.
-	Era           uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
+	Era uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
+	// Prologs and epilogs have how long those have taken lately, by the description of a kind of node.
+	Prologs       map[string]*Times `protobuf:"bytes,260,rep,name=prologs,proto3" json:"prologs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Epilogs       map[string]*Times `protobuf:"bytes,261,rep,name=epilogs,proto3" json:"epilogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -139,6 +142,20 @@ func (x *BridgeState) GetEra() uint64 {
 		return x.Era
 	}
 	return 0
+}
+
+func (x *BridgeState) GetPrologs() map[string]*Times {
+	if x != nil {
+		return x.Prologs
+	}
+	return nil
+}
+
+func (x *BridgeState) GetEpilogs() map[string]*Times {
+	if x != nil {
+		return x.Epilogs
+	}
+	return nil
 }
 
 // BridgeHold is one attempt of a workflow on a cluster that Slurm runs. These rows are
@@ -282,7 +299,7 @@ func (x *BridgeHold) GetReason() string {
 type BridgeHold_Reservation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Number uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	// Nodes has a host list for each piece.
+	// Nodes has a host list for each piece, with its spares.
 	Nodes []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	From  int64    `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	Until int64    `protobuf:"varint,4,opt,name=until,proto3" json:"until,omitempty"`
@@ -297,7 +314,7 @@ type BridgeHold_Reservation struct {
 
 func (x *BridgeHold_Reservation) Reset() {
 	*x = BridgeHold_Reservation{}
-	mi := &file_tutti_rows_bridge_proto_msgTypes[2]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +326,7 @@ func (x *BridgeHold_Reservation) String() string {
 func (*BridgeHold_Reservation) ProtoMessage() {}
 
 func (x *BridgeHold_Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_bridge_proto_msgTypes[2]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +402,7 @@ type BridgeHold_Higher struct {
 
 func (x *BridgeHold_Higher) Reset() {
 	*x = BridgeHold_Higher{}
-	mi := &file_tutti_rows_bridge_proto_msgTypes[3]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -397,7 +414,7 @@ func (x *BridgeHold_Higher) String() string {
 func (*BridgeHold_Higher) ProtoMessage() {}
 
 func (x *BridgeHold_Higher) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_bridge_proto_msgTypes[3]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +457,7 @@ type BridgeHold_Claim struct {
 
 func (x *BridgeHold_Claim) Reset() {
 	*x = BridgeHold_Claim{}
-	mi := &file_tutti_rows_bridge_proto_msgTypes[4]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +469,7 @@ func (x *BridgeHold_Claim) String() string {
 func (*BridgeHold_Claim) ProtoMessage() {}
 
 func (x *BridgeHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_bridge_proto_msgTypes[4]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,14 +534,16 @@ type BridgeHold_Piece struct {
 	// Explained goes with the ending, as in the pilot's findings.
 	Explained bool `protobuf:"varint,10,opt,name=explained,proto3" json:"explained,omitempty"`
 	// FellSilent says that the pilot stopped calling while the bridge was there, and could reach Slurm.
-	FellSilent    bool `protobuf:"varint,11,opt,name=fell_silent,json=fellSilent,proto3" json:"fell_silent,omitempty"`
+	FellSilent bool `protobuf:"varint,11,opt,name=fell_silent,json=fellSilent,proto3" json:"fell_silent,omitempty"`
+	// Retries counts the pilots that it has had before this one, in the same reservation.
+	Retries       uint32 `protobuf:"varint,260,opt,name=retries,proto3" json:"retries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BridgeHold_Piece) Reset() {
 	*x = BridgeHold_Piece{}
-	mi := &file_tutti_rows_bridge_proto_msgTypes[5]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +555,7 @@ func (x *BridgeHold_Piece) String() string {
 func (*BridgeHold_Piece) ProtoMessage() {}
 
 func (x *BridgeHold_Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_bridge_proto_msgTypes[5]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,6 +648,13 @@ func (x *BridgeHold_Piece) GetFellSilent() bool {
 	return false
 }
 
+func (x *BridgeHold_Piece) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
+}
+
 // Shrink says that a piece gave nodes back to Slurm, and how many it had left.
 type BridgeHold_Shrink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -640,7 +666,7 @@ type BridgeHold_Shrink struct {
 
 func (x *BridgeHold_Shrink) Reset() {
 	*x = BridgeHold_Shrink{}
-	mi := &file_tutti_rows_bridge_proto_msgTypes[6]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +678,7 @@ func (x *BridgeHold_Shrink) String() string {
 func (*BridgeHold_Shrink) ProtoMessage() {}
 
 func (x *BridgeHold_Shrink) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_bridge_proto_msgTypes[6]
+	mi := &file_tutti_rows_bridge_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,12 +713,20 @@ var File_tutti_rows_bridge_proto protoreflect.FileDescriptor
 const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
-	"tutti.rows\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"[\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xfb\x02\n" +
 	"\vBridgeState\x12\x1b\n" +
 	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
 	"hand_overs\x18\x02 \x01(\rR\thandOvers\x12\x10\n" +
-	"\x03era\x18\x03 \x01(\x04R\x03era\"\xa1\v\n" +
+	"\x03era\x18\x03 \x01(\x04R\x03era\x12?\n" +
+	"\aprologs\x18\x84\x02 \x03(\v2$.tutti.rows.BridgeState.PrologsEntryR\aprologs\x12?\n" +
+	"\aepilogs\x18\x85\x02 \x03(\v2$.tutti.rows.BridgeState.EpilogsEntryR\aepilogs\x1aM\n" +
+	"\fPrologsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
+	"\fEpilogsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xbc\v\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -723,7 +757,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
-	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x82\x03\n" +
+	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x9d\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -737,7 +771,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\texplained\x18\n" +
 	" \x01(\bR\texplained\x12\x1f\n" +
 	"\vfell_silent\x18\v \x01(\bR\n" +
-	"fellSilent\x1a.\n" +
+	"fellSilent\x12\x19\n" +
+	"\aretries\x18\x84\x02 \x01(\rR\aretries\x1a.\n" +
 	"\x06Shrink\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\"O\n" +
@@ -760,41 +795,48 @@ func file_tutti_rows_bridge_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_bridge_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_bridge_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tutti_rows_bridge_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tutti_rows_bridge_proto_goTypes = []any{
 	(BridgeHold_Phase)(0),          // 0: tutti.rows.BridgeHold.Phase
 	(*BridgeState)(nil),            // 1: tutti.rows.BridgeState
 	(*BridgeHold)(nil),             // 2: tutti.rows.BridgeHold
-	(*BridgeHold_Reservation)(nil), // 3: tutti.rows.BridgeHold.Reservation
-	(*BridgeHold_Higher)(nil),      // 4: tutti.rows.BridgeHold.Higher
-	(*BridgeHold_Claim)(nil),       // 5: tutti.rows.BridgeHold.Claim
-	(*BridgeHold_Piece)(nil),       // 6: tutti.rows.BridgeHold.Piece
-	(*BridgeHold_Shrink)(nil),      // 7: tutti.rows.BridgeHold.Shrink
-	(*wire.Part)(nil),              // 8: tutti.wire.Part
-	(*wire.Task)(nil),              // 9: tutti.wire.Task
-	(*wire.Meeting)(nil),           // 10: tutti.wire.Meeting
-	(wire.Outcome)(0),              // 11: tutti.wire.Outcome
-	(*wire.RunStatus)(nil),         // 12: tutti.wire.RunStatus
+	nil,                            // 3: tutti.rows.BridgeState.PrologsEntry
+	nil,                            // 4: tutti.rows.BridgeState.EpilogsEntry
+	(*BridgeHold_Reservation)(nil), // 5: tutti.rows.BridgeHold.Reservation
+	(*BridgeHold_Higher)(nil),      // 6: tutti.rows.BridgeHold.Higher
+	(*BridgeHold_Claim)(nil),       // 7: tutti.rows.BridgeHold.Claim
+	(*BridgeHold_Piece)(nil),       // 8: tutti.rows.BridgeHold.Piece
+	(*BridgeHold_Shrink)(nil),      // 9: tutti.rows.BridgeHold.Shrink
+	(*wire.Part)(nil),              // 10: tutti.wire.Part
+	(*wire.Task)(nil),              // 11: tutti.wire.Task
+	(*wire.Meeting)(nil),           // 12: tutti.wire.Meeting
+	(wire.Outcome)(0),              // 13: tutti.wire.Outcome
+	(*Times)(nil),                  // 14: tutti.rows.Times
+	(*wire.RunStatus)(nil),         // 15: tutti.wire.RunStatus
 }
 var file_tutti_rows_bridge_proto_depIdxs = []int32{
-	8,  // 0: tutti.rows.BridgeHold.part:type_name -> tutti.wire.Part
-	9,  // 1: tutti.rows.BridgeHold.tasks:type_name -> tutti.wire.Task
-	0,  // 2: tutti.rows.BridgeHold.phase:type_name -> tutti.rows.BridgeHold.Phase
-	5,  // 3: tutti.rows.BridgeHold.committed:type_name -> tutti.rows.BridgeHold.Claim
-	5,  // 4: tutti.rows.BridgeHold.tentative:type_name -> tutti.rows.BridgeHold.Claim
-	6,  // 5: tutti.rows.BridgeHold.pieces:type_name -> tutti.rows.BridgeHold.Piece
-	10, // 6: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
-	11, // 7: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
-	4,  // 8: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
-	3,  // 9: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
-	12, // 10: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
-	12, // 11: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
-	7,  // 12: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 0: tutti.rows.BridgeState.prologs:type_name -> tutti.rows.BridgeState.PrologsEntry
+	4,  // 1: tutti.rows.BridgeState.epilogs:type_name -> tutti.rows.BridgeState.EpilogsEntry
+	10, // 2: tutti.rows.BridgeHold.part:type_name -> tutti.wire.Part
+	11, // 3: tutti.rows.BridgeHold.tasks:type_name -> tutti.wire.Task
+	0,  // 4: tutti.rows.BridgeHold.phase:type_name -> tutti.rows.BridgeHold.Phase
+	7,  // 5: tutti.rows.BridgeHold.committed:type_name -> tutti.rows.BridgeHold.Claim
+	7,  // 6: tutti.rows.BridgeHold.tentative:type_name -> tutti.rows.BridgeHold.Claim
+	8,  // 7: tutti.rows.BridgeHold.pieces:type_name -> tutti.rows.BridgeHold.Piece
+	12, // 8: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
+	13, // 9: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
+	14, // 10: tutti.rows.BridgeState.PrologsEntry.value:type_name -> tutti.rows.Times
+	14, // 11: tutti.rows.BridgeState.EpilogsEntry.value:type_name -> tutti.rows.Times
+	6,  // 12: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
+	5,  // 13: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
+	15, // 14: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
+	15, // 15: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
+	9,  // 16: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_bridge_proto_init() }
@@ -802,13 +844,14 @@ func file_tutti_rows_bridge_proto_init() {
 	if File_tutti_rows_bridge_proto != nil {
 		return
 	}
+	file_tutti_rows_leads_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_bridge_proto_rawDesc), len(file_tutti_rows_bridge_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,6 +42,8 @@ type bridgedRun struct {
 	aimed  map[sim.Step]int
 	// rough is set if the seed has faults.
 	rough bool
+	// plain keeps Slurm's default settings. Limited is set if some Slurm limits its users' jobs, and crashed once one has crashed.
+	plain, limited, crashed bool
 	// outageEnds is when its long outage does, in seconds. mayLoseEnds is set if Slurm may have lost a receipt.
 	outageEnds  float64
 	mayLoseEnds bool
@@ -94,6 +96,7 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 		return err
 	}
 	defer r.sim.Close()
+	r.planCentres(dice{rand.New(rand.NewPCG(seed, 9))})
 	for _, c := range r.slurms {
 		for range pick(r.dice, 0, 3, 10, 25) {
 			r.sim.At(pick(r.dice, 0, r.seconds(0, bridgedArrivals)), func() { r.runOrdinaryJob(c) })
@@ -108,6 +111,7 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	r.rough = r.chance(0.85)
 	if r.rough {
 		r.planFaults()
+		r.planSickNodes(dice{rand.New(rand.NewPCG(seed, 10))})
 		r.planLongOutage(dice{rand.New(rand.NewPCG(seed, 8))})
 	}
 	r.sim.RunUntil(bridgedArrivals + 100)
@@ -176,7 +180,11 @@ func (r *bridgedRun) runOrdinaryJob(c *slurmCluster) {
 	if r.chance(0.25) {
 		runtime = time.Hour
 	}
-	c.Run(r.user(), r.between(1, 4), limit, slurmsim.Sleep(r.clock, runtime, r.chance(0.5)))
+	user := r.user()
+	if r.limited {
+		user = "dan"
+	}
+	c.Run(user, r.between(1, 4), limit, slurmsim.Sleep(r.clock, runtime, r.chance(0.5)))
 }
 
 func (r *bridgedRun) planWorkflow(i int) {

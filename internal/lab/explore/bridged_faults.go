@@ -112,6 +112,7 @@ func (r *bridgedRun) strikeSlurm(c *slurmCluster, outage time.Duration) {
 	r.mayLoseEnds = r.mayLoseEnds || kind == "crash" || kind == "node"
 	switch kind {
 	case "crash":
+		r.crashed = true
 		c.Crash()
 		r.clock.After(outage, c.Resume)
 	case "pause":
@@ -136,6 +137,9 @@ func (r *bridgedRun) checkReaped(c *slurmCluster, alive bool) {
 	}
 	for _, left := range c.Leftovers() {
 		_, label, _ := strings.Cut(left, " ")
+		if c.KeptByPrograms(label, slurmSaves+newsTime) {
+			continue
+		}
 		if !r.ranLately(label) && !c.OnlyOnADeadNode(label) && !strings.HasSuffix(label, pilot.ReceiptSuffix) && (!alive || label != bridge.Pulse) {
 			r.fail("%s still had the %s, 30 s after its bridge went down", c.Name, left)
 		}

@@ -74,7 +74,7 @@ func (run *pieceRun) timeToLeave() time.Duration {
 func (r *bridgedRun) checkReleased(w *bridgedWorkflow) {
 	for _, c := range r.slurms {
 		for _, left := range c.Leftovers() {
-			if strings.Contains(left, fmt.Sprint(" ", w.id, "-")) {
+			if _, label, _ := strings.Cut(left, " "); strings.HasPrefix(label, fmt.Sprint(w.id, "-")) && !c.KeptByPrograms(label, 0) {
 				r.fail("%s still had the %s, 30 s after its workflow was cancelled", c.Name, left)
 			}
 		}
@@ -120,6 +120,9 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 		r.fail("workflow %d ended as %v (%s), and completed %d times", w.id, state, final.Summary.Reason, completed)
 	}
 	for _, event := range final.History {
+		if !r.crashed && strings.Contains(event.Text, "within the piece's limit") {
+			r.fail("workflow %d %s", w.id, event.Text)
+		}
 		if !r.rough && strings.HasPrefix(event.Text, "gave up") && !strings.Contains(event.Text, "which ranks higher") || !r.rough && strings.HasPrefix(event.Text, "requeued") {
 			r.fail("with no fault, workflow %d %s", w.id, event.Text)
 		}

@@ -34,8 +34,9 @@ func TestFixedSeedsWithSlurmKeepEveryPromise(t *testing.T) {
 
 func TestSeedsWithSlurmThatOnceFailed(t *testing.T) {
 	for _, seed := range []uint64{2026, 2057, 2764, 10002, 10033, 20005, 20214, 30775, 911041, 7000547, 7001057, 7002376, 7002408, 7006593, 7007066, 7002606, 7005329, 7006934} {
-		if err := Run(BridgedSeeds|seed, nil).Err; err != nil {
-			t.Errorf("tutti explore --slurm --seed %d: %v", seed, err)
+		r := &bridgedRun{dice: dice{rand.New(rand.NewPCG(BridgedSeeds|seed, 1))}, aimed: map[sim.Step]int{}, plain: true}
+		if err := r.play(BridgedSeeds|seed, nil); err != nil {
+			t.Errorf("seed %d with Slurm's default settings: %v", seed, err)
 		}
 	}
 }

@@ -29,6 +29,9 @@ const (
 	daemons  = "/usr/sbin"
 )
 
+// SharedNodes is a setting that also gives each node four cores, for small jobs to share.
+const SharedNodes = "SelectTypeParameters=CR_Core"
+
 // Controller names the controller among a cluster's daemons. The others have their nodes' names.
 const Controller = "slurmctld"
 
@@ -99,6 +102,11 @@ func StartOn(ctx context.Context, hosts Hosts, name string, nodes int, settings 
 	if err := await(ctx, func() bool { _, err := os.Stat(c.path("munge")); return err == nil }); err != nil {
 		return nil, err
 	}
+	if slices.Contains(settings, Accounting) {
+		if err := c.startAccounting(ctx); err != nil {
+			return nil, err
+		}
+	}
 	err = c.Revive(Controller)
 	for n := 1; n <= nodes && err == nil; n++ {
 		err = c.Revive(fmt.Sprint(name, n))
@@ -152,6 +160,9 @@ PartitionName=batch Default=YES Nodes=ALL OverSubscribe=EXCLUSIVE MaxTime=24:00:
 	var cgroups string
 	if version, _ := exec.Command(filepath.Join(daemons, "slurmd"), "-V").Output(); !regexp.MustCompile(` 2[23]\.`).Match(version) {
 		cgroups = "CgroupPlugin=disabled\n"
+	}
+	if slices.Contains(settings, SharedNodes) {
+		text = strings.NewReplacer("CPUs=1", "CPUs=4", " OverSubscribe=EXCLUSIVE", "").Replace(text)
 	}
 	return errors.Join(
 		os.WriteFile(c.path("cgroup.conf"), []byte(cgroups), 0o644),

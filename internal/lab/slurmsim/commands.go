@@ -35,7 +35,7 @@ func (c *Cluster) command(do func() error) error {
 }
 
 // Scan implements bridge.Slurm. Nobody renames a job here.
-func (c *Cluster) Scan(map[bridge.JobID]string) (*bridge.Scan, error) {
+func (c *Cluster) Scan(map[bridge.JobID]string, ...string) (*bridge.Scan, error) {
 	if err := c.command(func() error { return nil }); err != nil {
 		return nil, err
 	}
@@ -43,8 +43,9 @@ func (c *Cluster) Scan(map[bridge.JobID]string) (*bridge.Scan, error) {
 		Settings: bridge.Settings{LeadTime: 75 * time.Second, Overrun: cycle + killWait, Cycle: cycle, MaxLimit: units.Day, ByArrival: c.Priorities == nil},
 		Classes:  []site.Class{{Count: c.Nodes, CPUs: 1, Memory: 100 << 20}},
 	}
+	c.addPrograms(s)
 	for n, down := range c.down {
-		s.Nodes = append(s.Nodes, bridge.Node{Name: c.nodeName(int32(n)), Down: down})
+		s.Nodes = append(s.Nodes, bridge.Node{Name: c.nodeName(int32(n)), Down: down, Drained: c.drained[int32(n)]})
 	}
 	if c.OwnFeatures {
 		s.Classes = slices.Repeat(s.Classes, c.Nodes)
@@ -53,11 +54,16 @@ func (c *Cluster) Scan(map[bridge.JobID]string) (*bridge.Scan, error) {
 		}
 	}
 	for _, j := range c.jobs {
+		if j.State == bridge.Queued && !c.withinLimits(&j) {
+			j.State = bridge.Deferred
+		}
 		if j.State == bridge.Completing && j.Verdict != wire.Outcome_OUTCOME_NODE_FAILURE {
 			j.Verdict = 0
 		}
 		if j.State == bridge.Over {
 			j.Nodes = nil
+		} else if j.Label != "" && j.ticket == nil {
+			j.Limits = c.limitsOf(j.owner)
 		}
 		if j.Label != "" || j.State != bridge.Over {
 			s.Jobs = append(s.Jobs, j.Job)
@@ -168,7 +174,8 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 		case r.user != s.User:
 			return errors.New("access denied to requested reservation")
 		default:
-			j.ticket, j.program = s.Ticket, c.Pilot(s.Ticket, c.surroundings(s, c.serial+1))
+			serial := c.serial + 1
+			j.ticket, j.program = s.Ticket, func(exit func(int32)) func(bool) { return c.Pilot(s.Ticket, c.surroundings(s, serial))(exit) }
 		}
 		c.add(j)
 		return nil
@@ -177,7 +184,7 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 
 func (c *Cluster) surroundings(s bridge.Submission, serial int) Surroundings {
 	return Surroundings{
-		Node: c.nodeName(c.places(s.Names)[0]),
+		Node: c.nodeName(c.taskOf(&job{serial: serial}).nodes[0]),
 		File: func(receipt *wire.PilotReceipt) pilot.Filing { return c.file(s, receipt) },
 		RunsOn: func() bool {
 			j := c.bySerial(serial)

@@ -66,7 +66,7 @@ func (c *Cluster) fit(j *job, from core.Time, uses []use) (nodes []int32) {
 		}
 	}
 	for n := range taken {
-		if !taken[n] {
+		if !taken[n] && !c.drained[int32(n)] {
 			nodes = append(nodes, int32(n))
 			if len(nodes) == j.Size {
 				return nodes
@@ -91,11 +91,16 @@ func (c *Cluster) queue() (queue []*job) {
 func (c *Cluster) startInOrder() {
 	for i := range c.jobs {
 		j := &c.jobs[i]
-		if r := c.reservationNamed(j.reservation); j.State == bridge.Deferred && r != nil && c.mayStartIn(j, r) {
-			c.start(j, j.named)
+		if r := c.reservationNamed(j.reservation); j.State == bridge.Deferred && r != nil && c.withinLimits(j) {
+			if free := slices.DeleteFunc(slices.Clone(j.named), func(n int32) bool { return !c.mayStartOn(j, r, n) }); len(free) >= j.Size {
+				c.start(j, free[:j.Size])
+			}
 		}
 	}
 	for _, j := range c.queue() {
+		if !c.withinLimits(j) {
+			continue
+		}
 		nodes := c.fit(j, c.now(), append(c.running(), c.reserved()...))
 		if nodes == nil {
 			return
@@ -104,12 +109,10 @@ func (c *Cluster) startInOrder() {
 	}
 }
 
-func (c *Cluster) mayStartIn(j *job, r *reservation) bool {
+func (c *Cluster) mayStartOn(j *job, r *reservation, n int32) bool {
 	now := c.now()
-	meets := func(nodes []int32) bool {
-		return slices.ContainsFunc(nodes, func(n int32) bool { return slices.Contains(j.named, n) })
-	}
-	return r.From <= now && now < r.Until && !slices.ContainsFunc(j.named, func(n int32) bool { return c.down[n] }) &&
+	meets := func(nodes []int32) bool { return slices.Contains(nodes, n) }
+	return r.From <= now && now < r.Until && !c.down[n] && !c.drained[n] &&
 		!slices.ContainsFunc(c.jobs, func(other job) bool {
 			return (other.State == bridge.Running || other.State == bridge.Completing) && meets(other.Nodes)
 		}) &&
@@ -122,6 +125,10 @@ func (c *Cluster) backfill() {
 	var plans []use
 	queue := c.queue()
 	for _, j := range queue[:min(len(queue), backfillDepth)] {
+		if !c.withinLimits(j) {
+			j.Start, j.Nodes = 0, nil
+			continue
+		}
 		j.Start, j.Nodes = c.plan(j, plans)
 		if j.Start == c.now() {
 			c.start(j, j.Nodes)
@@ -167,7 +174,7 @@ func (c *Cluster) start(j *job, nodes []int32) {
 	j.First, j.Address = c.nodeName(nodes[0]), c.nodeName(nodes[0])
 	t := &task{serial: j.serial, nodes: nodes}
 	c.tasks = append(c.tasks, t)
-	t.stop = j.program(func(code int32) {
+	t.stop = c.afterProlog(t, j.program)(func(code int32) {
 		if !t.exited {
 			t.exited, t.code = true, code
 		}
@@ -177,6 +184,9 @@ func (c *Cluster) start(j *job, nodes []int32) {
 // collect notes the ends of the programs that have exited.
 func (c *Cluster) collect() {
 	c.tasks = slices.DeleteFunc(c.tasks, func(t *task) bool {
+		if t.exited && c.isTidying(t) {
+			return false
+		}
 		if j := c.bySerial(t.serial); t.exited && j != nil && j.State >= bridge.Running {
 			if j.State == bridge.Running {
 				j.End = c.now()

@@ -66,6 +66,10 @@ type Config struct {
 	GuardsGiveUp func(ticket *wire.PilotTicket) core.Time
 	// RefuseReceipts has it take no job from a node.
 	RefuseReceipts bool
+	// Prolog and Epilog, unless they are nil, return how long one job's takes.
+	Prolog, Epilog func() time.Duration
+	// MaxJobs, unless it is zero, is how many jobs one user may run.
+	MaxJobs int
 	// Pilot returns the program of a job with a ticket.
 	Pilot func(ticket *wire.PilotTicket, job Surroundings) Program
 }
@@ -93,6 +97,9 @@ type Cluster struct {
 	// CutOff keeps the bridge from Slurm, and Mute only keeps Slurm's answers from it.
 	CutOff, Mute bool
 	down         []bool
+	// sick has the nodes whose prologs fail or hang, and drained those that Slurm has found out.
+	sick    map[int32]Sickness
+	drained map[int32]bool
 	// tasks has what runs on the nodes, whether or not the controller knows of it.
 	tasks  []*task
 	serial int
@@ -137,12 +144,16 @@ type task struct {
 	died     core.Time
 	dead     int32
 	headless bool
+	// prepared is when its prolog ends, which may be core.Never.
+	prepared core.Time
+	// tidied is when its epilog ends, once that has begun.
+	tidied core.Time
 }
 
 // New returns a cluster that is up.
 func New(config Config) *Cluster {
 	config.MinJobAge = cmp.Or(config.MinJobAge, 5*time.Minute)
-	c := &Cluster{Config: config, random: rand.New(rand.NewPCG(config.Seed, 9)), down: make([]bool, config.Nodes)}
+	c := &Cluster{Config: config, random: rand.New(rand.NewPCG(config.Seed, 9)), down: make([]bool, config.Nodes), sick: map[int32]Sickness{}, drained: map[int32]bool{}}
 	c.tick(c.random.IntN(30))
 	return c
 }

@@ -34,14 +34,14 @@ func largeScan() *Scan {
 // BenchmarkView times what follows each scan, off the loop.
 func BenchmarkView(b *testing.B) {
 	for s := largeScan(); b.Loop(); {
-		newView(s, "a", zero)
+		newView(s, "a", zero, learned{})
 	}
 }
 
 // BenchmarkLook times one quote, on the loop.
 func BenchmarkLook(b *testing.B) {
 	bridge := New(coretest.NewEnv(zero), &site.Site{}, 1, nil)
-	bridge.view = newView(largeScan(), "a", zero)
+	bridge.view = newView(largeScan(), "a", zero, learned{})
 	for part := partOf(1000, 64); b.Loop(); {
 		bridge.line.lookAtRank(part)
 	}

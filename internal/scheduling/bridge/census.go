@@ -32,11 +32,20 @@ func (v *view) count(status *tuttiv1.StatusResponse) {
 			status.Queued += int32(j.Count)
 		}
 	}
-	for _, class := range v.Classes {
-		status.Classes = append(status.Classes, &tuttiv1.NodeClass{Description: class.String(), Nodes: int32(class.Count), Attributes: class.Attributes()})
+	classes, alike := make([]*tuttiv1.NodeClass, len(v.Classes)), map[string]*tuttiv1.NodeClass{}
+	for i, class := range v.Classes {
+		classes[i] = &tuttiv1.NodeClass{Description: class.String(), Attributes: class.Attributes()}
+		switch first := alike[class.String()]; {
+		case !v.isIn("", i):
+		case first != nil && v.Members != nil:
+			classes[i] = first // Only the other partitions that they are in tell them apart.
+		default:
+			alike[class.String()], status.Classes = classes[i], append(status.Classes, classes[i])
+		}
+		classes[i].Nodes += int32(class.Count)
 	}
 	for n, busy := range v.busy() {
-		switch node, class := v.Nodes[n], status.Classes[v.Nodes[n].Class]; {
+		switch node, class := v.Nodes[n], classes[v.Nodes[n].Class]; {
 		case busy:
 			class.Busy++
 		case node.Drained:
@@ -57,6 +66,9 @@ func (v *view) describeNodes() proto.Message {
 	for n, busy := range v.busy() {
 		set := likeness{v.Nodes[n], busy}
 		set.Name = ""
+		if !v.isIn("", set.Class) {
+			continue
+		}
 		if members[set] == nil {
 			sets = append(sets, set)
 		}

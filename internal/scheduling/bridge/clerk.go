@@ -85,14 +85,15 @@ func (c *clerk) visit(errands []errand) {
 
 func (c *clerk) scan(errands []errand, results []error) {
 	slurm, name, began, known := c.slurm, c.cluster.Name, c.env.Now(), c.book.knownJobs()
+	partitions, learned := c.namedPartitions(), c.learned()
 	c.scans++
 	var v *view
 	var failure error
 	c.env.Background(func() {
 		var s *Scan
-		s, failure = slurm.Scan(known)
+		s, failure = slurm.Scan(known, partitions...)
 		if failure == nil {
-			v = newView(s, name, began)
+			v = newView(s, name, began, learned)
 		}
 	}, func() {
 		c.away, c.changed, c.hurry, c.back = false, true, false, c.env.Now()
@@ -102,6 +103,7 @@ func (c *clerk) scan(errands []errand, results []error) {
 			c.considerHandOver()
 		} else {
 			c.reachedSlurm()
+			c.learnEpilogs(v)
 			// An answer that was held up, as by a restart, says nothing of the next.
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
 			c.viewed, c.freshUntil = c.scans, c.back.Add(idlePeriod+staleAfter)

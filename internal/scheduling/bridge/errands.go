@@ -96,7 +96,7 @@ func (c *clerk) pulse() errand {
 func (c *clerk) sponsor() Submission {
 	var jobs []Submission
 	for _, h := range c.book.inOrder() {
-		jobs = append(jobs, probeFor(h.row.Part))
+		jobs = append(jobs, probesFor(h.row.Part)...)
 	}
 	for _, p := range inOrder(c.line.probes) {
 		if p.failure == nil {
@@ -133,7 +133,7 @@ func (c *clerk) errandsFor(h *hold, wanted map[jobKey]bool) (errands []errand) {
 		wanted[p.key()] = h.row.Phase == launched || p.job() == c.view.jobs[p.key()]
 		switch j := p.job(); {
 		case j == nil && h.row.Phase == launched:
-			errands = append(errands, submit(p.pilot(), func(err error) { p.failure = err }, busyPeriod))
+			errands = append(errands, submit(c.book.pilot(p), func(err error) { p.failure = err }, busyPeriod))
 		case j != nil && j.State == Running:
 			errands = append(errands, p.adjustLimit(j)...)
 		}

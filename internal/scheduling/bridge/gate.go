@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"fmt"
 
 	"tutti/internal/contract/core"
@@ -15,14 +16,7 @@ func (b *book) stepCommitted(h *hold) {
 	row := h.row
 	r := row.Committed.Reservation
 	if t := b.troubleAtGate(h); t.why != "" {
-		if t.passing && !h.relaunched {
-			h.relaunched = true
-			b.replaceNodes(h, t.why)
-			b.wake(h)
-		} else {
-			b.suspect(h, t.node)
-			b.bar(h, t.why)
-		}
+		b.answerTrouble(h, t)
 		return
 	}
 	if row.Phase == placed && row.Tentative == nil && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
@@ -43,29 +37,49 @@ func (b *book) stepCommitted(h *hold) {
 	}
 }
 
+// answerTrouble keeps the start if it can.
+func (b *book) answerTrouble(h *hold, t trouble) {
+	if !t.passing {
+		b.suspect(h, t.node)
+	}
+	switch {
+	case b.retry(t):
+	case t.passing && t.piece.row.Retries == 0:
+		b.giveUp(h, t.why)
+	default:
+		b.timeLateness(h, t)
+		b.suspect(h, t.node)
+		b.bar(h, t.why)
+	}
+}
+
 // A trouble says why a start cannot be kept as things are.
 type trouble struct {
 	why string
 	// node is the one that may be at fault, or "".
 	node string
-	// passing is set if an outage of the bridge could have caused it.
+	// piece is nil if it is too late for any.
+	piece *piece
+	// passing is set if an outage of the bridge or a prolog could have caused it. Slurm itself shuns the node of such a prolog.
 	passing bool
 }
 
 // troubleAtGate returns the zero trouble if there is none.
 func (b *book) troubleAtGate(h *hold) trouble {
 	for _, p := range h.pieces {
-		j, t := p.job(), trouble{}
+		j, t := p.job(), trouble{piece: p}
 		if j != nil {
 			t.node = j.First
 		}
 		switch {
 		case p.row.Ending != nil && p.row.Ending.Detail != "":
-			t.why = "its Slurm job gave up: " + p.row.Ending.Detail
+			t.why, t.passing = "its Slurm job gave up: "+p.row.Ending.Detail, b.fresh() && b.view.Prologs > 0 && p.row.Retries == 0
+		case b.hangs(p):
+			t = trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time", j.ID), piece: p, passing: true}
 		case j == nil || j.State != Over && j.Verdict == 0:
 			continue
 		case j.Verdict != 0:
-			t = trouble{why: fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), passing: b.fresh()}
+			t = trouble{why: fmt.Sprintf("Slurm ended its job %d before the start (%s)", j.ID, j.Reason), piece: p, passing: b.fresh()}
 		case j.First == "":
 			t.why = fmt.Sprintf("Slurm failed its job %d without starting it (%s)", j.ID, j.Reason)
 		case j.ExitCode == pilot.ExitLost:
@@ -98,6 +112,8 @@ func (h *hold) lateness() trouble {
 			return trouble{why: "Slurm refused its job: " + p.failure.Error()}
 		case j != nil && j.State < Running:
 			return trouble{why: fmt.Sprintf("Slurm did not start its job %d in time (%s)", j.ID, j.Reason)}
+		case j != nil && h.view.Prologs > 0 && !p.timed:
+			return trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time, on %s", j.ID, cmp.Or(short(p.latest.GetMissing()), p.row.Status.Nodes))}
 		case j != nil && p.latest.GetMissing() != "":
 			node := short(p.latest.Missing)
 			return trouble{why: fmt.Sprintf("its Slurm job %d had no word from %s in time: is tutti installed there?", j.ID, node), node: node}
@@ -111,26 +127,23 @@ func (h *hold) lateness() trouble {
 // launch calls for the pieces' pilots.
 func (b *book) launch(h *hold) {
 	h.row.Phase = launched
-	for i, task := range h.row.Tasks {
-		h.row.Pieces = append(h.row.Pieces, &rows.BridgeHold_Piece{
-			Token:  fmt.Sprintf("%016x%016x", b.env.Random(), b.env.Random()),
-			Status: &wire.RunStatus{Piece: task.Piece, Waiting: task.Waits, Nodes: h.row.Committed.Reservation.Nodes[i]},
-		})
+	for i := range h.row.Tasks {
+		h.row.Pieces = append(h.row.Pieces, b.newPiece(h, i))
 	}
 	b.followPieces(h)
 	h.save()
 }
 
-// pilot returns the job that is to run a piece.
-func (p *piece) pilot() Submission {
-	h := p.hold
-	task, spec := p.task(), h.row.Part
-	return Submission{
-		Label: p.key().label, User: spec.User, Account: spec.Account, Group: task.Gid, Comment: task.Name,
-		Size: spec.Pieces[p.index].Nodes, GPUs: spec.Pieces[p.index].Gpus, Limit: wholeMinutes(h.limit()), Memory: spec.Pieces[p.index].Memory,
-		Ticket:      &wire.PilotTicket{Token: p.row.Token, Job: h.id.Job, HasScript: jobspec.RunsScript(task), NodeTimeout: int64(h.nodeTimeout())},
-		Reservation: h.label(h.row.Committed.Reservation), Names: p.row.Status.Nodes,
+func (b *book) newPiece(h *hold, index int) *rows.BridgeHold_Piece {
+	return &rows.BridgeHold_Piece{
+		Token:  fmt.Sprintf("%016x%016x", b.env.Random(), b.env.Random()),
+		Status: &wire.RunStatus{Piece: h.row.Tasks[index].Piece, Nodes: h.row.Committed.Reservation.Nodes[index]},
 	}
+}
+
+func (p *piece) ticket() *wire.PilotTicket {
+	h, task := p.hold, p.task()
+	return &wire.PilotTicket{Token: p.row.Token, Job: h.id.Job, HasScript: jobspec.RunsScript(task), NodeTimeout: int64(h.nodeTimeout())}
 }
 
 func (b *book) Go(m *wire.Go) {

@@ -75,7 +75,7 @@ func TestNodeThatFailsALaunchAfterGoIsAvoided(t *testing.T) {
 func TestProbeIsNoWiderThanAPiece(t *testing.T) {
 	part := partOf(1000, 2)
 	part.Pieces = append(part.Pieces, &tuttiv1.Piece{Cluster: "a", Nodes: 1})
-	if size := probeFor(part).Size; size != 2 {
+	if size := probesFor(part)[0].Size; size != 2 {
 		t.Errorf("the probe asks for %d nodes", size)
 	}
 }
@@ -103,7 +103,7 @@ func TestOnlyALimitThatACrashHasUndoneIsProlongedAgain(t *testing.T) {
 func TestAProbeAsksForTheGPUsOfItsPiece(t *testing.T) {
 	part := partOf(1000, 2)
 	part.Pieces[0].Gpus = 4
-	if probe := probeFor(part); probe.GPUs != 4 || probe.Label == probeFor(partOf(1000, 2)).Label {
+	if probe := probesFor(part)[0]; probe.GPUs != 4 || probe.Label == probesFor(partOf(1000, 2))[0].Label {
 		t.Errorf("the probe is %+v", probe)
 	}
 }

@@ -43,8 +43,6 @@ type hold struct {
 	// lease and signals are not saved, since the parent repeats them in each session.
 	lease   int64
 	signals *wire.SignalPart
-	// relaunched is set once its pilots have been replaced for having ended too soon.
-	relaunched bool
 	// fallback is that of the last commit, until the parent settles it.
 	fallback *wire.Fallback
 	// reported is what the parent last heard.
@@ -162,6 +160,9 @@ func (h *hold) describe() *wire.Report {
 		r.Phase = wire.Phase_PHASE_READY
 	default:
 		r.Phase = phaseOf(row.Kept)
+	}
+	if r.Phase == wire.Phase_PHASE_COMMITTED {
+		r.Progress = h.progress()
 	}
 	if r.Phase >= wire.Phase_PHASE_READY {
 		for _, p := range h.pieces {

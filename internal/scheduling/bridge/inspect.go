@@ -3,6 +3,7 @@ package bridge
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"tutti/internal/contract/core"
 )
@@ -18,6 +19,7 @@ func (b *book) inspect(h *hold) {
 		}
 	}
 	for _, p := range h.pieces {
+		b.timeProlog(p)
 		if j := p.job(); j == nil || j.State != Running {
 			p.seen = 0
 		} else if p.seen == 0 {
@@ -40,7 +42,7 @@ func (b *book) inspect(h *hold) {
 		b.replaceNodes(h, flaw)
 	} else if delayed := b.delayedBy(h, r); delayed != 0 {
 		b.bar(h, fmt.Sprintf("its hold delayed Slurm's job %d, which ranks higher", delayed))
-	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.LeadTime) {
+	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.lead(h.row.Part)) {
 		// Such a node may yet come in time, so the hold stays if no other can be had.
 		b.moveNodes(h)
 	}
@@ -51,28 +53,47 @@ func (h *hold) hasUnheard(r *reservation) bool {
 	return slices.ContainsFunc(nodes, func(n int32) bool { return h.view.Nodes[n].Unheard })
 }
 
-// flaw says why a reservation's nodes will not all be there for it, or returns "".
+// flaw says why too few of a reservation's nodes will be there for it, or returns "".
 func (h *hold) flaw(r *reservation) string {
-	v := h.view
-	nodes, all := v.find(r.Nodes...)
-	if !all {
-		return "one of its nodes has left the partition"
-	}
-	from := max(core.Time(r.From), floor(v.at))
-	for _, n := range nodes {
-		switch node := v.Nodes[n]; {
-		case node.Down && !node.Unheard:
-			return "its node " + node.Name + " is down"
-		case node.Drained && !h.atGate():
-			return "its node " + node.Name + " is drained"
-		case slices.ContainsFunc(v.occupancies[n], func(c occupancy) bool {
-			// A job that overruns is allowed for, until it is the reason for a late start.
-			return !h.owns(c.label) && c.from < core.Time(r.Until) && from < c.until
-		}), v.repeatsOn(n, span{from, core.Time(r.Until)}):
-			return "its node " + node.Name + " has been taken"
+	for i, list := range r.Nodes {
+		nodes, all := h.view.find(list)
+		if !all {
+			return "one of its nodes has left the partition"
+		}
+		spares := len(nodes) - int(h.view.least(h.row.Part.Pieces[i]))
+		for _, n := range nodes {
+			if flaw := h.flawOf(r, n); flaw != "" && (spares <= 0 || h.runsOn(i, n) && h.isTaken(r, n)) {
+				return flaw
+			} else if flaw != "" {
+				spares--
+			}
 		}
 	}
 	return ""
+}
+
+func (h *hold) flawOf(r *reservation, n int32) string {
+	switch node := h.view.Nodes[n]; {
+	case node.Down && !node.Unheard:
+		return "its node " + node.Name + " is down"
+	case node.Drained && !h.atGate():
+		return strings.TrimSuffix("its node "+node.Name+" is drained: "+node.Reason, ": ")
+	case h.isTaken(r, n):
+		return "its node " + node.Name + " has been taken"
+	}
+	return ""
+}
+
+// isTaken allows for a job that overruns, until that is the reason for a late start.
+func (h *hold) isTaken(r *reservation, n int32) bool {
+	s := span{max(core.Time(r.From), floor(h.view.at)), core.Time(r.Until)}
+	meets := func(c occupancy) bool { return !h.owns(c.label) && c.from < s.until && s.from < c.until }
+	return slices.ContainsFunc(h.view.occupancies[n], meets) || h.view.repeatsOn(n, s)
+}
+
+// runsOn reports whether a piece's pilot has a node.
+func (h *hold) runsOn(index int, n int32) bool {
+	return index < len(h.pieces) && h.pieces[index].job() != nil && slices.Contains(h.pieces[index].job().Nodes, n)
 }
 
 // replaceNodes gives a hold other nodes, or else gives it up.

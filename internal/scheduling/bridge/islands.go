@@ -37,8 +37,9 @@ func (v *view) byIsland(b *board) *board {
 }
 
 // layouts returns a part's needs once for each way to put its pieces on islands that are large enough.
-func (v *view) layouts(spec *wire.Part) (all [][]plan.Need) {
-	needs := v.needs(spec)
+func (v *view) layouts(spec *wire.Part) [][]plan.Need { return v.layOut(spec, v.needs(spec)) }
+
+func (v *view) layOut(spec *wire.Part, needs []plan.Need) (all [][]plan.Need) {
 	if v.Islands == nil {
 		return [][]plan.Need{needs}
 	}

@@ -178,7 +178,7 @@ func (l *line) awaitsSlurm(m *wire.Ask) bool {
 	if l.trouble != "" {
 		return false
 	}
-	return !l.fresh() || l.env.Now().Sub(l.view.at) > staleAfter || !m.Dry && l.awaitsProbe(m.Part)
+	return !l.fresh() || l.env.Now().Sub(l.view.at) > staleAfter || !l.view.covers(m.Part) || !m.Dry && l.awaitsProbe(m.Part)
 }
 
 func (l *line) answer(m *wire.Ask) {
@@ -194,7 +194,8 @@ func (l *line) answer(m *wire.Ask) {
 		}
 	}
 	if o.turn && l.view != nil {
-		q.Growth, q.Least = l.view.growth(m.Part, o.steps), int32(l.view.MinNodes)
+		q.Overhead = int64(max(0, l.view.lead(m.Part)-l.view.longestLead()))
+		q.Growth, q.Least = l.view.growth(m.Part, o.steps), l.view.leastOfRanges(m.Part)
 	}
 	l.link.Advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})
 	if pt := l.parts[m.Part.Job]; pt != nil && !m.Dry {

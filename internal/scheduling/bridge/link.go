@@ -35,7 +35,7 @@ func (b *Bridge) sendTraits() {
 		return
 	}
 	traits := &wire.Traits{
-		Overhead:  int64(b.view.LeadTime + time.Minute + tail),
+		Overhead:  int64(b.view.longestLead() + time.Minute + tail),
 		HoldDelay: int64(core.TentativeLife), CommitDelay: int64(saveTime),
 	}
 	if !proto.Equal(traits, b.traits) {

@@ -6,12 +6,10 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/plan"
 	"tutti/internal/text/units"
 )
@@ -68,10 +66,9 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 	if why := l.obstacle(); why != "" {
 		return outlook{reason: why}
 	}
-	now, p := l.env.Now(), l.probes[probeFor(spec).Label]
-	err := l.view.admit(spec)
-	if err == nil && p != nil && l.probeJob(spec) == nil {
-		err = p.failure
+	now, err := l.env.Now(), l.view.admit(spec)
+	if err == nil {
+		err = cmp.Or(l.probeFailure(spec), l.book.withinLimitsNow(spec))
 	}
 	if err != nil {
 		_, final := errors.AsType[Refusal](err)
@@ -88,7 +85,7 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return wait("its last hold was given up: " + l.book.barred[spec.Job].reason)
 	case len(l.book.standing) >= maxHolds:
 		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", maxHolds))
-	case o.start > now.Add(l.view.LeadTime+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
+	case o.start > now.Add(l.view.lead(spec)+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
 		// A reservation keeps its place whatever becomes of its owner's priority.
 		return wait("its owner already has nodes reserved far ahead")
 	}
@@ -105,8 +102,16 @@ func (l *line) lookAtRank(spec *wire.Part) outlook {
 	} else if steps == nil {
 		return outlook{reason: "too few of its nodes will be free in Slurm for that long"}
 	}
+	lead := v.lead(spec)
+	// Spares are worth as long a wait as a lost start would cost at the least.
+	for _, layouts := range v.layoutsWithSpares(spec) {
+		if safer := v.roomIn(layouts, spec, b, maxSteps); safer != nil && safer[0].from <= steps[0].from.Add(lead) {
+			steps = safer
+			break
+		}
+	}
 	for i := range steps {
-		steps[i].from = steps[i].from.Add(v.LeadTime)
+		steps[i].from = steps[i].from.Add(lead)
 	}
 	o := outlook{turn: turn, steps: steps, start: steps[0].from}
 	if len(higher) > 0 {
@@ -126,7 +131,7 @@ func (l *line) lookAtRank(spec *wire.Part) outlook {
 func (l *line) awaitedPlan(spec *wire.Part, higher []waiter, start core.Time) uint64 {
 	pt, v := l.parts[spec.Job], l.view
 	for _, w := range higher {
-		if pt != nil && w.Start == 0 && w.Eligible <= pt.since && start.Add(-v.LeadTime) < w.Eligible.Add(v.Cycle+passTime) {
+		if pt != nil && w.Start == 0 && w.Eligible <= pt.since && start.Add(-v.lead(spec)) < w.Eligible.Add(v.Cycle+passTime) {
 			return w.ID
 		}
 	}
@@ -139,6 +144,9 @@ func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn boo
 	v := l.view
 	b = l.book.board(spec.Job)
 	b.take(l.book.shunned(spec), span{0, core.Never})
+	for _, s := range l.book.timesOverLimits(spec) {
+		b.take(v.everyNode, s)
+	}
 	higher = v.higher(core.Time(spec.Submitted), l.probeJob(spec))
 	for _, w := range higher {
 		v.pencil(b, w)
@@ -161,59 +169,26 @@ func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn boo
 
 // roomFor returns the steps at which a part's reservation could begin on a board.
 func (v *view) roomFor(spec *wire.Part, b *board, most int) []step {
-	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.LeadTime))
-	var steps []step
+	return v.roomIn(v.layouts(spec), spec, b, most)
+}
+
+func (v *view) roomIn(layouts [][]plan.Need, spec *wire.Part, b *board, most int) (steps []step) {
+	first := max(b.now, ceil(core.Time(spec.Begin)).Add(-v.lead(spec)))
 	b = v.byIsland(b.withRepeats(first))
-	for _, needs := range v.layouts(spec) {
-		steps = either(steps, b.room(needs, first, v.length(time.Duration(spec.Limit)), most), most)
+	for _, needs := range layouts {
+		steps = either(steps, b.room(needs, first, v.length(spec), most), most)
 	}
 	return steps
 }
 
-func (v *view) needs(spec *wire.Part) []plan.Need {
-	needs := make([]plan.Need, len(spec.Pieces))
-	for i, piece := range spec.Pieces {
-		classes := slices.DeleteFunc(v.cluster.Matching(piece), func(class int32) bool { return !v.givesWhole(class) })
-		needs[i] = plan.Need{Nodes: v.least(piece), Classes: classes}
-	}
-	return needs
-}
-
-// least returns the fewest nodes that a piece can run on. A range begins at the partition's MinNodes, if it reaches that.
-func (v *view) least(piece *tuttiv1.Piece) int32 {
-	return max(piece.Nodes, min(piece.MaxNodes, int32(v.MinNodes)))
-}
-
-// admit refuses a part that Slurm would take and never start.
-func (v *view) admit(spec *wire.Part) error {
-	if limit := time.Duration(spec.Limit); v.MaxLimit != 0 && limit > v.MaxLimit {
-		return Refusal("its time limit is over the partition's, which is " + units.FormatDuration(v.MaxLimit))
-	}
-	for _, piece := range spec.Pieces {
-		if v.MaxNodes != 0 && int(piece.Nodes) > v.MaxNodes {
-			return Refusal("the partition takes no job of over " + units.Count(v.MaxNodes, "node"))
-		} else if int(v.least(piece)) < v.MinNodes {
-			return Refusal("the partition takes no job of under " + units.Count(v.MinNodes, "node"))
-		}
-	}
-	switch err := jobspec.FitOn(v.cluster, spec.Pieces); {
-	case err != nil && v.MaxCPUs != 0:
-		return Refusal(fmt.Sprintf("%v, among those that MaxCPUsPerNode=%d lets a job have whole", err, v.MaxCPUs))
-	case err != nil:
-		return Refusal(err.Error())
-	case v.layouts(spec) == nil:
-		return Refusal("Slurm's switches join too few of its nodes for one job")
-	}
-	return nil
-}
-
-// growth returns how far a part's ranges may grow at each step, if the partition bounds any.
+// growth returns how far a part's ranges may grow at each step, if Slurm bounds any.
 func (v *view) growth(spec *wire.Part, steps []step) (all []*wire.Growth) {
+	allowed := v.sizesWithinLimits(spec)
 	most := func(piece *tuttiv1.Piece) int32 {
 		if v.Islands != nil && len(spec.Pieces) > 1 {
 			return min(piece.MaxNodes, v.least(piece)) // A step's room is that of all the pieces, and may be on any island.
 		}
-		return min(piece.MaxNodes, cmp.Or(int32(v.MaxNodes), piece.MaxNodes))
+		return min(piece.MaxNodes, cmp.Or(int32(v.partitionOf(piece).MaxNodes), piece.MaxNodes), allowed[slices.Index(spec.Pieces, piece)])
 	}
 	if !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return most(piece) < piece.MaxNodes || v.least(piece) > piece.Nodes }) {
 		return nil

@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"fmt"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -42,15 +43,23 @@ type piece struct {
 	seen core.Time
 	// backBy is when its unheard nodes will have been back in service for long enough, unless a scan shows them out.
 	backBy core.Time
+	// unready is when it was last seen on its way to the gate, and timed is set once it has been there.
+	unready core.Time
+	timed   bool
 	// failure is what came of the last try at submitting it.
 	failure error
 }
 
 func (b *book) followPieces(h *hold) {
 	for i, row := range h.row.Pieces {
-		p := &piece{hold: h, index: i, row: row, heard: b.env.Now(), spoke: b.env.Now(), told: b.env.Now(), backBy: b.env.Now().Add(goneAfter)}
-		h.pieces, b.pilots[row.Token] = append(h.pieces, p), p
+		h.pieces = append(h.pieces, b.follow(h, i, row))
 	}
+}
+
+func (b *book) follow(h *hold, index int, row *rows.BridgeHold_Piece) *piece {
+	now := b.env.Now()
+	b.pilots[row.Token] = &piece{hold: h, index: index, row: row, heard: now, spoke: now, told: now, backBy: now.Add(goneAfter)}
+	return b.pilots[row.Token]
 }
 
 func (b *book) dropPieces(h *hold) {
@@ -65,7 +74,7 @@ func (p *piece) task() *wire.Task { return p.hold.row.Tasks[p.index] }
 
 func (p *piece) key() jobKey {
 	row := p.hold.row
-	return jobKey{fmt.Sprint(p.hold.label(row.Committed.Reservation), "-", p.row.Status.Piece), row.Part.User}
+	return jobKey{fmt.Sprint(p.hold.label(row.Committed.Reservation), "-", p.row.Status.Piece, strings.Repeat("r", int(p.row.Retries))), row.Part.User}
 }
 
 func (p *piece) receiptKey() jobKey {
@@ -97,6 +106,9 @@ func (p *piece) noteJob() {
 	row.Job, row.Submitted = j.ID, int64(j.Submitted)
 	if status := row.Status; p.hold.row.Phase == launched {
 		status.Lead = j.Address
+		if j.State == Running && len(j.Nodes) == int(p.size()) {
+			status.Nodes = p.hold.view.names(j.Nodes)
+		}
 		status.AllCpus, status.AllGpus = p.hold.view.sumOf(status.Nodes)
 	}
 	if !proto.Equal(before, row) {

@@ -58,12 +58,12 @@ func (h *hold) number(r *reservation) {
 // are for a start that was promised before.
 func (b *book) reserve(m *wire.Hold) *reservation {
 	spec, start := m.Part, core.Time(m.Start)
-	left := start.Sub(b.env.Now())
-	s := span{floor(start.Add(-b.view.LeadTime)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail))}
+	left, lead := start.Sub(b.env.Now()), b.view.lead(spec)
+	s := span{floor(start.Add(-lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail))}
 	switch {
 	case m.FallsBack && left >= leastLeadTime:
 		return b.reserveOn(b.board(spec.Job), spec, s)
-	case left < b.view.LeadTime-core.TentativeLife:
+	case left < lead-core.TentativeLife:
 		return nil
 	}
 	board, higher, _ := b.line.boardAtRank(spec)
@@ -79,7 +79,7 @@ func (b *book) reserve(m *wire.Hold) *reservation {
 func (b *book) reserveOn(board *board, spec *wire.Part, s span) *reservation {
 	var chosen [][]int32
 	board = b.view.byIsland(board.withRepeats(s.from))
-	for _, needs := range b.view.layouts(spec) {
+	for _, needs := range slices.Concat(append(b.view.layoutsWithSpares(spec), b.view.layouts(spec))...) {
 		if chosen = board.choose(needs, s); chosen != nil {
 			break
 		}

@@ -21,6 +21,12 @@ const (
 	// leastLeadTime is the least time in which a pilot comes to its gate on empty nodes.
 	leastLeadTime = 10 * time.Second
 
+	// firstGuess is allowed for a prolog or an epilog until one has been timed, and then margin times the longest.
+	firstGuess = 5 * time.Minute
+	margin     = 1.25
+	// restartTime is how long Slurm may take to clear one pilot away and start the next.
+	restartTime = 20 * time.Second
+
 	// Slurm is scanned every busyPeriod while there is any workflow, and otherwise every
 	// idlePeriod. If it is slow to answer, it gets restFactor times as long to itself.
 	busyPeriod = time.Second

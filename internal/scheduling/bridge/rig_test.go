@@ -37,7 +37,7 @@ type stillSlurm struct {
 	did []string
 }
 
-func (s *stillSlurm) Scan(map[JobID]string) (*Scan, error) {
+func (s *stillSlurm) Scan(map[JobID]string, ...string) (*Scan, error) {
 	if s.away {
 		return nil, errors.New("unable to contact slurm controller")
 	}

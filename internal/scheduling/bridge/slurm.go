@@ -15,8 +15,9 @@ import (
 // What a bridge makes has a label, which stays its own for good. Everything else in
 // Slurm has none, and no method can touch it.
 type Slurm interface {
-	// Scan gives each known job its label, whatever its owner has renamed it to.
-	Scan(known map[JobID]string) (*Scan, error)
+	// Scan gives each known job its label, whatever its owner has renamed it to. It covers the
+	// bridge's partition, and any others that are named.
+	Scan(known map[JobID]string, partitions ...string) (*Scan, error)
 	// Reserve makes a reservation that only user may use.
 	Reserve(r Reservation, user string) error
 	// Narrow leaves a reservation only the nodes of a host list.
@@ -47,13 +48,17 @@ type Refusal string
 func (r Refusal) Error() string { return string(r) }
 
 // A Scan is what Slurm says of itself. Nodes are given by their places in Nodes, and
-// those outside the bridge's partition are left out. It never changes.
+// those outside its partitions are left out. It never changes.
 type Scan struct {
 	Settings
 	Classes      []site.Class
 	Nodes        []Node
 	Jobs         []Job
 	Reservations []Reservation
+	// Others has the settings of the partitions that were named. With those, Members has the partitions of
+	// each class, in which "" is the bridge's own.
+	Others  map[string]Settings
+	Members [][]string
 	// Islands, if there are any, are sets of nodes that no switch joins. No job spans two, and one on a node of none has only that.
 	Islands [][]int32
 	// Warnings name the states that the bridge does not know, and say what it does about them.
@@ -62,8 +67,13 @@ type Scan struct {
 
 // Settings are those of Slurm's that a bridge goes by.
 type Settings struct {
-	// LeadTime is how long after a job's limit the next job has surely started on its nodes.
-	LeadTime time.Duration
+	// LeadTime is how long after a job's limit the next job has surely started on its nodes, but for the
+	// admin's programs. If FixedLead is set, it allows for those too.
+	LeadTime  time.Duration
+	FixedLead bool
+	// Prologs is how many of those may run one after another before a job has all its nodes.
+	Prologs int
+	Epilog  bool
 	// Overrun is how much of that the first job itself may take.
 	Overrun time.Duration
 	// Cycle is the time between backfill passes.
@@ -147,10 +157,23 @@ type Job struct {
 	ExitCode int32
 	// Killed is set if its batch script itself died of a signal. Slurm does not say whose.
 	Killed bool
+	// Limits is set for a probe. It has those of Slurm's accounting that a job like it must keep to.
+	Limits []Limit
 	// Receipt is set if the job is one that a pilot has left.
 	Receipt *wire.PilotReceipt
 	// Pilot has the times and the end of that pilot's job, if the reaper has copied them there.
 	Pilot *Job
+}
+
+// A Limit keeps a job from starting. One that is a least amount has negative figures.
+type Limit struct {
+	// Name says whose it is too, so equal names mean the same limit.
+	Name       string
+	Most, Used float64
+	// Shared is set if it bounds a sum over jobs, and Spent if they give nothing back as they end.
+	Shared, Spent bool
+	// Need returns what a job takes of it, on some nodes of a class.
+	Need func(class int, nodes int32, limit time.Duration) float64
 }
 
 // A JobID tells a job from any that gets its number after a crash of Slurm.
@@ -188,6 +211,8 @@ type Reservation struct {
 type Submission struct {
 	Label         string
 	User, Account string
+	// Partition and QOS are "" for the defaults.
+	Partition, QOS string
 	// Group is the one to run in, if the owner belongs to it.
 	Group *uint32
 	// Comment is the workflow's name.
@@ -201,4 +226,7 @@ type Submission struct {
 	Ticket      *wire.PilotTicket
 	Reservation string
 	Names       string
+	// Where Names has more nodes than it needs, Slurm chooses. Excluded then has the rest of the reservation's.
+	Spares   int32
+	Excluded string
 }

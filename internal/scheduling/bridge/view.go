@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/plan"
 	"tutti/internal/text/hostlist"
 )
@@ -18,9 +18,13 @@ type view struct {
 	*Scan
 	// at is when the scan began.
 	at core.Time
-	// cluster has only a name, and classes that are cut down to what a job may have.
-	cluster *site.Cluster
-	places  map[string]int32
+	// partitions has the bridge's own as "".
+	partitions map[string]*partition
+	places     map[string]int32
+	// limits has those of each probe's payer.
+	limits map[string][]Limit
+	// allowances has one for each class, or is nil if Slurm runs none of the admin's programs.
+	allowances []allowance
 	// everyNode has all the places, in order.
 	everyNode []int32
 	// occupancies has, for each node, the running jobs and reservations on it.
@@ -55,9 +59,9 @@ type waiter struct {
 	after core.Time
 }
 
-func newView(s *Scan, name string, at core.Time) *view {
+func newView(s *Scan, name string, at core.Time, learned learned) *view {
 	v := &view{
-		Scan: s, at: at, cluster: &site.Cluster{Name: name, Classes: s.allowedClasses()},
+		Scan: s, at: at, partitions: s.readPartitions(name), limits: map[string][]Limit{}, allowances: learned.allowances(s),
 		places: make(map[string]int32, len(s.Nodes)), occupancies: make([][]occupancy, len(s.Nodes)),
 		byID: map[JobID]*Job{}, jobs: map[jobKey]*Job{}, reservations: map[string]*Reservation{}, pauses: map[int32]time.Duration{},
 	}
@@ -88,24 +92,6 @@ func newView(s *Scan, name string, at core.Time) *view {
 	return v
 }
 
-// allowedClasses returns what a job may have of each class.
-func (s *Scan) allowedClasses() []site.Class {
-	classes := slices.Clone(s.Classes)
-	for i := range classes {
-		if !s.givesWhole(int32(i)) {
-			classes[i].Count = 0
-		}
-		if most := cmp.Or(s.MaxMemory, s.MaxMemoryPerCPU*int64(classes[i].CPUs)); most != 0 {
-			classes[i].Memory = min(classes[i].Memory, most)
-		}
-	}
-	return classes
-}
-
-func (s *Scan) givesWhole(class int32) bool {
-	return s.MaxCPUs == 0 || s.Classes[class].CPUs <= s.MaxCPUs
-}
-
 func (v *view) occupy(nodes []int32, c occupancy) {
 	for _, n := range nodes {
 		v.occupancies[n] = append(v.occupancies[n], c)
@@ -115,6 +101,9 @@ func (v *view) occupy(nodes []int32, c occupancy) {
 func (v *view) addJob(j *Job) {
 	if j.Label != "" {
 		v.own, v.byID[JobID{j.ID, j.User, j.Submitted}] = append(v.own, j), j
+		if j.Limits != nil {
+			v.limits[payerOf(j.key())] = j.Limits
+		}
 		if other := v.jobs[j.key()]; other == nil || other.State == Over && j.State != Over || j.State == Running {
 			v.jobs[j.key()] = j
 		}
@@ -122,7 +111,7 @@ func (v *view) addJob(j *Job) {
 	switch {
 	case j.State == Running:
 		v.occupy(j.Nodes, occupancy{span{0, j.End}, j.Label})
-	case j.State == Completing && j.End.Add(v.LeadTime) < v.at:
+	case j.State == Completing && j.End.Add(v.longestLead()) < v.at:
 		// It is stuck, and may be for any time.
 		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label})
 	case j.State == Queued && j.Label == "":
@@ -326,8 +315,8 @@ func (v *view) ageBonus(age time.Duration) int64 {
 	return int64(float64(v.AgeWeight) * min(1, max(0, float64(age)/float64(v.MaxAge))))
 }
 
-// length is how long a reservation for a limit lasts. Its pilot may start as late as T,
+// length is how long a part's reservation lasts. Its pilot may start as late as T,
 // and Slurm starts no job whose limit reaches into the next reservation.
-func (v *view) length(limit time.Duration) time.Duration {
-	return v.LeadTime + wholeMinutes(limit) + tail
+func (v *view) length(spec *wire.Part) time.Duration {
+	return v.lead(spec) + wholeMinutes(time.Duration(spec.Limit)) + tail
 }

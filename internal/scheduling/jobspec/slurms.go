@@ -2,7 +2,6 @@ package jobspec
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -28,8 +27,8 @@ func checkSlurmWords(c *site.Cluster, option *tuttiv1.Piece) error {
 		return err
 	case strings.Contains(option.Account+option.Partition+option.Qos, ","):
 		return fmt.Errorf("a piece has one account, partition and QOS: give it an alternative for each other, and not %.80q", strings.Join(SlurmWords(option), " "))
-	case c.Slurm != nil && SlurmWords(option) != nil:
-		return errors.New("a piece cannot yet have its own account, partition or QOS")
+	case c.Slurm != nil:
+		return nil
 	case option.Partition+option.Qos != "":
 		return fmt.Errorf("%s is run by Tutti, and has no partition or QOS: choose its nodes by features", c.Name)
 	case option.Account != "":

@@ -53,6 +53,9 @@ func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Fil
 	if account := os.Getenv("SLURM_JOB_ACCOUNT"); account != "" {
 		args = append(args, "--account="+account)
 	}
+	if qos := os.Getenv("SLURM_JOB_QOS"); qos != "" {
+		args = append(args, "--qos="+qos)
+	}
 	if ticket.Gpus > 0 {
 		args = append(args, fmt.Sprint("--gres=gpu:", ticket.Gpus))
 	}

@@ -64,6 +64,7 @@ func (c *Client) Submit(s bridge.Submission) error {
 	if err != nil {
 		return err
 	}
+	config = config.of(s.Partition)
 	cmd, err := c.ownersJob(config, s)
 	if err != nil {
 		return err
@@ -100,8 +101,10 @@ func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd command, _ 
 	}
 	cmd = c.sbatch(s.Label, fmt.Sprint("--nodes=", s.Size), fmt.Sprint("--time=", minutes(s.Limit)), "--exclusive", c.memoryFor(config, s.Names, s.Memory))
 	cmd.as = owner
-	if s.Account != "" {
-		cmd.args = append(cmd.args, "--account="+s.Account)
+	for _, option := range [][2]string{{"--account=", s.Account}, {"--partition=", s.Partition}, {"--qos=", s.QOS}} {
+		if option[1] != "" {
+			cmd.args = append(cmd.args, option[0]+option[1])
+		}
 	}
 	if s.GPUs > 0 {
 		cmd.args = append(cmd.args, fmt.Sprint("--gres=gpu:", s.GPUs))
@@ -111,7 +114,13 @@ func (c *Client) ownersJob(config *config, s bridge.Submission) (cmd command, _ 
 
 // makePilot has an owner's job run a piece.
 func (c *Client) makePilot(cmd *command, s bridge.Submission) error {
-	cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--nodelist="+slurmList(s.Names), "--comment="+s.Comment)
+	cmd.args = append(cmd.args, "--reservation="+c.prefix+s.Reservation, "--comment="+s.Comment)
+	// Before version 23, a list of nodes cannot be one to choose from.
+	if s.Spares == 0 {
+		cmd.args = append(cmd.args, "--nodelist="+slurmList(s.Names))
+	} else if s.Excluded != "" {
+		cmd.args = append(cmd.args, "--exclude="+slurmList(s.Excluded))
+	}
 	// The job gets its nodes' limits, and not the bridge's own.
 	cmd.args = append(cmd.args, "--propagate=NONE")
 	ticket := proto.CloneOf(c.ticket)
@@ -149,7 +158,7 @@ func slurmList(list string) string {
 
 // isFinal reports whether sbatch would refuse the job later too.
 func isFinal(err error) bool {
-	return slices.ContainsFunc([]string{"Invalid account", "Invalid qos", "not permitted to use this partition", "Requested time limit is invalid"},
+	return slices.ContainsFunc([]string{"Invalid account", "Invalid qos", "Invalid partition name", "not permitted to use this partition", "Requested time limit is invalid"},
 		func(words string) bool { return strings.Contains(err.Error(), words) })
 }
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/text/units"
@@ -46,8 +47,21 @@ type config struct {
 	// trees has the host lists of the topmost switches, or of the blocks.
 	trees []string
 	admission
+	accounting
+	// parse reads the same settings for another partition.
+	parse func(partition string) *config
 	// excluded has the nodes that pending jobs rule out, by their numbers. The scan's form of squeue has no field for them.
 	excluded record
+}
+
+// of returns the settings for a partition, which is "" for the bridge's own.
+func (c *config) of(partition string) *config {
+	if partition == "" {
+		return c
+	}
+	other := c.parse(partition)
+	other.overheads = c.overheads
+	return other
 }
 
 func (c *Client) readConfig() (*config, error) {
@@ -84,6 +98,7 @@ func (c *Client) readConfig() (*config, error) {
 		return nil, err
 	}
 	read.takeTopology(topology)
+	c.readQOSFlags(&read.accounting)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known != nil && known.booted != read.booted {
@@ -137,7 +152,12 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read.barsRoot = partition["DisableRootJobs"] == "YES" || c.refusesRoot
 	read.slurmUser, _, _ = strings.Cut(all["SlurmUser"], "(")
 	read.Overrun, read.LeadTime = leadTime(all, tuning)
-	read.LeadTime = cmp.Or(c.LeadTime, read.LeadTime)
+	read.LeadTime, read.FixedLead = cmp.Or(c.LeadTime, read.LeadTime), c.LeadTime != 0
+	read.Prologs, read.Epilog = countPrologs(all), all.names("Epilog") || all.names("EpilogSlurmctld")
+	read.accounting = readAccounting(all, partitions)
+	read.parse = func(name string) *config {
+		return (&Client{Slurm: site.Slurm{Partition: name, LeadTime: c.LeadTime}}).parseConfig(settings, partitions, began, answered)
+	}
 	read.Overrun = min(read.Overrun, read.LeadTime)
 
 	lacks := func(wrong bool, format string, args ...any) {

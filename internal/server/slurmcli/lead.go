@@ -11,7 +11,7 @@ import (
 const (
 	// Slurm looks for jobs that have passed their limits every limitCheck.
 	limitCheck = 30 * time.Second
-	// Its settings do not say how long a prolog or an epilog takes, so scriptTime is allowed for one.
+	// scriptTime is allowed for an epilog, beside what the bridge learns.
 	scriptTime = 15 * time.Second
 	// deferTime is allowed if jobs start only in periodic passes, and gateTime for the pilot.
 	deferTime = 15 * time.Second
@@ -21,14 +21,10 @@ const (
 // leadTime adds up what comes between one job's limit and the next job's being at its gate.
 func leadTime(all, tuning record) (overrun, leadTime time.Duration) {
 	overrun = limitCheck + all.seconds("KillWait") + time.Duration(all.number("OverTimeLimit"))*time.Minute
-	if all.text("Epilog") != "" || all.text("Epilog[0]") != "" {
+	if all.names("Epilog") {
 		overrun += scriptTime
 	}
 	leadTime = overrun + max(3*time.Second, tuning.seconds("batch_sched_delay")) + gateTime
-	if all.text("Prolog") != "" || all.text("Prolog[0]") != "" {
-		// It runs on the first node for the job, and on the others for the first step.
-		leadTime += 2 * scriptTime
-	}
 	if tuning["defer"]+tuning["defer_batch"] != "" {
 		leadTime += deferTime
 	}
@@ -36,6 +32,24 @@ func leadTime(all, tuning record) (overrun, leadTime time.Duration) {
 		leadTime += all.seconds("ResumeTimeout")
 	}
 	return overrun, leadTime
+}
+
+// names reports whether the settings give a program. Newer versions number them.
+func (r record) names(program string) bool { return r.text(program)+r.text(program+"[0]") != "" }
+
+// countPrologs returns how many may run one after another, before a pilot is at its gate.
+func countPrologs(all record) (count int) {
+	if all.names("PrologSlurmctld") {
+		count++
+	}
+	if all.names("Prolog") {
+		count++
+		// It then runs on the first node for the job, and on the others for the first step.
+		if !strings.Contains(all["PrologFlags"], "Alloc") {
+			count++
+		}
+	}
+	return count
 }
 
 // readTuning reads SchedulerParameters, in any case. One that has no value gets "yes".

@@ -14,6 +14,9 @@ import (
 
 var nodeFields = []string{"NodeList", "StateLong", "CPUs", "Memory", "Disk", "Gres", "features_act", "Reason", "NodeAddr"}
 
+// membersField has a node's partitions, each after a comma, if a scan covers several.
+const membersField = "members"
+
 // gpuPattern matches "gpu:4" and "gpu:a100:4(S:0-1)" in a list of resources.
 var gpuPattern = regexp.MustCompile(`(?:^|,)gpu:(?:([^:,(]+):)?(\d+)(?:$|[,(])`)
 
@@ -24,7 +27,7 @@ func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead, l
 	var kinds []site.Class
 	for _, r := range records {
 		kept := overheads[r["NodeList"]]
-		likeness := fmt.Sprintln(r["CPUs"], r["Memory"], r["Disk"], r["Gres"], r["features_act"], kept)
+		likeness := fmt.Sprintln(r["CPUs"], r["Memory"], r["Disk"], r["Gres"], r["features_act"], r[membersField], kept)
 		class, known := classes[likeness]
 		if !known {
 			class, classes[likeness], kinds = len(kinds), len(kinds), append(kinds, readClass(r, kept))
@@ -47,8 +50,14 @@ func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead, l
 	}
 	var moved []int
 	s.Classes, moved = site.ByScarcity(kinds)
+	if s.Others != nil {
+		s.Members = make([][]string, len(kinds))
+	}
 	for i := range s.Nodes {
-		s.Nodes[i].Class = moved[s.Nodes[i].Class]
+		class := moved[s.Nodes[i].Class]
+		if s.Nodes[i].Class = class; s.Others != nil && s.Members[class] == nil {
+			s.Members[class] = strings.Split(records[i][membersField], ",")[1:]
+		}
 	}
 	return places
 }

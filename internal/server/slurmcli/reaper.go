@@ -86,7 +86,7 @@ func (c *Client) startReaper(config *config, sponsor bridge.Submission) (err err
 	cmd, starter := c.held(starterLabel), &bridge.Job{Name: c.prefix + starterLabel}
 	if config.barsRoot {
 		sponsor.Label = sponsoredLabel
-		if cmd, err = c.ownersJob(config, sponsor); err != nil {
+		if cmd, err = c.ownersJob(config.of(sponsor.Partition), sponsor); err != nil {
 			return err
 		}
 		cmd.args, starter.Name, starter.User = append(cmd.args, "--hold"), c.prefix+sponsor.Label, sponsor.User

@@ -1,6 +1,7 @@
 package slurmcli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"slices"
@@ -17,8 +18,8 @@ import (
 )
 
 // Scan implements bridge.Slurm.
-func (c *Client) Scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
-	s, err := c.scan(known)
+func (c *Client) Scan(known map[bridge.JobID]string, partitions ...string) (*bridge.Scan, error) {
+	s, err := c.scan(known, partitions)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err != nil {
@@ -35,16 +36,17 @@ func (c *Client) Scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 	return s, nil
 }
 
-func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
+func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Scan, error) {
 	config, err := c.readConfig()
 	if err != nil {
 		return nil, err
 	}
+	others := slices.DeleteFunc(slices.Clone(named), func(name string) bool { return config.partitions[name] == "" })
 	var nodes, jobs []record
 	var reservations string
 	var asking errgroup.Group
 	asking.Go(func() (err error) {
-		nodes, err = c.list("sinfo", nodeFields, "--Node", "--partition="+config.partition)
+		nodes, err = c.list("sinfo", nodeFields, "--Node", "--partition="+strings.Join(append(others, config.partition), ","))
 		return err
 	})
 	asking.Go(func() (err error) {
@@ -63,9 +65,10 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 		return nil, err
 	}
 	s := &bridge.Scan{Settings: config.Settings, Jobs: triggers.jobs}
+	nodes = config.addPartitions(s, nodes, named)
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))
 	home := &partition{
-		name: config.partition, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
+		name: config.partition, others: others, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
 	}
 	s.Islands = home.islands(config.trees)
 	for _, r := range jobs {
@@ -78,7 +81,30 @@ func (c *Client) scan(known map[bridge.JobID]string) (*bridge.Scan, error) {
 		}
 	}
 	s.Reservations = c.readReservations(reservations, places)
-	return s, nil
+	return s, c.addLimits(s, config)
+}
+
+// addPartitions adds the settings of the named ones to a scan. It returns each node once, with those that it is in.
+func (c *config) addPartitions(s *bridge.Scan, nodes []record, named []string) []record {
+	if len(named) == 0 {
+		return nodes
+	}
+	members := map[string]string{}
+	s.Others = map[string]bridge.Settings{}
+	for _, name := range append([]string{""}, named...) {
+		if name != "" {
+			s.Others[name] = c.of(name).Settings
+		}
+		names, _ := hostlist.Expand(c.partitions.text(cmp.Or(name, c.partition))) // Slurm wrote it.
+		for _, node := range names {
+			members[node] += "," + name
+		}
+	}
+	return slices.DeleteFunc(nodes, func(r record) bool {
+		r[membersField] = members[r["NodeList"]]
+		delete(members, r["NodeList"])
+		return r[membersField] == ""
+	})
 }
 
 // A record is one job, node, partition or reservation, by the names of its fields.

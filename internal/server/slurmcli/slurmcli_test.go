@@ -39,7 +39,7 @@ func TestLeadFollowsFromSlurmsSettings(t *testing.T) {
 		"":                      75,
 		"KillWait = 120 sec":    165,
 		"OverTimeLimit = 2 min": 195,
-		"Prolog = /etc/slurm/prolog\nEpilog[0] = /etc/slurm/epilog":      120,
+		"Prolog = /etc/slurm/prolog\nEpilog[0] = /etc/slurm/epilog":      90,
 		"SchedulerParameters = bf_continue,defer,batch_sched_delay=20":   107,
 		"SchedulerParameters = Defer_Batch":                              90,
 		"ResumeProgram = /usr/local/bin/wake\nResumeTimeout = 600 sec\n": 675,

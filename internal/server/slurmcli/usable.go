@@ -14,7 +14,9 @@ import (
 
 // A partition is the bridge's, during one scan.
 type partition struct {
-	name   string
+	name string
+	// others has the names of those that the scan covers too.
+	others []string
 	scan   *bridge.Scan
 	places map[string]int32
 	// all has every partition's nodes, and answers those of usableBy.
@@ -101,7 +103,11 @@ func (q request) suits(class site.Class) bool {
 func joinsFeatures(c rune) bool { return strings.ContainsRune("&,|", c) }
 
 func (p *partition) isAmong(list string) bool {
-	return slices.Contains(strings.Split(list, ","), p.name)
+	return slices.ContainsFunc(strings.Split(list, ","), p.covers)
+}
+
+func (p *partition) covers(name string) bool {
+	return name == p.name || slices.Contains(p.others, name)
 }
 
 func (p *partition) usableBy(q request) usable {
@@ -114,7 +120,7 @@ func (p *partition) usableBy(q request) usable {
 		u = p.among(q.named)
 	case q != plain:
 		u = p.usableBy(plain)
-	case p.isAmong(q.partitions):
+	case p.isAmong(q.partitions) && len(p.others) == 0:
 		u.nodes = slices.Sorted(maps.Values(p.places))
 	default:
 		var lists []string
@@ -177,7 +183,7 @@ func (p *partition) confine(j *bridge.Job, r record) (waits bool) {
 	misread := slices.ContainsFunc(j.Nodes, func(n int32) bool { return !u.has(n) })
 	if misread || len(u.nodes) == 0 {
 		// Slurm knows better, as when a reboot would give a node the feature.
-		if j.Nodes == nil && q.partitions != p.name {
+		if j.Nodes == nil && !p.covers(q.partitions) {
 			return false
 		}
 		u = p.usableBy(request{partitions: q.partitions})

@@ -1,0 +1,46 @@
+package explore
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/slurmsim"
+)
+
+// planCentres may set a seed's Slurms up as centres do, with prologs, epilogs and limits. An admin also suspends jobs there.
+func (r *bridgedRun) planCentres(d dice) {
+	if r.plain || !d.chance(0.5) {
+		return
+	}
+	for _, c := range r.slurms {
+		c.Prolog, c.Epilog = d.program(0.7, 10, 140), d.program(0.4, 1, 100)
+		if d.chance(0.3) {
+			c.MaxJobs, r.limited = 2, true
+			// It is there before any workflow. One that started after a promise could break that.
+			c.Run(pick(d, "ann", "bob"), 1, 5*time.Minute, slurmsim.Sleep(r.clock, core.DurationOf(d.seconds(10, 300)), false))
+		}
+		for at := d.seconds(0, 20); at < 1000; at += 20 {
+			r.sim.At(at, c.Suspend)
+		}
+	}
+}
+
+// program may return the times of one that takes about as long each time.
+func (d dice) program(chance, least, most float64) func() time.Duration {
+	if !d.chance(chance) {
+		return nil
+	}
+	usual, own := d.seconds(least, most), dice{rand.New(rand.NewPCG(d.Uint64(), 0))}
+	return func() time.Duration { return core.DurationOf(own.seconds(0.9*usual, usual)) }
+}
+
+// planSickNodes has some prologs fail or hang.
+func (r *bridgedRun) planSickNodes(d dice) {
+	for _, c := range r.slurms {
+		for range d.between(0, 2) {
+			node, how, outage := d.IntN(c.Nodes), pick(d, slurmsim.Fails, slurmsim.Hangs), core.DurationOf(d.seconds(100, 2000))
+			r.sim.At(d.seconds(0, bridgedArrivals), func() { c.Sicken(node, how, outage) })
+		}
+	}
+}

@@ -1,0 +1,228 @@
+package bridge
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/leads"
+	"tutti/internal/scheduling/plan"
+)
+
+// A prolog that fails ends its whole job, on every node. So a spare cannot be prepared beside the others, as it is on
+// Tutti's own clusters. The lead has room for a second pilot instead, to which Slurm gives the spares.
+
+// An allowance is the time that a kind of node is given for its prologs, and for its epilog.
+type allowance struct {
+	prolog, epilog time.Duration
+	// guessed is set while no prolog has been timed.
+	guessed bool
+}
+
+// learned has the allowances that are no guesses, by the descriptions of kinds.
+type learned struct{ prologs, epilogs map[string]time.Duration }
+
+func (s *shared) learned() learned {
+	return learned{allowancesOf(s.state.Prologs), allowancesOf(s.state.Epilogs)}
+}
+
+func allowancesOf(kinds map[string]*rows.Times) map[string]time.Duration {
+	all := map[string]time.Duration{}
+	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
+		all[kind] = leads.Allowance(kinds[kind], margin, firstGuess).Round(time.Second)
+	}
+	return all
+}
+
+// learn adds a time to those of some kinds.
+func (s *shared) learn(times *map[string]*rows.Times, kinds []string, took time.Duration) {
+	if *times == nil {
+		*times = map[string]*rows.Times{}
+	}
+	for _, kind := range kinds {
+		(*times)[kind] = cmp.Or((*times)[kind], &rows.Times{})
+		if leads.Add((*times)[kind], took, true) {
+			s.saveState()
+		}
+	}
+}
+
+func (l learned) allowances(s *Scan) []allowance {
+	if s.Prologs == 0 && !s.Epilog {
+		return nil
+	}
+	all := make([]allowance, len(s.Classes))
+	for i, class := range s.Classes {
+		prolog, timed := l.prologs[class.String()]
+		if all[i].guessed = !timed; s.Prologs > 0 && timed {
+			all[i].prolog = prolog
+		} else {
+			all[i].prolog = time.Duration(s.Prologs) * firstGuess
+		}
+		if epilog, timed := l.epilogs[class.String()]; s.Epilog && timed {
+			all[i].epilog = epilog
+		} else if s.Epilog {
+			all[i].epilog = firstGuess
+		}
+	}
+	return all
+}
+
+func (a allowance) or(b allowance) allowance {
+	return allowance{max(a.prolog, b.prolog), max(a.epilog, b.epilog), a.guessed || b.guessed}
+}
+
+// retry is how long it takes from giving a pilot up until the next is at its gate.
+func (a allowance) retry() time.Duration { return a.epilog + restartTime + a.prolog }
+
+// allowance returns the longest of any node that a part could get.
+func (v *view) allowance(spec *wire.Part) (longest allowance) {
+	if v.allowances == nil {
+		return longest
+	}
+	for _, piece := range spec.Pieces {
+		for _, class := range v.classesOf(piece) {
+			longest = longest.or(v.allowances[class])
+		}
+	}
+	return longest
+}
+
+func (s Settings) leadWith(a allowance) time.Duration {
+	switch {
+	case s.FixedLead:
+		return s.LeadTime
+	case s.Prologs == 0:
+		return s.LeadTime + a.epilog
+	}
+	return s.LeadTime + a.epilog + a.prolog + a.retry()
+}
+
+// lead returns how long before T a part's nodes are reserved.
+func (v *view) lead(spec *wire.Part) (lead time.Duration) {
+	a := v.allowance(spec)
+	for _, piece := range spec.Pieces {
+		lead = max(lead, v.partitionOf(piece).leadWith(a))
+	}
+	return lead
+}
+
+func (v *view) longestLead() time.Duration {
+	var longest allowance
+	for _, a := range v.allowances {
+		longest = longest.or(a)
+	}
+	return v.leadWith(longest)
+}
+
+// layoutsWithSpares returns a part's layouts with all the spares that its pieces should have, and then with one for each.
+// There are none if no prolog can fail.
+func (v *view) layoutsWithSpares(spec *wire.Part) [][][]plan.Need {
+	if v.Prologs == 0 {
+		return nil
+	}
+	all, one := v.needs(spec), v.needs(spec)
+	for i := range all {
+		all[i].Nodes, one[i].Nodes = all[i].Nodes+leads.SparesFor(all[i].Nodes), one[i].Nodes+1
+	}
+	return [][][]plan.Need{v.layOut(spec, all), v.layOut(spec, one)}
+}
+
+// kindsOf returns the descriptions of some nodes' classes.
+func (v *view) kindsOf(nodes []int32) (kinds []string) {
+	seen := make([]bool, len(v.Classes))
+	for _, n := range nodes {
+		if class := v.Nodes[n].Class; !seen[class] {
+			seen[class], kinds = true, append(kinds, v.Classes[class].String())
+		}
+	}
+	return kinds
+}
+
+// timeProlog learns from a pilot that has just come to its gate. One that got there unwatched says nothing.
+func (b *book) timeProlog(p *piece) {
+	j, now := p.job(), b.env.Now()
+	switch {
+	case b.view.Prologs == 0 || p.timed || j == nil:
+	case !p.latest.GetReady() || j.State != Running:
+		p.unready = now
+	default:
+		if p.timed = true; now <= p.unready.Add(2*callGap) {
+			b.learn(&b.state.Prologs, b.view.kindsOf(j.Nodes), now.Sub(j.Start))
+		}
+	}
+}
+
+// timeLateness learns from the pilots that are still preparing at T. Nothing says how much longer they would take.
+func (b *book) timeLateness(h *hold, t trouble) {
+	if t.piece != nil {
+		return
+	}
+	for _, p := range h.pieces {
+		if j := p.job(); j != nil && j.State == Running && !p.timed && b.view.Prologs > 0 && b.fresh() {
+			b.doubt(b.view.kindsOf(j.Nodes), 2*b.env.Now().Sub(j.Start))
+		}
+	}
+}
+
+// doubt has some kinds' prologs allowed at least so long. One that only hung must not count for hundreds of starts, so
+// they are timed afresh if the first guess is enough.
+func (b *book) doubt(kinds []string, least time.Duration) {
+	if least > firstGuess {
+		b.learn(&b.state.Prologs, kinds, least)
+		return
+	}
+	for _, kind := range kinds {
+		delete(b.state.Prologs, kind)
+	}
+	b.saveState()
+}
+
+// learnEpilogs learns from anyone's jobs that have left their nodes since the last scan.
+func (c *clerk) learnEpilogs(next *view) {
+	last := c.view
+	if !next.Epilog || last == nil || next.at > last.at.Add(idlePeriod+staleAfter) {
+		return
+	}
+	staying := map[uint64]bool{}
+	for _, j := range next.Jobs {
+		staying[j.ID] = j.State == Running || j.State == Completing
+	}
+	var nodes []int32
+	ended := last.at
+	for _, j := range last.Jobs {
+		// One that was stuck is no measure of the others.
+		if (j.State == Running || j.State == Completing && last.at < j.End.Add(2*firstGuess)) && !staying[j.ID] {
+			nodes, ended = append(nodes, j.Nodes...), min(ended, j.End)
+		}
+	}
+	if kinds := last.kindsOf(nodes); kinds != nil {
+		c.learn(&c.state.Epilogs, kinds, next.at.Sub(ended))
+	}
+}
+
+// hangs reports whether a pilot's prolog has taken so long that a second try on the spares is the better chance.
+func (b *book) hangs(p *piece) bool {
+	h, j := p.hold, p.job()
+	if j == nil || j.State != Running || p.timed || p.latest.GetReady() || p.row.Retries > 0 || b.view.Prologs == 0 || !b.fresh() {
+		return false
+	}
+	a, now := b.view.allowance(h.row.Part), b.env.Now()
+	due := max(j.Start.Add(a.prolog), h.start().Add(-a.retry()))
+	return !a.guessed && now >= due && due.Add(a.retry()) <= h.start().Add(core.StartWindow) && len(b.candidates(p)) > int(p.size())
+}
+
+// progress says what a committed hold's pilots are doing, if there is more to it than waiting.
+func (h *hold) progress() string {
+	switch {
+	case h.view == nil || h.view.Prologs == 0 || h.row.Phase != launched:
+		return ""
+	case h.atGate():
+		return "prepared"
+	}
+	return "preparing"
+}

@@ -1,0 +1,164 @@
+package slurmcli
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"tutti/internal/scheduling/bridge"
+)
+
+// accounting is how Slurm applies the limits in its database.
+type accounting struct {
+	// enforced is set if it does at all, and safe if it starts no job that would pass a budget.
+	enforced, safe bool
+	// billsMost is set if a node is billed for the dearest of what it has, and not the sum.
+	billsMost bool
+	// partitionQOS and weights are by partition.
+	partitionQOS, weights record
+	// overriding has the QOSes that go before a partition's.
+	overriding []string
+}
+
+func readAccounting(all record, partitions string) accounting {
+	enforce := all["AccountingStorageEnforce"]
+	a := accounting{
+		enforced: strings.Contains(enforce, "limits"), safe: strings.Contains(enforce, "safe"),
+		billsMost: strings.Contains(all["PriorityFlags"], "MAX_TRES"), partitionQOS: record{}, weights: record{},
+	}
+	for line := range strings.Lines(partitions) {
+		r := pairs(line)
+		a.weights[r["PartitionName"]] = r.text("TRESBillingWeights")
+		if qos := r.text("QoS"); qos != "" {
+			a.partitionQOS[r["PartitionName"]] = qos
+		}
+	}
+	return a
+}
+
+// readQOSFlags asks the database, since the controller does not show them. While that is down, the last answer stands.
+func (c *Client) readQOSFlags(a *accounting) {
+	if !a.enforced || len(a.partitionQOS) == 0 {
+		return
+	}
+	output, err := c.ask("sacctmgr", "--noheader", "--parsable2", "show", "qos", "format=Name,Flags")
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err != nil && c.config != nil {
+		a.overriding = c.config.overriding
+	}
+	for line := range strings.Lines(output) {
+		if name, flags, _ := strings.Cut(line, "|"); strings.Contains(flags, "OverPartQOS") {
+			a.overriding = append(a.overriding, name)
+		}
+	}
+}
+
+// addLimits gives each probe the limits of the account, QOS and partition that Slurm has given it.
+func (c *Client) addLimits(s *bridge.Scan, config *config) error {
+	if !config.enforced {
+		return nil
+	}
+	var numbers []string
+	probes := map[string]*bridge.Job{}
+	for i, j := range s.Jobs {
+		if strings.HasPrefix(j.Label, "rank-") && j.State < bridge.Running {
+			numbers, probes[fmt.Sprint(j.ID)] = append(numbers, fmt.Sprint(j.ID)), &s.Jobs[i]
+		}
+	}
+	if numbers == nil {
+		return nil
+	}
+	jobs, err := c.list("squeue", []string{"JobID", "UserName", "Account", "QOS", "Partition"}, "--all", "--states=all", "--jobs="+strings.Join(numbers, ","))
+	if err != nil {
+		return err
+	}
+	output, err := c.ask("scontrol", "--oneliner", "show", "assoc_mgr", "flags=assoc,qos")
+	ledger := readLedger(output)
+	for _, job := range jobs {
+		if j := probes[job["JobID"]]; j != nil {
+			own := tally{accounting: &config.accounting, classes: s.Classes, partition: job["Partition"]}
+			for _, other := range jobs {
+				if other["UserName"] == job["UserName"] && other["Account"] == job["Account"] && other["QOS"] == job["QOS"] {
+					own.probes++
+				}
+			}
+			j.Limits = own.limits(ledger.holdersFor(job, &config.accounting))
+		}
+	}
+	return err
+}
+
+// A ledger has the controller's lines, which are read only when they are needed.
+type ledger struct {
+	associations map[association]string
+	qos          record
+}
+
+// An association with no user is an account's.
+type association struct{ account, user, partition string }
+
+// withoutNumber reads a word such as ann(1000).
+func withoutNumber(word string) string {
+	name, _, _ := strings.Cut(word, "(")
+	return name
+}
+
+func readLedger(output string) ledger {
+	l := ledger{map[association]string{}, record{}}
+	for line := range strings.Lines(output) {
+		head, _, _ := strings.Cut(line, " Priority=")
+		if name, found := strings.CutPrefix(line, "QOS="); found {
+			l.qos[withoutNumber(name)] = line
+		} else if r := pairs(head); r["Account"] != "" {
+			l.associations[association{r["Account"], withoutNumber(r["UserName"]), r["Partition"]}] = line
+		}
+	}
+	return l
+}
+
+// A holder is an association or a QOS, with its limits and what is used of them.
+type holder struct {
+	name   string
+	fields record
+	// isQOS holders go first, and a limit of theirs hides any later one of its kind. Ancestors have only those for groups.
+	isQOS, isAncestor bool
+	// user and account are the job's.
+	user, account string
+}
+
+// holdersFor returns a job's, in Slurm's order.
+func (l ledger) holdersFor(job record, a *accounting) (holders []holder) {
+	user, account := job["UserName"], job["Account"]
+	line, name := l.associations[association{account, user, job["Partition"]}], fmt.Sprintf("%s in the account %s and partition %s", user, account, job["Partition"])
+	if line == "" {
+		line, name = l.associations[association{account, user, ""}], fmt.Sprintf("%s in the account %s", user, account)
+	}
+	own := pairs(line)
+	uid := strings.Trim(strings.TrimPrefix(own["UserName"], user), "()")
+	order := slices.Compact([]string{a.partitionQOS[job["Partition"]], job["QOS"]})
+	if slices.Contains(a.overriding, job["QOS"]) {
+		slices.Reverse(order)
+	}
+	for _, qos := range order {
+		common, accounts, _ := strings.Cut(l.qos[qos], " Account Limits=")
+		accounts, users, _ := strings.Cut(accounts, " User Limits=")
+		fields := pairs(strings.Join([]string{common, blockOf(accounts, account), blockOf(users, uid), blockOf(users, own["UserName"])}, " "))
+		holders = append(holders, holder{name: "the QOS " + qos, fields: fields, isQOS: true, user: user, account: account})
+	}
+	holders = append(holders, holder{name: name, fields: own})
+	for depth := 0; account != "" && depth < len(l.associations); depth++ {
+		fields := pairs(l.associations[association{account: account}])
+		holders, account = append(holders, holder{name: "the account " + account, fields: fields, isAncestor: true}), withoutNumber(fields["ParentAccount"])
+	}
+	return holders
+}
+
+// blockOf returns what is between the braces that follow a name, in a QOS's list of accounts or users.
+func blockOf(list, name string) string {
+	if match := regexp.MustCompile(` ` + regexp.QuoteMeta(name) + `=\{([^}]*)`).FindStringSubmatch(list); match != nil {
+		return match[1]
+	}
+	return ""
+}
