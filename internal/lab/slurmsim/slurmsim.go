@@ -270,7 +270,7 @@ func (c *Cluster) behead(t *task) {
 			c.end(j, wire.Outcome_OUTCOME_NODE_FAILURE)
 		}
 	}
-	if j := c.bySerial(t.serial); j != nil && j.ticket != nil && len(t.nodes) > 1 {
+	if j := c.bySerial(t.serial); j != nil && j.ticket != nil && len(t.nodes) > 1 && t.prepared != core.Never {
 		c.Clock.After(c.GuardsGiveUp(j.ticket).Sub(c.Clock.Now()), cancel)
 	}
 }

@@ -43,7 +43,7 @@ func (b *book) pilot(p *piece) Submission {
 // retry gives a piece another pilot in the same reservation, if that could fare better and come in time.
 func (b *book) retry(t trouble) bool {
 	p := t.piece
-	if p == nil || p.hold.start().Sub(b.env.Now()) < leastLeadTime || int(p.row.Retries) > min(1, b.view.Prologs) {
+	if p == nil || b.view == nil || p.hold.start().Sub(b.env.Now()) < leastLeadTime || int(p.row.Retries) > min(1, b.view.Prologs) {
 		return false
 	}
 	h := p.hold
