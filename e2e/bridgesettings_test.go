@@ -61,8 +61,8 @@ func TestBridgeStartsAgainWhileItsPartitionIsClosed(t *testing.T) {
 func TestBridgeNeedsNoJobOfRoots(t *testing.T) {
 	s := newBridgedSite(t, true, "DisableRootJobs=YES")
 	pulse := func() string { return s.slurm(ash, "strigger", "--get") }
-	s.promise(s.workflow("true", "true"), 4*time.Minute)
 	s.wantJointStart(s.finish(s.submit(s.workflow(stamp, stamp)).Id, tuttiv1.State_STATE_COMPLETED))
+	s.promise(s.workflow("true", "true"), 4*time.Minute)
 	s.eventually("the reaper", func() bool { return strings.Contains(pulse(), "watched") })
 	s.reservation()
 	killed := time.Now()

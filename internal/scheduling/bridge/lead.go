@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/leads"
 	"tutti/internal/scheduling/plan"
+	"tutti/internal/scheduling/planner"
 )
 
 // A prolog that fails ends its whole job, on every node. So a spare cannot be prepared beside the others, as it is on
@@ -127,7 +128,7 @@ func (v *view) layoutsWithSpares(spec *wire.Part) [][][]plan.Need {
 	}
 	all, one := v.needs(spec), v.needs(spec)
 	for i := range all {
-		all[i].Nodes, one[i].Nodes = all[i].Nodes+leads.SparesFor(all[i].Nodes), one[i].Nodes+1
+		all[i].Nodes, one[i].Nodes = all[i].Nodes+planner.SparesFor(all[i].Nodes), one[i].Nodes+1
 	}
 	return [][][]plan.Need{v.layOut(spec, all), v.layOut(spec, one)}
 }
