@@ -52,7 +52,7 @@ func TestAPrologAndAnEpilogAreToldWhatSlurmsAre(t *testing.T) {
 	me := must(user.Current())(t)
 	told := []string{
 		fmt.Sprint("SLURM_JOB_ID=", first.Summary.Id), "SLURM_JOB_USER=" + me.Username, "SLURM_JOB_UID=" + me.Uid, "SLURM_JOB_GID=" + me.Gid,
-		"SLURM_CLUSTER_NAME=ash", "SLURM_JOB_PARTITION=ash", "SLURM_JOB_NODELIST=" + node,
+		"SLURM_CLUSTER_NAME=ash", "SLURM_JOB_PARTITION=ash", "SLURM_JOB_NODELIST=" + node, "SLURM_JOB_COMMENT=no turbo", "SLURM_JOB_CONSTRAINTS=nvme",
 		"SLURM_JOB_GPUS=0,1", "CUDA_VISIBLE_DEVICES=0,1", "SLURM_JOB_WORK_DIR=" + s.work,
 	}
 	for file, want := range map[string][]string{"prolog.env": told, "epilog.env": append(told, "SLURM_JOB_EXIT_CODE=768", "SLURM_JOB_EXIT_CODE2=3:0")} {

@@ -176,6 +176,9 @@ type Task struct {
 	Limits []int64 `protobuf:"varint,90,rep,packed,name=limits,proto3" json:"limits,omitempty"`
 	// NoRequeue is the job's.
 	NoRequeue bool `protobuf:"varint,140,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
+	// Comment is the job's and features the piece's, which prologs are told.
+	Comment  string   `protobuf:"bytes,250,opt,name=comment,proto3" json:"comment,omitempty"`
+	Features []string `protobuf:"bytes,251,rep,name=features,proto3" json:"features,omitempty"`
 	// Names has each piece's, if any has one.
 	Names []string `protobuf:"bytes,200,rep,name=names,proto3" json:"names,omitempty"`
 	// Waits says that the piece needs others. It starts with them, and its script waits for a cue.
@@ -355,6 +358,20 @@ func (x *Task) GetNoRequeue() bool {
 		return x.NoRequeue
 	}
 	return false
+}
+
+func (x *Task) GetComment() string {
+	if x != nil {
+		return x.Comment
+	}
+	return ""
+}
+
+func (x *Task) GetFeatures() []string {
+	if x != nil {
+		return x.Features
+	}
+	return nil
 }
 
 func (x *Task) GetNames() []string {
@@ -1364,7 +1381,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xbd\x06\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xf5\x06\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1387,7 +1404,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05where\x18Q \x01(\tR\x05where\x12\x16\n" +
 	"\x06limits\x18Z \x03(\x03R\x06limits\x12\x1e\n" +
 	"\n" +
-	"no_requeue\x18\x8c\x01 \x01(\bR\tnoRequeue\x12\x15\n" +
+	"no_requeue\x18\x8c\x01 \x01(\bR\tnoRequeue\x12\x19\n" +
+	"\acomment\x18\xfa\x01 \x01(\tR\acomment\x12\x1b\n" +
+	"\bfeatures\x18\xfb\x01 \x03(\tR\bfeatures\x12\x15\n" +
 	"\x05names\x18\xc8\x01 \x03(\tR\x05names\x12\x15\n" +
 	"\x05waits\x18\xc9\x01 \x01(\bR\x05waits\x124\n" +
 	"\treadiness\x18\xca\x01 \x01(\v2\x15.tutti.wire.ReadinessR\treadiness\x12\x19\n" +

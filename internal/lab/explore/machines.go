@@ -33,6 +33,18 @@ func (r *run) playMachines(seed uint64, log io.Writer) (*record.Record, error) {
 		if seed%seedCycle >= fenceSeeds {
 			r.planFence()
 		}
+		r.planGivingUp()
+	})
+}
+
+// planGivingUp has owners cancel, long after the faults, the no_requeue jobs that wait for a machine which never returns.
+func (r *run) planGivingUp() {
+	r.sim.At(r.trace.Stop+overtime+rerunTime, func() {
+		for _, job := range r.trace.Lines {
+			if job.NoRequeue && r.losesOneForGood() {
+				r.sim.Send(&trace.Line{At: r.sim.Now(), Cancel: job.ID})
+			}
+		}
 	})
 }
 

@@ -40,7 +40,7 @@ func (r *run) playPower(seed uint64, log io.Writer) (*record.Record, error) {
 		return how
 	}
 	r.keptUp = true // An admin resumes the nodes that are still out.
-	played, err := r.play(sim.Options{Seed: seed, Full: true, Log: log, Switching: draw}, func() {})
+	played, err := r.play(sim.Options{Seed: seed, Full: true, Log: log, Switching: draw}, r.planGivingUp)
 	for i := 0; played != nil && i < len(runs); i++ {
 		err = errors.Join(err, r.checkSwitching(played, runs[i]))
 	}

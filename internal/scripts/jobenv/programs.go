@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/user"
 	"slices"
+	"strings"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -46,12 +47,18 @@ func OfStageIn(order *wire.StartShare, node string, gpus int, owner *user.User) 
 
 // OfProlog returns all that a prolog or an epilog is told. Nothing of it is the job's own environment, since it runs as root.
 func OfProlog(chore *wire.Chore, cluster string, gpus int, owner *user.User) []string {
-	order, context := chore.Job, "prolog_slurmd"
+	order, task, context := chore.Job, chore.Job.Task, "prolog_slurmd"
 	env := slices.Concat(OfCluster(cluster), ofJobOn(order, chore.Node, owner), ofGPUs(gpus, nil), []string{
 		"SLURM_JOB_PARTITION=" + cluster, fmt.Sprint("SLURM_JOB_RESTART_COUNT=", jobspec.RestartsOf(order)), "SLURM_JOB_OVERSUBSCRIBE=NO", "SLURM_JOB_EXCLUSIVE=NODE",
 	})
 	if dir := order.Setting.GetDir(); dir != "" {
 		env = append(env, "SLURM_JOB_WORK_DIR="+dir)
+	}
+	if task.Comment != "" {
+		env = append(env, "SLURM_JOB_COMMENT="+task.Comment)
+	}
+	if task.Features != nil {
+		env = append(env, "SLURM_JOB_CONSTRAINTS="+strings.Join(task.Features, "&"))
 	}
 	if chore.Kind == wire.Chore_KIND_EPILOG {
 		context, env = "epilog_slurmd", append(env, ofExit(chore.End.GetExitCode())...)

@@ -22,11 +22,11 @@ import (
 // Where the folder takes no new files, the notice is a lock, and the later attempt is not launched.
 
 // openOutput opens a file for a script to add to. Only the first run of a job with
-// one script empties it, because other pieces or runs may share it.
+// one script empties it, because other pieces or runs, or a prepare command, may share it.
 func openOutput(order *wire.StartShare, name string) (*os.File, error) {
 	script := order.Task.Script
 	file, err := jobenv.OpenOutput(name, true, script.Patterns)
-	if err != nil || script.Append || jobenv.HasPartnerScripts(order) {
+	if err != nil || script.Append || script.Prepare != "" || jobenv.HasPartnerScripts(order) {
 		return file, err
 	}
 	info, err := file.Stat()
