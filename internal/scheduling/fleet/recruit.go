@@ -261,8 +261,11 @@ func (f *Fleet) adjustOrder(order *wire.StartShare, s *share) {
 	task.Limit, task.Restarts = task.Limit-passed, r.row.ScriptRestarts
 	if r.row.Scripted {
 		order.Setting.Start = recruit.Start
-	} else {
+	} else if !r.Status.Waiting {
 		task.Runtime = max(0, task.Runtime-passed)
+		if terms := task.Readiness; terms != nil {
+			terms.After = max(0, terms.After-passed)
+		}
 	}
 	if task.Script != nil {
 		order.Setting.Meeting = r.meeting()

@@ -214,6 +214,9 @@ func checkWorld(s *site.Site, pieces []*tuttiv1.Piece, i int) error {
 		return errors.New("no other piece sets world; one piece's ranks are a world without it")
 	}
 	for _, option := range Options(piece) {
+		if Outlives(option.OnNodeLoss) {
+			return errors.New("an MPI world ends with any of its nodes, so its pieces cannot outlive one")
+		}
 		if c := s.Cluster(option.Cluster); c != nil && c.Slurm != nil {
 			return fmt.Errorf("%s keeps its own Slurm, whose srun cannot join its ranks to another piece's", c.Name)
 		}

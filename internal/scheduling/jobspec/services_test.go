@@ -55,6 +55,7 @@ func TestRolesThatCouldNeverWorkAreRefused(t *testing.T) {
 		`or{cluster:"ash" nodes:2 service:true} |`:     "belong to the piece",
 		`or{cluster:"ash" nodes:2 name:"x"} |`:         "has its piece's name",
 		`script{text:"a" hetjob:true} | service:true script{text:"a" hetjob:true}`: "a hetjob has one script",
+		`world:true | world:true on_node_loss:NODE_LOSS_REPLACE`:                   "cannot outlive one",
 		`world:true |`:                                  "no other piece sets world",
 		`world:true | world:true service:true`:          "a service cannot be in the MPI world",
 		`world:true | world:true cluster:"own"`:         "own keeps its own Slurm",
