@@ -2,6 +2,8 @@ package child
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -82,21 +84,39 @@ func TestANewLeaderDefersAJobWhoseNodesAreGone(t *testing.T) {
 	}
 }
 
-// Each hold could move one node up. The last overlaps only the second.
-func TestKnownAWindowDropsAHoldThatAChainOfMovesWouldKeep(t *testing.T) {
-	r := rigOf(t, siteOf("x", "xy", "yz", "zw"))
+// keepsAChainOfHolds has a window take the first's nodes. Each hold could move one kind up. The last overlaps only the second.
+// Behind the first, each is booked in so many parts of one node.
+func keepsAChainOfHolds(t *testing.T, nodes int) bool {
+	var kinds []string
+	for _, features := range []string{"x", "xy", "yz", "zw"} {
+		kinds = append(kinds, slices.Repeat([]string{features}, nodes)...)
+	}
+	r, job := rigOf(t, siteOf(kinds...)), uint64(0)
 	for i, feature := range []string{"x", "y", "z"} {
-		p := r.partOf(uint64(1000*(i+1)), "w", 1, time.Hour)
-		p.Pieces[0].Features = []string{feature}
-		if !r.tryToBook(p, float64(100+2000*i)) {
-			t.Fatal("a hold was refused")
+		for size, left := max(1, nodes*(1-i)), nodes; left > 0; left -= size {
+			job += 1000
+			p := r.partOf(job, "w", int32(size), time.Hour)
+			p.Pieces[0].Features = []string{feature}
+			if !r.tryToBook(p, float64(100+2000*i)) {
+				t.Fatal("a hold was refused")
+			}
 		}
 	}
-	r.maintain("rack", "a01", 1000, 2000)
+	r.maintain("rack", fmt.Sprintf("a[01-%02d]", nodes), 1000, 2000)
 	r.checkClaims()
+	return len(r.planner.Placed()) == int(job/1000)
+}
+
+func TestAWindowDropsNoHoldThatAChainOfMovesKeeps(t *testing.T) {
+	if !keepsAChainOfHolds(t, 1) {
+		t.Error("one has lost its start")
+	}
+}
+
+func TestKnownAWindowDropsAHoldThatTwoChainsOfMovesWouldKeep(t *testing.T) {
 	var wrong error
-	if h := r.Child.book.find(1000, 1); h == nil || h.released() {
-		wrong = errors.New("the first has lost its start")
+	if !keepsAChainOfHolds(t, 2) {
+		wrong = errors.New("one has lost its start")
 	}
 	knownbug.Expect(t, "a promise that another layout would keep", wrong)
 }

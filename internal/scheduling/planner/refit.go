@@ -33,6 +33,10 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 			left = append(left, h)
 		}
 	}
+	shifts = mostShifts
+	left = slices.DeleteFunc(left, func(h *Hold) bool {
+		return len(p.capacity) > 1 && p.shiftAlong(h, holds, map[*Hold]bool{}, down, changed, &shifts)
+	})
 	for _, h := range left {
 		lost(h)
 	}
@@ -76,12 +80,55 @@ func (p *Planner) shiftFor(h *Hold, holds []*Hold, down []int32, changed func(*H
 	return true
 }
 
+// shiftAlong looks for a chain of holds from one that is lifted, in which each takes nodes of the next, and the last finds
+// others. It reports whether there is one, and otherwise leaves them as they were. None is tried twice.
+func (p *Planner) shiftAlong(h *Hold, holds []*Hold, tried map[*Hold]bool, down []int32, changed func(*Hold), shifts *int) bool {
+	if tried[h] = true; p.refit(h, down, changed, p.anyNodes) {
+		return true
+	}
+	own := h.SpanOf(h.Claims()[0])
+	for _, next := range holds {
+		if tried[next] || *shifts <= 0 || !slices.ContainsFunc(next.spans, own.overlaps) {
+			continue
+		}
+		*shifts--
+		takes := takesOf(h)
+		p.setSpans(next, nil)
+		if p.refit(h, down, func(*Hold) {}, p.anyNodes) && p.shiftAlong(next, holds, tried, down, changed, shifts) {
+			changed(h)
+			return true
+		}
+		p.setSpans(h, nil)
+		restore(takes)
+		p.laySpans(next)
+	}
+	return false
+}
+
+func takesOf(holds ...*Hold) map[*Claim][]int32 {
+	takes := map[*Claim][]int32{}
+	for _, h := range holds {
+		for _, b := range h.Claims() {
+			takes[b] = b.Take
+		}
+	}
+	return takes
+}
+
+func restore(takes map[*Claim][]int32) {
+	for b, take := range takes { //nolint:gocritic // each is by itself
+		b.Take = take
+	}
+}
+
+func (s Span) overlaps(other Span) bool { return s.From < other.Until && other.From < s.Until }
+
 // shiftAround lifts the holds that overlap a span, has lay take its room, and lays them down again at their own times. It
 // reports whether all then have room. If not it leaves them as they were, and the caller must undo lay.
 func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []int32, changed func(*Hold), shifts *int) bool {
 	var others []*Hold
 	for _, other := range holds {
-		if slices.ContainsFunc(other.spans, func(s Span) bool { return s.From < own.Until && own.From < s.Until }) {
+		if slices.ContainsFunc(other.spans, own.overlaps) {
 			others = append(others, other)
 		}
 	}
@@ -91,11 +138,8 @@ func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []i
 	*shifts -= len(others)
 	// Those with the fewest lots to choose from go first.
 	slices.SortStableFunc(others, func(a, b *Hold) int { return len(a.part.family.lots) - len(b.part.family.lots) })
-	takes := map[*Claim][]int32{}
+	takes := takesOf(others...)
 	for _, other := range others {
-		for _, b := range other.Claims() {
-			takes[b] = b.Take
-		}
 		p.setSpans(other, nil)
 	}
 	if lay() && p.refitAll(others, down) {
@@ -106,10 +150,8 @@ func (p *Planner) shiftAround(own Span, lay func() bool, holds []*Hold, down []i
 		}
 		return true
 	}
+	restore(takes)
 	for _, other := range others {
-		for _, b := range other.Claims() {
-			b.Take = takes[b]
-		}
 		p.laySpans(other)
 	}
 	return false
