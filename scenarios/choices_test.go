@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -282,13 +281,12 @@ func choicesOfAnEnsemble(t *testing.T, indices string) (first, second int32) {
 	return s.status("a").Running, s.status("b").Running
 }
 
-func TestAnEnsembleOfHundredsTakesItsFirstAlternativesOnAnIdleSite(t *testing.T) {
-	if first, second := choicesOfAnEnsemble(t, "1-600"); first != 1200 {
-		t.Errorf("%d run on their first choice, and %d on their second", first, second)
+func TestALargeEnsembleTakesItsFirstAlternativesOnAnIdleSite(t *testing.T) {
+	for _, tasks := range []int32{600, 1400} {
+		t.Run(fmt.Sprint(tasks), func(t *testing.T) {
+			if first, second := choicesOfAnEnsemble(t, fmt.Sprint("1-", tasks)); first != 2*tasks {
+				t.Errorf("%d run on their first choice, and %d on their second", first, second)
+			}
+		})
 	}
-}
-
-func TestKnownALargeEnsembleTakesItsSecondAlternativesOnAnIdleSite(t *testing.T) {
-	_, second := choicesOfAnEnsemble(t, "1-1400")
-	knownbug.Expect(t, "hundreds of workflows with alternatives", errorIf(second > 0, "%d run on their second choice", second))
 }

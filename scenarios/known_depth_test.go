@@ -4,12 +4,11 @@ import (
 	"fmt"
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
 // The first workflow can start in 12 h, behind a long queue on b. The later one would keep a from 9 h on, for a day.
-func TestKnownAWorkflowPassesOneThatCameWithItBehindALongQueue(t *testing.T) {
+func TestAWorkflowDoesNotPassOneThatCameWithItBehindALongQueue(t *testing.T) {
 	s := replicated(t)
 	s.send(0, job("busy", "zed", 10*hour, on("b", 8)))
 	s.send(0, job("gate", "zed", 20, on("a", 1)))
@@ -21,11 +20,13 @@ func TestKnownAWorkflowPassesOneThatCameWithItBehindALongQueue(t *testing.T) {
 	s.send(5.001, job("later", "bob", day, on("a", 8), on("c", 8)))
 	s.RunUntil(40)
 	first, later := s.get("first").Summary.Start, s.get("later").Summary.Start
-	knownbug.Expect(t, "a joint start that is not known yet", errorIf(later < first, "it starts %.0f s after the later one", first-later))
+	if later < first {
+		t.Errorf("it starts %.0f s after the later one", first-later)
+	}
 }
 
 // The job ranks behind w, and ahead of the crowd that came just before w.
-func TestKnownANewLeaderMissesTheLastOfHundredsOfNewWorkflows(t *testing.T) {
+func TestANewLeaderKeepsRoomForTheLastOfHundredsOfNewWorkflows(t *testing.T) {
 	s := machines(t)
 	for i := range 800 {
 		s.send(19.9+float64(i)/10_000, from(3*hour, job(fmt.Sprint("crowd", i), "ann", hour, on("a", 1), on("b", 1))))
@@ -38,5 +39,5 @@ func TestKnownANewLeaderMissesTheLastOfHundredsOfNewWorkflows(t *testing.T) {
 	if s.get("w").Summary.Submitted > s.get("low").Summary.Submitted {
 		t.Fatal("the workflow was not saved before the fault")
 	}
-	knownbug.Expect(t, "parts that are not saved", errorIf(s.get("low").Summary.State == running, "the lower job has its nodes for a day"))
+	s.wantAt(41, "low", pending)
 }

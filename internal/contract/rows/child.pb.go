@@ -103,8 +103,10 @@ type ChildState struct {
 	PartsWait bool `protobuf:"varint,3,opt,name=parts_wait,json=partsWait,proto3" json:"parts_wait,omitempty"`
 	// UnsavedFrom is the earliest reserved start of the waiting parts that are too far down the queue
 	// to be saved, or zero if there are none.
-	UnsavedFrom int64          `protobuf:"varint,110,opt,name=unsaved_from,json=unsavedFrom,proto3" json:"unsaved_from,omitempty"`
-	Absences    *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
+	UnsavedFrom int64 `protobuf:"varint,110,opt,name=unsaved_from,json=unsavedFrom,proto3" json:"unsaved_from,omitempty"`
+	// Unranked is the highest priority of those that are too new to have a known rank, if there are any.
+	Unranked *int64         `protobuf:"varint,112,opt,name=unranked,proto3,oneof" json:"unranked,omitempty"`
+	Absences *ChildAbsences `protobuf:"bytes,4,opt,name=absences,proto3" json:"absences,omitempty"`
 	// Clocks are from the last time that the cluster had windows and knew the time.
 	Clocks []*ChildClock `protobuf:"bytes,111,rep,name=clocks,proto3" json:"clocks,omitempty"`
 	// Layouts counts the layouts that the cluster had had when the holds were last fitted to its nodes.
@@ -173,6 +175,13 @@ func (x *ChildState) GetPartsWait() bool {
 func (x *ChildState) GetUnsavedFrom() int64 {
 	if x != nil {
 		return x.UnsavedFrom
+	}
+	return 0
+}
+
+func (x *ChildState) GetUnranked() int64 {
+	if x != nil && x.Unranked != nil {
+		return *x.Unranked
 	}
 	return 0
 }
@@ -1215,20 +1224,22 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xe2\x02\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x90\x03\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
 	"\tlink_lost\x18\x02 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
 	"parts_wait\x18\x03 \x01(\bR\tpartsWait\x12!\n" +
-	"\funsaved_from\x18n \x01(\x03R\vunsavedFrom\x125\n" +
+	"\funsaved_from\x18n \x01(\x03R\vunsavedFrom\x12\x1f\n" +
+	"\bunranked\x18p \x01(\x03H\x00R\bunranked\x88\x01\x01\x125\n" +
 	"\babsences\x18\x04 \x01(\v2\x19.tutti.rows.ChildAbsencesR\babsences\x12.\n" +
 	"\x06clocks\x18o \x03(\v2\x16.tutti.rows.ChildClockR\x06clocks\x12\x18\n" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
 	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\x12\x1a\n" +
 	"\brestored\x18< \x01(\x04R\brestored\x12\x1a\n" +
-	"\bmachines\x18= \x01(\x06R\bmachines\"n\n" +
+	"\bmachines\x18= \x01(\x06R\bmachinesB\v\n" +
+	"\t_unranked\"n\n" +
 	"\n" +
 	"ChildClock\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12 \n" +
@@ -1405,6 +1416,7 @@ func file_tutti_rows_child_proto_init() {
 	}
 	file_tutti_rows_leads_proto_init()
 	file_tutti_rows_lobby_proto_init()
+	file_tutti_rows_child_proto_msgTypes[0].OneofWrappers = []any{}
 	file_tutti_rows_child_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -2110,7 +2110,9 @@ type Decline struct {
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Apart says that every part's turn had come, but the quotes had no start in
 	// common. The part counts as not having nudged, and nudges again later.
-	Apart         bool `protobuf:"varint,2,opt,name=apart,proto3" json:"apart,omitempty"`
+	Apart bool `protobuf:"varint,2,opt,name=apart,proto3" json:"apart,omitempty"`
+	// Lone answers a Nudge that keeps room, and no Quote: the partners have not nudged. The nudge still counts.
+	Lone          bool `protobuf:"varint,3,opt,name=lone,proto3" json:"lone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2161,13 @@ func (x *Decline) GetApart() bool {
 	return false
 }
 
+func (x *Decline) GetLone() bool {
+	if x != nil {
+		return x.Lone
+	}
+	return false
+}
+
 // Nudge says that asking again is worthwhile: a waiting part's turn has come,
 // or a held part could start usefully earlier. The parent asks once all of a
 // workflow's parts have said so. A waiting part has said so if its last word
@@ -2169,6 +2178,8 @@ type Nudge struct {
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Revision is that of the committed hold, or zero for a waiting part.
 	Revision uint32 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Keeps says that the child keeps room for the part, until it is asked or declined, or a second has passed.
+	Keeps bool `protobuf:"varint,3,opt,name=keeps,proto3" json:"keeps,omitempty"`
 	// HopeLost makes it no hint, but says that the hold has no room at its Hope. A Commit with an empty one answers it.
 	HopeLost      bool `protobuf:"varint,110,opt,name=hope_lost,json=hopeLost,proto3" json:"hope_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2217,6 +2228,13 @@ func (x *Nudge) GetRevision() uint32 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Nudge) GetKeeps() bool {
+	if x != nil {
+		return x.Keeps
+	}
+	return false
 }
 
 func (x *Nudge) GetHopeLost() bool {
@@ -3920,13 +3938,15 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04jobs\x18\x02 \x03(\x04R\x04jobs\"F\n" +
 	"\tEstimates\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12)\n" +
-	"\x06quotes\x18\x02 \x03(\v2\x11.tutti.wire.QuoteR\x06quotes\"1\n" +
+	"\x06quotes\x18\x02 \x03(\v2\x11.tutti.wire.QuoteR\x06quotes\"E\n" +
 	"\aDecline\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05apart\x18\x02 \x01(\bR\x05apart\"R\n" +
+	"\x05apart\x18\x02 \x01(\bR\x05apart\x12\x12\n" +
+	"\x04lone\x18\x03 \x01(\bR\x04lone\"h\n" +
 	"\x05Nudge\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\rR\brevision\x12\x1b\n" +
+	"\brevision\x18\x02 \x01(\rR\brevision\x12\x14\n" +
+	"\x05keeps\x18\x03 \x01(\bR\x05keeps\x12\x1b\n" +
 	"\thope_lost\x18n \x01(\bR\bhopeLost\"\xbf\x01\n" +
 	"\x04Hold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +

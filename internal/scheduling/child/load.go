@@ -168,7 +168,7 @@ func (c *Child) Start() {
 	if !c.state.PartsWait {
 		c.state.UnsavedFrom = 0 // No survey follows the last part's going.
 	}
-	c.planner.RestoreParts(c.loaded.parts, c.state.UnsavedFrom)
+	c.planner.RestoreParts(c.loaded.parts, c.state.UnsavedFrom, c.state.Unranked)
 	c.restoreHolds(savedLots)
 	c.lobby.Start()
 	c.awaitMachines()

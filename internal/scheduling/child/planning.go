@@ -43,8 +43,8 @@ func (c plannerHost) SavePart(row *rows.ChildPart) {
 
 func (c plannerHost) DeletePart(job uint64) { c.env.Delete(core.NumberKey(tableParts, job)) }
 
-func (c plannerHost) SaveUnsaved(from int64) {
-	c.state.UnsavedFrom = from
+func (c plannerHost) SaveUnsaved(from int64, unranked *int64) {
+	c.state.UnsavedFrom, c.state.Unranked = from, unranked
 	c.env.Put(CounterKey, c.state)
 }
 

@@ -11,7 +11,7 @@ import (
 
 // The parent asks about a job's ways in order of preference, and takes one that is put off to have no room.
 func TestAPassThatCannotAnswerEveryDryAskAnswersTheFirst(t *testing.T) {
-	const asks = 2000
+	const asks = 12_000
 	r := newRig(t)
 	r.until(1)
 	r.heard = nil

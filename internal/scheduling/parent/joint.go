@@ -88,11 +88,11 @@ func (n *negotiator) aimByQuotes(w *workflow, bids []bid) {
 			}
 		}
 	}
-	// A joint start that rests on a rough estimate is not worth another workflow's round.
-	first := every(bids, func(b bid) bool { return b.part.aim.start == 0 && (b.quote.Serial != 0 || b.part.link.traits != nil) })
+	// It counts at once on each cluster that has come to the part, even if it rests on another's rough estimate.
+	first := every(bids, func(b bid) bool { return b.part.aim.start == 0 })
 	n.aim(w)
 	for _, b := range bids {
-		if start := b.part.aim.start; first && start != 0 && start != core.Never && b.part.link.traits == nil {
+		if start := b.part.aim.start; first && start != 0 && start != core.Never && b.quote.Serial != 0 && b.part.link.traits == nil {
 			n.recordAim(b)
 		}
 	}

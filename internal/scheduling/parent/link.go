@@ -124,14 +124,7 @@ func (p *Parent) hear(l *link, m *wire.ToParent) {
 	case *wire.ToParent_Estimates:
 		p.agreeing.estimated(l, body.Estimates)
 	case *wire.ToParent_Nudge:
-		if w, pt := p.agreeing.findWay(l, body.Nudge.Job); w != nil && body.Nudge.HopeLost {
-			p.agreeing.endHope(w)
-		} else if w != nil && (body.Nudge.Revision == w.row.Revision || body.Nudge.Job != w.id) {
-			w.noteNudge(pt)
-			p.agreeing.excuse(w, pt)
-			p.agreeing.noteTurn(w, pt)
-			p.wake(w)
-		}
+		p.agreeing.takeNudge(l, body.Nudge)
 	case *wire.ToParent_Survey:
 		l.aims.heard = max(l.aims.heard, body.Survey.Heard)
 		p.agreeing.noteFront(l, body.Survey.Front)

@@ -62,13 +62,14 @@ func (n *negotiator) negotiate(w *workflow) {
 		w.phase = due
 	}
 	n.aimIfGivenUp(w)
+	n.declineLone(w)
 }
 
 func (n *negotiator) beginRound(w *workflow, parts []*part) {
 	early := w.phase == fresh
 	w.phase = quoting
 	for _, pt := range parts {
-		pt.nudged = false
+		pt.nudged, pt.keptAt = false, 0
 		n.sendAims(pt.link) // The quotes must have them.
 	}
 	if w.applying() {

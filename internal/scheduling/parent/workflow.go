@@ -89,6 +89,8 @@ type partState struct {
 	tentative uint32
 	// nudged is set if the child thinks that another round is worthwhile.
 	nudged bool
+	// keptAt is since when the child has kept room for that, or zero.
+	keptAt core.Time
 	// hadTurn is set once its turn has come, even if that has passed.
 	hadTurn bool
 	// What this session has carried, and so need not be repeated.

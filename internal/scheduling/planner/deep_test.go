@@ -64,10 +64,25 @@ func TestADeepGapIsNotFilledAheadOfAHigherArrival(t *testing.T) {
 	}
 }
 
-func TestKnownADeepGapStaysEmptyWhileTheQueueChanges(t *testing.T) {
+func TestADeepGapIsFilledWhileJobsBehindItAreCancelled(t *testing.T) {
 	r, last, add := deepGap(t)
+	var behind []*Entry
+	for range 200 {
+		behind = append(behind, add(1, 2, 3600))
+	}
+	for step, e := range behind {
+		r.Remove(e)
+		r.until(5 + float64(step+1)/20)
+	}
+	if r.started[last.ID] == 0 {
+		t.Error("the job did not start in 10 s")
+	}
+}
+
+func TestKnownADeepGapStaysEmptyWhileTheQueueChangesAheadOfIt(t *testing.T) {
+	r, last, _ := deepGap(t)
 	for step := range 200 {
-		r.Remove(add(1, 2, 3600))
+		r.Remove(r.add("", "new", &tuttiv1.Piece{Nodes: 1, Cpus: 2}, 0, 60, 60))
 		r.until(5 + float64(step+1)/20)
 	}
 	var wrong error
@@ -125,6 +140,10 @@ func TestAHoldPastTheFrontIsOfferedTheMoveThatItNudgedFor(t *testing.T) {
 }
 
 // The hold is longer than the first 256 jobs together.
-func TestKnownALongHoldThousandsDeepIsOfferedNoMove(t *testing.T) {
-	knownbug.Expect(t, "a promised workflow that is deep in a queue", offeredAMove(t, 2000, 10))
+func TestALongHoldThousandsDeepIsOfferedAMove(t *testing.T) {
+	for _, ahead := range []int{2000, 40_000} {
+		if err := offeredAMove(t, ahead, 10); err != nil {
+			t.Errorf("behind %d jobs, %v", ahead, err)
+		}
+	}
 }

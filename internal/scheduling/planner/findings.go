@@ -26,7 +26,7 @@ type findings struct {
 	againAt int64
 }
 
-// An answer is a quote. If it has a part, a plan in the background must finish it, or for a booking make it.
+// An answer is a quote. If it has a part, a plan in the background must finish it, or for a booking or a move make it.
 type answer struct {
 	quote *wire.Quote
 	part  *part
@@ -151,6 +151,8 @@ func (p *Planner) sendAnswers(answers []answer) {
 		switch {
 		case a.part == nil:
 			p.host.Quote(a.quote)
+		case a.quote == nil && a.part.hold != nil:
+			p.quoteMoveLater(a.part)
 		case a.quote == nil:
 			p.quoteBookingLater(a.part, a.part.ask)
 		default:

@@ -34,6 +34,8 @@ type Hold struct {
 	rest time.Duration
 	// reachedAt is when it was laid, or a pass last came to it.
 	reachedAt int64
+	// foundBySurvey is set from a survey's nudge until the next quote from the background.
+	foundBySurvey bool
 	// slot is its index in the list of placed holds, or of armed ones.
 	slot int
 }
@@ -54,6 +56,7 @@ type holds struct {
 	passedAt  int64
 	unreached bool
 	rousing   rousing
+	deep      deepMoves
 	// scratch is memory that coverShortfalls reuses.
 	scratch plan.Timeline
 }

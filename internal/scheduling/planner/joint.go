@@ -25,6 +25,7 @@ func (p *Planner) Aim(m *wire.Aim) {
 	if !m.Distant {
 		p.unsettle(pt)
 	}
+	former := pt.From
 	p.reserveFrom(pt, from)
 	pt.slipsUntil, pt.reach = m.SlipsUntil, m.Reach
 	p.parts.allowance.count(pt)
@@ -35,9 +36,9 @@ func (p *Planner) Aim(m *wire.Aim) {
 		// The quotes that had no start in common are out of date, and its nodes stand idle.
 		p.become(pt, watching)
 	}
-	p.saveAim(pt)
+	p.saveAim(pt, former)
 	p.nudgeIfDue(pt)
-	if p.surveyor.aims++; m.Distant {
+	if m.Distant {
 		p.version++
 	} else {
 		p.ReplanSoon()

@@ -44,6 +44,13 @@ type mover struct {
 	hope *wire.Hope
 }
 
+// ownRoom returns a copy of the hold's span, and then its spares.
+func (h *Hold) ownRoom() []Span {
+	room := slices.Concat(h.spans[:1], h.spare)
+	room[0].Take = slices.Clone(room[0].Take)
+	return room
+}
+
 // leftToSurveys reports whether a hold has yet to nudge, and is too deep for passes.
 func (p *Planner) leftToSurveys(h *Hold, now int64) bool {
 	return h.movable(now) && h.part.state == watching && h.reachedAt < p.holds.passedAt
@@ -56,8 +63,8 @@ func (p *Planner) movers(now int64) map[uint64]mover {
 		if !h.mayHope(now) && !p.leftToSurveys(h, now) {
 			continue
 		}
-		m := mover{room: slices.Concat(h.spans[:1], h.spare)}
-		if m.room[0].Take = slices.Clone(m.room[0].Take); h.mayHope(now) {
+		m := mover{room: h.ownRoom()}
+		if h.mayHope(now) {
 			m.hope = h.Row.Hope
 		}
 		movers[h.part.ID] = m
@@ -66,9 +73,10 @@ func (p *Planner) movers(now int64) map[uint64]mover {
 }
 
 // nudgeToMove follows a survey that has found room for some holds.
-func (p *Planner) nudgeToMove(jobs []uint64) {
-	for _, job := range jobs {
-		if pt := p.parts.byJob[job]; pt != nil && pt.hold != nil && p.leftToSurveys(pt.hold, int64(p.env.Now())) {
+func (p *Planner) nudgeToMove(parts []*part) {
+	for _, pt := range parts {
+		if p.has(pt) && pt.hold != nil && p.leftToSurveys(pt.hold, int64(p.env.Now())) {
+			pt.hold.foundBySurvey = true
 			p.offerTurn(pt)
 		}
 	}
@@ -141,6 +149,8 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 	switch {
 	case at != p.now && movable && p.mayHideMoveToNow(pt):
 		p.beCautious(p.spanAt(&pt.Entry, p.now))
+	case pt.state == asked && len(p.cutoffs) > 0 && !pt.gainsEnough(held, at, p.now) && p.leaveToBackground(pt):
+		more = nil
 	case pt.state == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 	case !pt.gainsEnough(held, at, p.now):

@@ -145,15 +145,15 @@ func (p *Planner) noteQuiet(pt *part) {
 	pt.SetPlace(pt.Tier, pt.told.distant && (pt.aimedFar || !pt.isCoupled()))
 }
 
-// digestOf is never zero. An opening that has begun is the same however long ago that was.
-func digestOf(o *wire.Openings, now int64) uint64 {
+// digestOf is never zero. An opening that begins with the soonest start of all is the same whenever that is.
+func digestOf(o *wire.Openings, soonest int64) uint64 {
 	const golden = 0x9e3779b97f4a7c15
 	digest := uint64(o.SlipsUntil) + 1
 	if o.Distant {
 		digest++
 	}
 	for _, edge := range o.Edges {
-		if edge <= now {
+		if edge <= soonest {
 			edge = 0
 		}
 		digest = (digest*golden ^ digest>>29) + uint64(edge)

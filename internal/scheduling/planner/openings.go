@@ -40,7 +40,7 @@ type survey struct {
 	hoped []*wire.Openings
 	front []uint64
 	// moves has the holds that have room to move.
-	moves  []uint64
+	moves  []*part
 	lineUp lineUp
 	telling
 }
@@ -121,7 +121,7 @@ func (s *survey) planPart(index int) {
 		}
 		f.openings = &wire.Openings{Job: w.ID, Distant: distant}
 		s.findOpenings(w.Entry, f.openings)
-		f.digest = digestOf(f.openings, s.now)
+		f.digest = digestOf(f.openings, w.StartFor(s.now, s.now))
 	})
 	s.parts++
 	if w.from == 0 && w.isCoupled() {
@@ -162,15 +162,15 @@ func (s *survey) visitHeld(w waiter) {
 	if !ok {
 		return
 	}
-	lifted, first, own := slices.Concat(s.yieldingTo(w), m.room), max(s.now, w.NotBefore), w.part.spanFrom(m.room[0])
+	lifted := slices.Concat(s.yieldingTo(w), m.room)
 	if m.hope != nil {
 		o := &wire.Openings{Job: w.ID, Held: true}
 		s.without(lifted, func() { s.findOpenings(w.Entry, o) })
 		s.hoped = append(s.hoped, o)
 	}
 	swap(&s.line.Timeline, lifted, nil)
-	if at, ok := s.line.Earliest(w.Needs, first, max(first, own), w.Length); ok && w.gainsEnough(m.room[0], at, s.now) {
-		s.moves = append(s.moves, w.ID)
+	if _, _, ok := s.earlierStart(w, m.room[0]); ok {
+		s.moves = append(s.moves, w.part)
 	}
 	swap(&s.line.Timeline, nil, lifted)
 }

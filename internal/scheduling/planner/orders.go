@@ -66,6 +66,9 @@ func (p *Planner) Decline(m *wire.Decline) {
 	switch {
 	case pt == nil:
 		return
+	case m.Lone && pt.state == offered:
+		p.endLoneOffer(pt)
+	case m.Lone:
 	case pt.hold != nil:
 		p.MoveFailed(pt.hold)
 	case m.Apart && pt.aimed && pt.From <= int64(p.env.Now().Add(core.StartWindow)):
@@ -79,6 +82,19 @@ func (p *Planner) Decline(m *wire.Decline) {
 	}
 	p.recount(pt)
 	p.ReplanSoon()
+}
+
+// endLoneOffer lets the next in line have the room.
+func (p *Planner) endLoneOffer(pt *part) {
+	if all, now := &p.parts, p.env.Now(); pt.hold == nil {
+		if all.declinedAt == 0 || now.Sub(all.declinedAt) > 2*keepFor {
+			all.declinedAt = now
+		} else if now.Sub(all.declinedAt) >= keepFor {
+			all.lapsed, all.declinedAt = true, 0
+		}
+	}
+	p.become(pt, awaitingPartners)
+	p.ReplanFor(&pt.Entry)
 }
 
 // Part returns a workflow's entry, or nil if it is not in the queue.
@@ -118,7 +134,7 @@ func (p *Planner) WithdrawUnmentioned() { p.withdrawBefore(p.parts.session) }
 // WithdrawAll withdraws every part that has no hold, but for bookings.
 func (p *Planner) WithdrawAll() {
 	p.parts.unsaved.lacking = false
-	p.saveUnsaved(0)
+	p.saveUnsaved(0, nil)
 	p.withdrawBefore(p.parts.session + 1)
 	p.Replan()
 }

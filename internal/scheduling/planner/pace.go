@@ -29,9 +29,12 @@ const (
 	afterStarts   = time.Second
 
 	// A pass that needs more slices goes on from a copy for up to oldestCopy, or for as long as
-	// nothing changes but for arrivals behind its starts. If it is given up, no other begins for copyRest.
+	// nothing changes but for jobs that come and go behind its starts. If it is given up, no other begins for copyRest.
 	oldestCopy = 100 * time.Millisecond
 	copyRest   = 400 * time.Millisecond
+	// A pass that has run out of work on manyQuoted asks leaves the rest for the next batch, up to mostSparings times in a row.
+	manyQuoted   = 128
+	mostSparings = 4
 )
 
 type pace struct {
@@ -54,7 +57,8 @@ type pace struct {
 
 	// hasty is set from when a pass has used its slice up on the way to an urgent hold, until a whole one
 	// has done without that search. A copy moves no hold, so even one that could start now would be missed.
-	hasty bool
+	hasty    bool
+	sparings int
 
 	frontier frontier
 
@@ -115,6 +119,9 @@ func (p *Planner) replanIn(d time.Duration) {
 
 // NextPass returns when PlanIfDue next has a pass to work on.
 func (p *Planner) NextPass(now core.Time) core.Time {
+	if len(p.parts.asks) > 0 {
+		return now
+	}
 	next := core.Never
 	if p.pace.whole || p.pace.focused {
 		next = p.pace.next
@@ -133,6 +140,7 @@ func (p *Planner) passIfDue(now core.Time) {
 		p.beginPass(now, scope{quotes: true, focus: make([]bool, len(c.focus))})
 	}
 	switch {
+	case len(p.parts.asks) > 0:
 	case c.whole && now >= c.next:
 		c.whole, c.focused = false, false
 		clear(c.focus)
@@ -180,7 +188,13 @@ func (p *Planner) beginPass(now core.Time, s scope) {
 		c.beBolder(pass)
 	}
 	p.parts.lapsed = p.parts.lapsed && (end != finished || s.focus != nil)
-	p.putOffAsks(pass)
+	if end == outOfWork && pass.quoted >= manyQuoted && c.sparings < mostSparings {
+		c.sparings++
+	} else if s.quotes {
+		c.sparings = 0
+		p.putOffAsks(pass)
+	}
+	p.dropAnsweredAsks()
 	// Starts and decay change the order, which may let a job into room that others kept.
 	switch {
 	case end == tooBold, end == outOfWork && started:
@@ -217,7 +231,7 @@ func (p *Planner) resumePass(now core.Time) {
 		end = pass.run(pass.done() + sliceWork)
 		p.takeNote(pass)
 	}
-	if old && (!current || len(pass.starts) > 0 && pass.mayPassArrival(pass.lastStarted)) {
+	if old && (!current || len(pass.starts) > 0 && pass.missesChange(pass.lastStarted)) {
 		for _, s := range pass.starts {
 			p.offer(s.Entry)
 		}
@@ -249,15 +263,22 @@ func (c *pace) rest(now core.Time, cost time.Duration) {
 	c.next = max(c.busyUntil, now.Add(min(10*(cost-shortPass), longestRest)))
 }
 
-// Arrive adds a new job, and then has replan ask for a pass. A long one may go on, since the job may rank behind all that it starts.
+// Arrive adds a new job, and then has replan ask for a pass.
 func (p *Planner) Arrive(e *Entry, replan func()) {
-	long := p.pace.long
-	current := long != nil && long.version == p.version && len(long.arrivals) < mostArrivals
+	before := p.version
 	p.Add(e)
 	replan()
-	if current {
-		long.version, long.arrivals = p.version, append(long.arrivals, e)
-	}
+	p.spareLongPass(e, before)
 }
 
-const mostArrivals = 4096
+// spareLongPass follows a queued entry's coming or going, since some version. A long pass may go on, as the entry may rank behind all that it starts.
+func (p *Planner) spareLongPass(e *Entry, before uint64) {
+	long := p.pace.long
+	if long == nil || long.version != before {
+		return
+	}
+	if place := e.Earliest(); long.firstChange == nil || place.Before(*long.firstChange) {
+		long.firstChange = &place
+	}
+	long.version = p.version
+}

@@ -62,8 +62,10 @@ type parts struct {
 	// quotes counts the quotes whose turn had come, and session the parent's sessions.
 	quotes, session uint64
 	linked          bool
-	// lapsed is set from when an offer has been kept in vain until a whole pass has ended.
-	lapsed bool
+	// lapsed is set from when waiting parts' offers have been kept in vain for keepFor, until a whole pass has ended.
+	// They have been declined one after another from declinedAt on, unless that is zero.
+	lapsed     bool
+	declinedAt core.Time
 	// heard numbers this session's latest aims, which belong to wave.
 	heard uint64
 	wave  *wave
@@ -107,8 +109,8 @@ type part struct {
 	// aimed is set while the parent has given it a joint start, and aimedFar while that is distant on all its clusters.
 	aimed, aimedFar bool
 	former          formerAim
-	// saved is set while the host keeps it for the next leader.
-	saved bool
+	// saved is set while the host keeps it for the next leader, and reaimed while that is with an earlier joint start.
+	saved, reaimed bool
 	// reach is from its aim, and allowed is what it takes of the allowance.
 	reach, allowed int64
 
@@ -237,6 +239,9 @@ func stagger(job uint64, now core.Time) time.Duration {
 func (p *Planner) becomeAfter(pt *part, d time.Duration, state partState) {
 	p.timers.Set(&pt.timer, p.env.Now().Add(d), func() {
 		p.parts.lapsed = p.parts.lapsed || pt.state == offered && pt.hold == nil
+		if pt.state.keepsStart() {
+			p.ReplanFor(&pt.Entry)
+		}
 		p.become(pt, state)
 		p.recount(pt)
 		p.ReplanSoon()
@@ -262,7 +267,7 @@ func (p *Planner) offerTurn(pt *part) {
 }
 
 func (p *Planner) nudge(pt *part) {
-	nudge := &wire.Nudge{Job: pt.ID}
+	nudge := &wire.Nudge{Job: pt.ID, Keeps: pt.state == offered}
 	if pt.hold != nil {
 		nudge.Revision = pt.hold.Row.Committed.Revision
 	}

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -53,6 +52,8 @@ type pass struct {
 	savedAhead int
 	// No ask before asks[answered] is open.
 	answered int
+	// quoted counts those that it has come to.
+	quoted int
 	// movers are the holds that may yet have room to start now.
 	movers []*Hold
 	// movable counts the holds that claim room and have not been visited.
@@ -74,8 +75,8 @@ type pass struct {
 	vetoes   vetoes
 
 	findings
-	// arrivals have come since the copy was made, and lastStarted is where in the order the latest start was found.
-	arrivals    []*Entry
+	// No entry has come or gone before firstChange since the copy was made, nor at all if that is nil. lastStarted is where the latest start was found.
+	firstChange *fairshare.Mark
 	lastStarted fairshare.Mark
 	// trail has a start, or a note, for each entry visited. extra has the spans
 	// that are neither in padded nor an entry's reserved start.
@@ -124,8 +125,8 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.findings.reset()
 	p.vetoes = vetoes{margins: p.vetoes.margins[:0]}
 	p.keepFromAll()
-	p.movable, p.lastKept, p.arrivals = 0, nil, nil
-	p.urgent, p.lifts, p.savedAhead = 0, mostLifts, 0
+	p.movable, p.lastKept, p.firstChange = 0, nil, nil
+	p.urgent, p.lifts, p.savedAhead, p.quoted = 0, mostLifts, 0, 0
 	if !s.quotes {
 		p.findMovers()
 	}
@@ -215,9 +216,9 @@ func (p *pass) detach() {
 
 func (p *pass) isOld() bool { return p.planner.env.Now().Sub(core.Time(p.now)) > oldestCopy }
 
-// mayPassArrival reports whether an old copy lacks a job that may rank before some place in the order.
-func (p *pass) mayPassArrival(place fairshare.Mark) bool {
-	return p.isOld() && slices.ContainsFunc(p.arrivals, func(e *Entry) bool { return !e.Queued() || !e.SurelyAfter(place) })
+// missesChange reports whether an old copy may be out of date before some place in the order.
+func (p *pass) missesChange(place fairshare.Mark) bool {
+	return p.isOld() && p.firstChange != nil && !place.Before(*p.firstChange)
 }
 
 // inFront reports whether a part that came next would be in the front of the queue.

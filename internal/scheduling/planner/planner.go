@@ -46,8 +46,9 @@ type Host interface {
 	// SavePart keeps any other waiting part for the next leader, until DeletePart.
 	SavePart(*rows.ChildPart)
 	DeletePart(job uint64)
-	// SaveUnsaved keeps the earliest reserved start of the waiting parts that are not saved, or zero.
-	SaveUnsaved(from int64)
+	// SaveUnsaved keeps the earliest reserved start of the waiting parts that are not saved, or zero, and the
+	// highest priority of those that may rank anywhere, or nil.
+	SaveUnsaved(from int64, unranked *int64)
 }
 
 // A Start is an ordinary job whose reserved start is now, and its nodes of each lot.
@@ -121,6 +122,7 @@ func (p *Planner) PlanIfDue(now core.Time) {
 	p.noteCapacity(now)
 	p.noteExpected()
 	p.passIfDue(now)
+	p.quoteDeepMoves()
 	p.surveyIfDue(now)
 }
 

@@ -55,10 +55,12 @@ func (q *Queue) Add(e *Entry) {
 
 // Remove takes out a queued entry that has not been started.
 func (q *Queue) Remove(e *Entry) {
+	before := q.version
+	q.planner.ReplanFor(e)
+	q.planner.spareLongPass(e, before)
 	e.Dequeue()
 	q.retract(e)
 	q.stopNearing(e)
-	q.planner.ReplanFor(e)
 }
 
 // partsLead is how much sooner a part is a contender. Its start must be agreed before it comes, or a tight gap is lost.

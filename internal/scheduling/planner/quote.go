@@ -94,29 +94,22 @@ func (p *Planner) putOffAsks(pass *pass) {
 	for _, pt := range p.parts.asks {
 		switch {
 		case pt.state != asked:
-		// A long pass did not count an owner's other alternatives against this one.
-		case pass.hasFound(pt) && (!pt.isAlternative() || pass.now > p.parts.foundAt+int64(keepFor)):
-			if pt.isAlternative() {
-				p.parts.foundAt = pass.now
-			}
-			pass.answerAsFound(pt)
+		case pt.hold != nil && pass.leaveToBackground(pt):
 		case pt.hold != nil:
 			pass.addQuote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "it is too far down the queue to move"})
 			p.MoveFailed(pt.hold)
+		// A long pass did not count an owner's other alternatives against this one.
+		case pt.found != nil && int64(pt.found.until) > pass.now && (!pt.isAlternative() || pass.now > p.parts.foundAt+int64(keepFor)):
+			if pt.isAlternative() {
+				p.parts.foundAt = pass.now
+			}
+			pass.addExactQuote(pt, pt.found.Quote)
+			pass.decide(pt, offered)
 		default:
 			pass.putOff(pt, leftOut)
 		}
 	}
 	p.takeNote(pass)
-	p.dropAnsweredAsks()
-}
-
-func (p *pass) hasFound(pt *part) bool { return pt.found != nil && int64(pt.found.until) > p.now }
-
-func (p *pass) answerAsFound(pt *part) {
-	p.addExactQuote(pt, pt.found.Quote)
-	p.decide(pt, offered)
-	p.stale = true
 }
 
 func (p *pass) startsWithinHorizon(pt *part) bool {
@@ -158,28 +151,33 @@ func (p *pass) answerAsk(pt *part, at int64) {
 	p.stale = true
 }
 
-// roomFor lists the room that the pass is sure of, for spans that begin in [at, last].
-func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
-	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, p.now), KeptUntil: at + pt.Lead()}
-	if !pt.spec.FixedStart {
-		q.Hope = p.hopeFor(pt, at)
+// quoteOf describes a part's room in a plan of some time, for spans that begin from at on.
+func quoteOf(pt *part, at, now int64, room []plan.Step) *wire.Quote {
+	q := &wire.Quote{Job: pt.spec.Job, Turn: true, Estimate: pt.StartFor(at, now)}
+	for _, step := range room {
+		q.From, q.Room = append(q.From, pt.StartFor(step.From, now)), append(q.Room, step.Room)
 	}
+	return q
+}
+
+// roomFor lists the room that the pass is sure of, for spans that begin in [at, last].
+func (p *pass) roomFor(pt *part, at, last int64) (q *wire.Quote) {
 	if pt.spec.FixedStart && !pt.spec.AtOnce {
 		last = min(last, p.lastOffered(pt))
 	}
 	p.atWorst(pt.family, func() {
 		extras := pt.extras()
 		room := p.line.RoomFor(pt.Needs, Total(extras), at, last, pt.Length)
-		for _, step := range room {
-			q.From, q.Room = append(q.From, pt.StartFor(step.From, p.now)), append(q.Room, step.Room)
-		}
-		if Total(extras) == 0 {
+		if q = quoteOf(pt, at, p.now, room); Total(extras) == 0 {
 			return
 		}
 		for _, step := range p.growth(pt, room, at, last) {
 			q.Growth = append(q.Growth, &wire.Growth{From: pt.StartFor(step.From, p.now), Nodes: step.Nodes})
 		}
 	})
+	if q.KeptUntil = at + pt.Lead(); !pt.spec.FixedStart {
+		q.Hope = p.hopeFor(pt, at)
+	}
 	p.work += quoteWork * len(pt.Needs) * len(pt.Needs)
 	return q
 }
@@ -187,7 +185,7 @@ func (p *pass) roomFor(pt *part, at, last int64) *wire.Quote {
 func (p *pass) addQuote(q *wire.Quote) { p.answers = append(p.answers, answer{quote: q}) }
 
 func (p *pass) addExactQuote(pt *part, q *wire.Quote) {
-	q.Id = pt.ask.Id
+	q.Id, p.quoted = pt.ask.Id, p.quoted+1
 	p.answers = append(p.answers, answer{quote: q, exact: true})
 }
 
@@ -241,7 +239,12 @@ func (p *pass) putOff(pt *part, at int64) {
 }
 
 func (p *Planner) dropAnsweredAsks() {
+	open := p.parts.asks[:0]
 	for _, pt := range p.parts.asks {
+		if pt.state == asked {
+			open = append(open, pt)
+			continue
+		}
 		if pt.ask.Dry {
 			pt.Dequeue()
 			p.retract(&pt.Entry)
@@ -249,5 +252,5 @@ func (p *Planner) dropAnsweredAsks() {
 		}
 		pt.ask, pt.found = nil, nil
 	}
-	p.parts.asks = p.parts.asks[:0]
+	p.parts.asks = open
 }

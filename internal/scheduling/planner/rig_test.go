@@ -92,7 +92,7 @@ func (r *rig) SaveAbsences(*rows.ChildAbsences)           {}
 func (r *rig) SaveBooking(*wire.Part)                     {}
 func (r *rig) DeleteBooking(uint64)                       {}
 func (r *rig) SavePart(*rows.ChildPart)                   {}
-func (r *rig) SaveUnsaved(int64)                          {}
+func (r *rig) SaveUnsaved(int64, *int64)                  {}
 func (r *rig) DeletePart(uint64)                          {}
 func (r *rig) Draining() []DrainingNode                   { return nil }
 func (r *rig) Running() []Span                            { return r.runs }
@@ -143,6 +143,7 @@ func (r *rig) partOf(job uint64, user string, nodes int32, limit time.Duration) 
 func (r *rig) quote(spec *wire.Part) *wire.Quote {
 	r.Ask(&wire.Ask{Part: spec})
 	r.Advance()
+	r.world.Settle(machine{rig: r})
 	return r.quotes[len(r.quotes)-1]
 }
 

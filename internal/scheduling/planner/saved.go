@@ -5,7 +5,9 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
 )
 
 // The parent names the waiting parts in each session, but a new leader may have none for a while. So the
@@ -19,9 +21,14 @@ type unsaved struct {
 	// lacking is set while a new leader has yet to be told of them. They rank behind so many saved parts.
 	lacking bool
 	behind  int
+	// unranked is the highest priority of those that are unsaved only for want of room among the new, or nil. They may rank anywhere within it.
+	unranked *int64
 	// fresh has the parts that are saved only for being new. overflowed numbers the first survey that has all those for which it had no room.
 	fresh      map[uint64]bool
 	overflowed uint64
+	// reaimed has the saved parts whose joint starts have changed since. They are saved again by saving.
+	reaimed []*part
+	saving  timers.Timer
 }
 
 // saveNew follows the parent's naming a waiting part.
@@ -33,7 +40,11 @@ func (p *Planner) saveNew(pt *part) {
 		p.savePart(pt)
 	default:
 		u.overflowed = p.surveyor.begun + 1
-		p.saveUnsaved(earlierOf(u.from, pt.reservedFrom()))
+		unranked := u.unranked
+		if unranked == nil || *unranked < pt.Priority {
+			unranked = new(pt.Priority)
+		}
+		p.saveUnsaved(earlierOf(u.from, pt.reservedFrom()), unranked)
 	}
 }
 
@@ -63,9 +74,9 @@ func (p *Planner) saveFront(found []surveyed, ahead int) (from int64) {
 // saveRest follows saveFront. Only a survey that has had all the parts can put the time off.
 func (p *Planner) saveRest(s *survey, all bool) {
 	if u := &p.parts.unsaved; all && s.number >= u.overflowed {
-		p.saveUnsaved(s.unsavedFrom)
+		p.saveUnsaved(s.unsavedFrom, nil)
 	} else {
-		p.saveUnsaved(earlierOf(u.from, s.unsavedFrom))
+		p.saveUnsaved(earlierOf(u.from, s.unsavedFrom), u.unranked)
 	}
 }
 
@@ -75,20 +86,38 @@ func (pt *part) reservedFrom() int64 { return max(1, pt.From, pt.NotBefore) }
 // earlierOf takes zero for no time at all.
 func earlierOf(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-func (p *Planner) saveUnsaved(from int64) {
-	if from != p.parts.unsaved.from {
-		p.parts.unsaved.from = from
-		p.host.SaveUnsaved(from)
+func (p *Planner) saveUnsaved(from int64, unranked *int64) {
+	if u := &p.parts.unsaved; from != u.from || unranked != u.unranked {
+		u.from, u.unranked = from, unranked
+		p.host.SaveUnsaved(from, unranked)
 	}
 }
 
-// saveAim follows a change to a part's joint start. A deep survey may be minutes away.
-func (p *Planner) saveAim(pt *part) {
-	if pt.saved {
+// saveAim follows a change to a part's joint start, which it had from former on. A later one is saved once it counts, since
+// many may come before that.
+func (p *Planner) saveAim(pt *part, former int64) {
+	switch u := &p.parts.unsaved; {
+	case !pt.saved && pt.hold == nil:
+		p.saveUnsaved(min(u.from, pt.reservedFrom()), u.unranked) // A deep survey may be minutes away.
+	case !pt.saved, pt.reaimed:
+	case former == 0:
 		p.savePart(pt)
-	} else if pt.hold == nil {
-		p.saveUnsaved(min(p.parts.unsaved.from, pt.reservedFrom()))
+	default:
+		if pt.reaimed, u.reaimed = true, append(u.reaimed, pt); !u.saving.Pending() {
+			p.timers.Set(&u.saving, p.env.Now().Add(core.AimPatience), p.saveAims)
+		}
 	}
+}
+
+func (p *Planner) saveAims() {
+	u := &p.parts.unsaved
+	for _, pt := range u.reaimed {
+		if pt.reaimed = false; pt.saved {
+			p.savePart(pt)
+		}
+	}
+	u.reaimed = nil
+	p.timers.Stop(&u.saving)
 }
 
 func (p *Planner) savePart(pt *part) {
@@ -111,8 +140,9 @@ func (p *Planner) unsavePart(pt *part) {
 
 // RestoreParts queues the parts that an earlier leader saved, and takes up what it last gave to Host.SaveUnsaved.
 // They stay as long as that leader would have kept them.
-func (p *Planner) RestoreParts(saved []*rows.ChildPart, unsavedFrom int64) {
+func (p *Planner) RestoreParts(saved []*rows.ChildPart, unsavedFrom int64, unranked *int64) {
 	u := &p.parts.unsaved
+	u.unranked = unranked
 	u.from, u.lacking, u.behind = unsavedFrom, unsavedFrom != 0, min(len(saved), savedParts)
 	for _, row := range saved {
 		pt := p.partFor(row.Part)
@@ -127,6 +157,6 @@ func (p *Planner) LacksParts() bool { return p.parts.unsaved.lacking }
 
 // mayDelayUnsaved reports whether a job that starts now could be in the way of a part that the queue lacks.
 func (p *pass) mayDelayUnsaved(e *Entry) bool {
-	u := p.planner.parts.unsaved
-	return u.lacking && p.savedAhead >= u.behind && p.now+e.Length > u.from
+	u := &p.planner.parts.unsaved
+	return u.lacking && (p.savedAhead >= u.behind || u.unranked != nil && e.Priority <= *u.unranked) && p.now+e.Length > u.from
 }

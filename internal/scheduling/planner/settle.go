@@ -26,13 +26,18 @@ func (f formerAim) stands(now int64) bool { return now < f.until && !f.wave.sett
 
 // Aims takes waiting parts' joint starts.
 func (p *Planner) Aims(m *wire.Aims) {
+	before := p.version
 	for _, aim := range m.Parts {
 		p.Aim(aim)
+	}
+	if m.Number != 0 {
+		p.surveyor.aims += p.version - before // The number says whether they call for a survey.
 	}
 	p.parts.heard = max(p.parts.heard, m.Number) // Guests' aims have none.
 	p.parentRead(m.Read)
 	if m.Settled {
 		p.parts.wave.settled, p.parts.wave = true, &wave{}
+		p.saveAims()
 		p.replanIn(min(p.pace.patience(), shortestSurveyGap))
 	}
 }

@@ -272,7 +272,7 @@ func (p *pass) visitPartOfCopy(pt *part) visit {
 	}
 	if pt.filed && pt.hold == nil && pt.state == watching {
 		at := p.findOwn(pt)
-		if !p.doubtsTurn(pt, at) && p.worthANudge(pt, at) && !p.standsBack(pt, at) && !p.mayPassArrival(p.walk.Mark()) {
+		if !p.doubtsTurn(pt, at) && p.worthANudge(pt, at) && !p.standsBack(pt, at) && !p.missesChange(p.walk.Mark()) {
 			found := &foundQuote{p.roomFor(pt, at, p.lastStart(pt.family)), p.planner.env.Now().Add(keepFor)}
 			p.nudge(pt, at).found = found
 			p.keepUndecided(p.ownStart(pt, at)...)

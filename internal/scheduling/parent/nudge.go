@@ -1,0 +1,41 @@
+package parent
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+// lonePatience is how long a child keeps room for a part whose partners have not nudged. Their nodes may have come free
+// in the same moment. But the room is idle meanwhile, and the next in line may be ready: see journal/answering-a-nudge.md.
+const lonePatience = 100 * time.Millisecond
+
+func (n *negotiator) takeNudge(l *link, m *wire.Nudge) {
+	switch w, pt := n.findWay(l, m.Job); {
+	case w == nil:
+	case m.HopeLost:
+		n.endHope(w)
+	case m.Revision == w.row.Revision || m.Job != w.id:
+		if m.Keeps && w.menu == nil {
+			pt.keptAt = n.env.Now()
+		}
+		w.noteNudge(pt)
+		n.excuse(w, pt)
+		n.noteTurn(w, pt)
+		n.wake(w)
+	}
+}
+
+// declineLone follows a step in which no round began. A child with traits may take longer to nudge.
+func (n *negotiator) declineLone(w *workflow) {
+	if w.phase != idle || !slices.ContainsFunc(w.parts, func(pt *part) bool { return !pt.nudged && pt.link.traits == nil }) {
+		return
+	}
+	for _, pt := range w.parts {
+		if pt.keptAt != 0 && n.reached(w, pt.keptAt.Add(lonePatience)) {
+			pt.keptAt = 0
+			n.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Decline{Decline: &wire.Decline{Job: w.id, Lone: true}}})
+		}
+	}
+}
