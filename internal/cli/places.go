@@ -105,23 +105,24 @@ func versionOf(places []placeView) (sum int64) {
 }
 
 func printPlaces(v *userVerb, places []placeView, field string) error {
-	table := term.NewTable(2, 0)
 	switch {
 	case v.json:
 		return v.printJSON(places)
 	case field == "version":
-		table.Add(fmt.Sprint(versionOf(places)))
+		fmt.Fprintln(v.stdout, versionOf(places))
 	case field != "":
 		for _, p := range places {
-			table.Add(placeFields[field](p))
+			fmt.Fprintln(v.stdout, placeFields[field](p))
 		}
 	default:
+		table := term.NewTable(6, len(places)+1)
 		table.Add("PIECE", "NODES", "LEAD", "PORT", "VERSION", "WAITS FOR")
 		for _, p := range places {
 			table.Add(cmp.Or(p.Name, fmt.Sprint(p.Piece)), p.Nodes, p.Lead, fmt.Sprint(p.Port), fmt.Sprint(p.Version), p.Awaits)
 		}
+		return table.Print(v.stdout)
 	}
-	return table.Print(v.stdout)
+	return nil
 }
 
 func newRestartPieceCommand() *cobra.Command {

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"

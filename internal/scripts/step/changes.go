@@ -56,7 +56,7 @@ func (j *Job) JoinFor(shape *Shape) (*Group, error) {
 
 // followRoster has the step fail for a node that its piece goes on without, since no stop of the job
 // is then to come. It returns a function that ends this.
-func (d *driver) followRoster() (stop func()) {
+func (d *driver) followRoster() func() {
 	if d.own == nil || !jobspec.Outlives(d.own.layout.Order.Task.OnNodeLoss) {
 		return func() {}
 	}
