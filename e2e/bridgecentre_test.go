@@ -38,6 +38,7 @@ func (s *bridgedSite) wantFirstStartKept(id uint64) time.Duration {
 }
 
 func TestBridgeLearnsItsPrologsAndKeepsAStartWhenOneFails(t *testing.T) {
+	t.Parallel()
 	for name, flags := range map[string]string{"at once": "PrologFlags=Alloc", "one after another": ""} {
 		t.Run(name, func(t *testing.T) {
 			prolog := program(t, `sleep 2; [ ! -e $0-$SLURMD_NODENAME ]`)
@@ -155,5 +156,29 @@ func TestBridgeWaitsOutTheSilenceOfAPieceThatMayNotRunAgain(t *testing.T) {
 	check(t, syscall.Kill(pilot, syscall.SIGCONT))
 	s.touch("enough")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	s.wantOneRun()
+}
+
+func TestBridgeStagesInOnEveryNodeBeforeTheStart(t *testing.T) {
+	s := newBridgedSite(t, true)
+	staging := func(command string, limit float64) uint64 {
+		spec := s.workflow(stamp+counted+"cat staged-* | xargs > found", stamp+counted)
+		spec.Pieces[0].Script.Prepare, spec.Pieces[0].PrepareLimit = command, limit
+		return s.submit(spec).Id
+	}
+	s.wantFirstStartKept(staging(`sleep 8; echo $(id -un)@$SLURMD_NODENAME > staged-$SLURMD_NODENAME`, 0))
+	if found, want := s.read("found"), owner+"@ash1 "+owner+"@ash2"; found != want {
+		t.Errorf("the script found %q, want %q", found, want)
+	}
+	for want, command := range map[string]string{
+		"on ash2: exit code 3":     "[ $SLURMD_NODENAME = ash1 ] || { sleep 1; exit 3; }; echo $$ > other; exec sleep 600",
+		"it did not end within 5s": "sleep 600",
+	} {
+		if job := s.finish(staging(command, 5), tuttiv1.State_STATE_FAILED); !strings.Contains(job.Summary.Reason, want) {
+			t.Errorf("the reason is %q, want %q", job.Summary.Reason, want)
+		}
+		s.nothingLeft()
+	}
+	s.deathOf(pids{s.read("other")})
 	s.wantOneRun()
 }

@@ -36,6 +36,7 @@ func (s *bridgedSite) wantHeld(id uint64, reason string) {
 }
 
 func TestBridgeHoldsAWorkflowWhoseEndItsOwnerMayHaveMeant(t *testing.T) {
+	t.Parallel()
 	for reason, script := range map[string]string{
 		"died of signal 32":  "scancel --batch --signal=32 $SLURM_JOB_ID",
 		"removed its record": `rm -r $(grep -ao '/tmp/\.tutti\.[[:alnum:]]*' /proc/$(($(ps -o ppid= $PPID)))/cmdline)`,
@@ -48,6 +49,7 @@ func TestBridgeHoldsAWorkflowWhoseEndItsOwnerMayHaveMeant(t *testing.T) {
 }
 
 func TestBridgeRunsAgainUnaidedAPieceThatIsPreemptedAtOnce(t *testing.T) {
+	t.Parallel()
 	for mode, script := range map[string]string{"CANCEL": "srun sleep 600", "REQUEUE": "trap 'exit 1' TERM; srun sleep 600 & wait $!"} {
 		t.Run(mode, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode="+mode)
@@ -63,6 +65,7 @@ func TestBridgeRunsAgainUnaidedAPieceThatIsPreemptedAtOnce(t *testing.T) {
 
 // Such a script may be stopped before it can exit with 0, or just after.
 func TestBridgeCompletesNoPieceThatHidesAPreemptionWithNoGrace(t *testing.T) {
+	t.Parallel()
 	for mode, script := range map[string]string{"CANCEL": "srun sleep 600; true", "REQUEUE": "trap 'exit 0' TERM; srun sleep 600 & wait"} {
 		t.Run(mode, func(t *testing.T) {
 			s := newBridgedSite(t, true, "PreemptType=preempt/partition_prio", "PreemptMode="+mode)
@@ -86,6 +89,7 @@ func (s *bridgedSite) preempt() {
 }
 
 func TestBridgeGetsOverTheDeathOfAStepsDaemon(t *testing.T) {
+	t.Parallel()
 	for name, step := range map[string][2]string{"the script's": {"batch", "ash1"}, "the first guard's": {"0", "ash1"}, "the second guard's": {"0", "ash2"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)

@@ -26,6 +26,7 @@ const counted = "echo ran >> runs-$TUTTI_PIECE\n"
 
 // Each of these does something to its own Slurm job that is no failure of the site's.
 func TestBridgeRunsOnceWhateverAScriptDoesToItsJob(t *testing.T) {
+	t.Parallel()
 	for name, script := range map[string]string{
 		"a new name":               "scontrol update JobId=$SLURM_JOB_ID JobName=' stage 2, of 3 ' && sleep 10",
 		"giving a node back":       "scontrol update JobId=$SLURM_JOB_ID NumNodes=1 && sleep 10",
@@ -82,6 +83,7 @@ func TestBridgeLearnsOfAScancelIfItGoesDownDuringTheEpilog(t *testing.T) {
 }
 
 func TestBridgeLearnsOfAScancelThatSlurmHasForgotten(t *testing.T) {
+	t.Parallel()
 	for name, change := range map[string]string{"under its own name": "Comment=ocean", "renamed": "JobName=ocean"} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true, "MinJobAge=40")
@@ -144,6 +146,7 @@ func (s *bridgedSite) shutDownSecondNode() {
 }
 
 func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
+	t.Parallel()
 	const unfinished = "[ $TUTTI_ATTEMPT != 1 ] || sleep 600"
 	for name, test := range map[string]struct {
 		then, partner string
@@ -174,6 +177,7 @@ func TestBridgeRunsAgainWhateverAScriptMakesOfALostNode(t *testing.T) {
 }
 
 func TestBridgeRunsAPreemptedPieceAgainUnlessItExitsWithZero(t *testing.T) {
+	t.Parallel()
 	const untilPreempted = "echo $SLURM_JOB_ID > job; until squeue --noheader --jobs=$SLURM_JOB_ID --Format=PreemptTime | grep -q '[0-9]'; do sleep 0.2; done"
 	for name, test := range map[string]struct {
 		script string

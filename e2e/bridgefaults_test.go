@@ -151,6 +151,7 @@ func (s *bridgedSite) wantOneRun() {
 }
 
 func TestBridgeLearnsOfAnEndThatSlurmHasForgotten(t *testing.T) {
+	t.Parallel()
 	for code, want := range map[int32]tuttiv1.State{0: tuttiv1.State_STATE_COMPLETED, 75: tuttiv1.State_STATE_FAILED} {
 		t.Run(want.String(), func(t *testing.T) {
 			s := newBridgedSite(t, false, "MinJobAge=2")
@@ -177,6 +178,7 @@ func TestBridgeHoldsAWorkflowWhoseEndNobodyKnows(t *testing.T) {
 }
 
 func TestBridgeFollowsWhatEndsAPiecesJob(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		strike func(s *bridgedSite)
 		want   tuttiv1.State
@@ -207,6 +209,7 @@ func (s *bridgedSite) parentOf(pid int) int {
 }
 
 func TestBridgeStartsNoPieceIfASlurmdIsLostBeforeTheGate(t *testing.T) {
+	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 		t.Run(signal.String(), func(t *testing.T) {
 			s := newBridgedSite(t, false)

@@ -20,6 +20,7 @@ import (
 )
 
 func TestBridgeHoldsAWorkflowWhoseBatchScriptIsKilled(t *testing.T) {
+	t.Parallel()
 	for name, script := range map[string]string{"by itself": "sleep 600", "with a step": "srun sleep 600; true"} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)
@@ -112,6 +113,7 @@ func TestBridgeGivesTasksTuttisVariablesWhateverWasExported(t *testing.T) {
 }
 
 func TestBridgeLeavesASuspendedPieceItsLimitThoughItIsDown(t *testing.T) {
+	t.Parallel()
 	for name, seen := range map[string]bool{"at the resume": true, "throughout": false} {
 		t.Run(name, func(t *testing.T) {
 			s := newBridgedSite(t, true)

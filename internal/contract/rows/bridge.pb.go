@@ -175,8 +175,10 @@ type BridgeHold struct {
 	Pieces       []*BridgeHold_Piece `protobuf:"bytes,9,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	Meeting      *wire.Meeting       `protobuf:"bytes,10,opt,name=meeting,proto3" json:"meeting,omitempty"`
 	// Kill is set once a going attempt has been released.
-	Kill          wire.Outcome `protobuf:"varint,11,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
-	Reason        string       `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	Kill   wire.Outcome `protobuf:"varint,11,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
+	Reason string       `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Fatal says that the reason is its owner's, so no other attempt would do better.
+	Fatal         bool `protobuf:"varint,260,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *BridgeHold) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *BridgeHold) GetFatal() bool {
+	if x != nil {
+		return x.Fatal
+	}
+	return false
 }
 
 // Reservation is one in Slurm. It never changes, but another may replace it.
@@ -726,7 +735,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xbc\v\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xd3\v\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -741,7 +750,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\ameeting\x18\n" +
 	" \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12'\n" +
 	"\x04kill\x18\v \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x16\n" +
-	"\x06reason\x18\f \x01(\tR\x06reason\x1a\xce\x01\n" +
+	"\x06reason\x18\f \x01(\tR\x06reason\x12\x15\n" +
+	"\x05fatal\x18\x84\x02 \x01(\bR\x05fatal\x1a\xce\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x12\n" +

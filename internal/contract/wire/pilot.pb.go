@@ -171,7 +171,9 @@ type PilotCall struct {
 	// Cued is set once it has had the order to begin.
 	Cued bool `protobuf:"varint,200,opt,name=cued,proto3" json:"cued,omitempty"`
 	// Places is the revision of those that it has had.
-	Places        uint32 `protobuf:"varint,220,opt,name=places,proto3" json:"places,omitempty"`
+	Places uint32 `protobuf:"varint,220,opt,name=places,proto3" json:"places,omitempty"`
+	// Staging is set once it has had the order for its stage-in.
+	Staging       *Staging `protobuf:"bytes,260,opt,name=staging,proto3" json:"staging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -318,6 +320,67 @@ func (x *PilotCall) GetPlaces() uint32 {
 	return 0
 }
 
+func (x *PilotCall) GetStaging() *Staging {
+	if x != nil {
+		return x.Staging
+	}
+	return nil
+}
+
+// Staging is how far a stage-in has come.
+type Staging struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Over  bool                   `protobuf:"varint,1,opt,name=over,proto3" json:"over,omitempty"`
+	// Trouble says where and how it failed, if it has.
+	Trouble       string `protobuf:"bytes,2,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staging) Reset() {
+	*x = Staging{}
+	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staging) ProtoMessage() {}
+
+func (x *Staging) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staging.ProtoReflect.Descriptor instead.
+func (*Staging) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Staging) GetOver() bool {
+	if x != nil {
+		return x.Over
+	}
+	return false
+}
+
+func (x *Staging) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
 // Findings is what a pilot has learnt of its share's end, beyond its own node.
 type Findings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +398,7 @@ type Findings struct {
 
 func (x *Findings) Reset() {
 	*x = Findings{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +410,7 @@ func (x *Findings) String() string {
 func (*Findings) ProtoMessage() {}
 
 func (x *Findings) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[2]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +423,7 @@ func (x *Findings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Findings.ProtoReflect.Descriptor instead.
 func (*Findings) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Findings) GetExplained() bool {
@@ -416,15 +479,17 @@ type PilotOrders struct {
 	// Visits are sent once.
 	Visits []*Visit `protobuf:"bytes,240,rep,name=visits,proto3" json:"visits,omitempty"`
 	// Begin is as in a CueShare.
-	Begin         bool     `protobuf:"varint,200,opt,name=begin,proto3" json:"begin,omitempty"`
-	Places        []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
+	Begin  bool     `protobuf:"varint,200,opt,name=begin,proto3" json:"begin,omitempty"`
+	Places []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
+	// Stage has it run the prepare command of this job on every node.
+	Stage         *StartShare `protobuf:"bytes,260,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PilotOrders) Reset() {
 	*x = PilotOrders{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +501,7 @@ func (x *PilotOrders) String() string {
 func (*PilotOrders) ProtoMessage() {}
 
 func (x *PilotOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[3]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +514,7 @@ func (x *PilotOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PilotOrders.ProtoReflect.Descriptor instead.
 func (*PilotOrders) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PilotOrders) GetStart() *StartShare {
@@ -522,6 +587,13 @@ func (x *PilotOrders) GetPlaces() []*Place {
 	return nil
 }
 
+func (x *PilotOrders) GetStage() *StartShare {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
 // PilotReceipt says how a piece ended, to a bridge that did not answer then. Slurm soon
 // forgets a job that is over, so the pilot leaves this as the comment of a held job.
 type PilotReceipt struct {
@@ -538,7 +610,7 @@ type PilotReceipt struct {
 
 func (x *PilotReceipt) Reset() {
 	*x = PilotReceipt{}
-	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +622,7 @@ func (x *PilotReceipt) String() string {
 func (*PilotReceipt) ProtoMessage() {}
 
 func (x *PilotReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_pilot_proto_msgTypes[4]
+	mi := &file_tutti_wire_pilot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +635,7 @@ func (x *PilotReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PilotReceipt.ProtoReflect.Descriptor instead.
 func (*PilotReceipt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_pilot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PilotReceipt) GetShare() *ShareState {
@@ -612,7 +684,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xda\x03\n" +
+	" \x01(\x05R\x04gpus\"\x8a\x04\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -630,13 +702,17 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindings\x12\x15\n" +
 	"\x05visit\x18\xf0\x01 \x01(\tR\x05visit\x12\x13\n" +
 	"\x04cued\x18\xc8\x01 \x01(\bR\x04cued\x12\x17\n" +
-	"\x06places\x18\xdc\x01 \x01(\rR\x06placesJ\x04\b\x05\x10\x06\"\xad\x01\n" +
+	"\x06places\x18\xdc\x01 \x01(\rR\x06places\x12.\n" +
+	"\astaging\x18\x84\x02 \x01(\v2\x13.tutti.wire.StagingR\astagingJ\x04\b\x05\x10\x06\"7\n" +
+	"\aStaging\x12\x12\n" +
+	"\x04over\x18\x01 \x01(\bR\x04over\x12\x18\n" +
+	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xad\x01\n" +
 	"\bFindings\x12\x1c\n" +
 	"\texplained\x18\x01 \x01(\bR\texplained\x12'\n" +
 	"\x05basis\x18\x02 \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
 	"\x10exited_with_zero\x18\x03 \x01(\bR\x0eexitedWithZero\x12\x16\n" +
 	"\x06silent\x18\x04 \x01(\tR\x06silent\x12\x18\n" +
-	"\alingers\x18\x05 \x01(\x03R\alingers\"\xe6\x02\n" +
+	"\alingers\x18\x05 \x01(\x03R\alingers\"\x95\x03\n" +
 	"\vPilotOrders\x12,\n" +
 	"\x05start\x18\x01 \x01(\v2\x16.tutti.wire.StartShareR\x05start\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x03R\x05lease\x12'\n" +
@@ -647,7 +723,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\areceipt\x18\a \x01(\bR\areceipt\x12*\n" +
 	"\x06visits\x18\xf0\x01 \x03(\v2\x11.tutti.wire.VisitR\x06visits\x12\x15\n" +
 	"\x05begin\x18\xc8\x01 \x01(\bR\x05begin\x12*\n" +
-	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\"\x96\x01\n" +
+	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12-\n" +
+	"\x05stage\x18\x84\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05stage\"\x96\x01\n" +
 	"\fPilotReceipt\x12,\n" +
 	"\x05share\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05share\x12\x14\n" +
 	"\x05swept\x18\x02 \x01(\bR\x05swept\x12\x10\n" +
@@ -666,38 +743,41 @@ func file_tutti_wire_pilot_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_pilot_proto_rawDescData
 }
 
-var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tutti_wire_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_tutti_wire_pilot_proto_goTypes = []any{
 	(*PilotTicket)(nil),  // 0: tutti.wire.PilotTicket
 	(*PilotCall)(nil),    // 1: tutti.wire.PilotCall
-	(*Findings)(nil),     // 2: tutti.wire.Findings
-	(*PilotOrders)(nil),  // 3: tutti.wire.PilotOrders
-	(*PilotReceipt)(nil), // 4: tutti.wire.PilotReceipt
-	(*ShareState)(nil),   // 5: tutti.wire.ShareState
-	(Outcome)(0),         // 6: tutti.wire.Outcome
-	(Basis)(0),           // 7: tutti.wire.Basis
-	(*StartShare)(nil),   // 8: tutti.wire.StartShare
-	(*Signals)(nil),      // 9: tutti.wire.Signals
-	(*Visit)(nil),        // 10: tutti.wire.Visit
-	(*Place)(nil),        // 11: tutti.wire.Place
+	(*Staging)(nil),      // 2: tutti.wire.Staging
+	(*Findings)(nil),     // 3: tutti.wire.Findings
+	(*PilotOrders)(nil),  // 4: tutti.wire.PilotOrders
+	(*PilotReceipt)(nil), // 5: tutti.wire.PilotReceipt
+	(*ShareState)(nil),   // 6: tutti.wire.ShareState
+	(Outcome)(0),         // 7: tutti.wire.Outcome
+	(Basis)(0),           // 8: tutti.wire.Basis
+	(*StartShare)(nil),   // 9: tutti.wire.StartShare
+	(*Signals)(nil),      // 10: tutti.wire.Signals
+	(*Visit)(nil),        // 11: tutti.wire.Visit
+	(*Place)(nil),        // 12: tutti.wire.Place
 }
 var file_tutti_wire_pilot_proto_depIdxs = []int32{
-	5,  // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
-	6,  // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
-	2,  // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
-	7,  // 3: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
-	8,  // 4: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
-	6,  // 5: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
-	9,  // 6: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
-	10, // 7: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
-	11, // 8: tutti.wire.PilotOrders.places:type_name -> tutti.wire.Place
-	5,  // 9: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
-	2,  // 10: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
+	7,  // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
+	3,  // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
+	2,  // 3: tutti.wire.PilotCall.staging:type_name -> tutti.wire.Staging
+	8,  // 4: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
+	9,  // 5: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
+	7,  // 6: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
+	10, // 7: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
+	11, // 8: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
+	12, // 9: tutti.wire.PilotOrders.places:type_name -> tutti.wire.Place
+	9,  // 10: tutti.wire.PilotOrders.stage:type_name -> tutti.wire.StartShare
+	6,  // 11: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
+	3,  // 12: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_pilot_proto_init() }
@@ -715,7 +795,7 @@ func file_tutti_wire_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_pilot_proto_rawDesc), len(file_tutti_wire_pilot_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

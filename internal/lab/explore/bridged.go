@@ -107,6 +107,7 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	for i := range r.between(1, 6) {
 		r.planWorkflow(i)
 	}
+	r.addStageIns(dice{rand.New(rand.NewPCG(seed, 11))})
 	if seed&choiceSeeds != 0 {
 		r.addChoices(dice{rand.New(rand.NewPCG(seed, 7))})
 	}

@@ -47,3 +47,14 @@ func (r *bridgedRun) planSickNodes(d dice) {
 		}
 	}
 }
+
+// addStageIns gives one to some of the pieces that run on Slurm.
+func (r *bridgedRun) addStageIns(d dice) {
+	for _, w := range r.workflows {
+		for _, piece := range w.spec.Pieces {
+			if !r.plain && d.chance(0.15) && r.site.Cluster(piece.Cluster).Slurm != nil {
+				piece.PrepareLimit = d.seconds(1, 200)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package explore
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,5 +71,19 @@ func TestAPrologThatOutgrowsAllGuessesCostsFewStarts(t *testing.T) {
 		if job, _ := r.runOne(t, c, nil); job.Attempt != attempts {
 			t.Errorf("its history is %v", job.History)
 		}
+	}
+}
+
+func TestAStageInOnSlurmEndsBeforeTheStartOrFailsItsWorkflow(t *testing.T) {
+	r, c := quietBridgedRun(t)
+	stage := func(spec *tuttiv1.JobSpec) { spec.Pieces[1].PrepareLimit = 600 }
+	job, notice := r.runOne(t, c, stage)
+	if wait := job.Runs[1].Started - job.Summary.Submitted; job.Attempt != 1 || notice < 600 || wait < 300 || wait > 330 {
+		t.Errorf("it waited for %.0f s, and its history is %v", wait, job.History)
+	}
+	c.pilots.StageTrouble = "on b1: exit code 3"
+	job, _ = r.runOne(t, c, stage)
+	if runs, _ := r.runsOf(job.Summary.Id); runs != nil || job.Summary.State != tuttiv1.State_STATE_FAILED || !strings.Contains(job.Summary.Reason, "exit code 3") {
+		t.Errorf("it is %v", job.Summary)
 	}
 }

@@ -30,6 +30,8 @@ type Pilots struct {
 	Witness func(*wire.Witness)
 	// CutOff keeps the pilots from the bridge.
 	CutOff bool
+	// StageTrouble is what comes of every stage-in.
+	StageTrouble string
 	// flights has the last to start with each token.
 	flights map[string]*flight
 }
@@ -158,6 +160,14 @@ func (f *flight) Enquire() {
 			f.pilot.Affirm(asked)
 			f.advance()
 		}
+	})
+}
+
+// Stage takes half of the time that it may.
+func (f *flight) Stage(job *wire.StartShare) {
+	f.Clock.After(time.Duration(job.Task.PrepareLimit/2), func() {
+		f.pilot.Staged(f.StageTrouble)
+		f.advance()
 	})
 }
 

@@ -150,7 +150,9 @@ func (p *piece) passOrders() {
 			p.answer(&wire.PilotOrders{Kill: kill})
 		}
 	case row.Phase != going:
-		if h.near() && !p.latest.Alerted {
+		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 {
+			p.answer(&wire.PilotOrders{Stage: p.stageOrder()})
+		} else if h.near() && !p.latest.Alerted {
 			p.answer(&wire.PilotOrders{Alert: true})
 		}
 	case p.latest.Lease == 0:

@@ -15,6 +15,11 @@ import (
 func (b *book) stepCommitted(h *hold) {
 	row := h.row
 	r := row.Committed.Reservation
+	if why := b.failedStageIn(h); why != "" {
+		row.Fatal = true
+		b.giveUp(h, why)
+		return
+	}
 	if t := b.troubleAtGate(h); t.why != "" {
 		b.answerTrouble(h, t)
 		return
@@ -117,6 +122,8 @@ func (h *hold) lateness() trouble {
 		case j != nil && p.latest.GetMissing() != "":
 			node := short(p.latest.Missing)
 			return trouble{why: fmt.Sprintf("its Slurm job %d had no word from %s in time: is tutti installed there?", j.ID, node), node: node}
+		case j != nil && p.latest.GetStaging() != nil && p.isToStage():
+			return trouble{why: fmt.Sprintf("its Slurm job %d began too late for its prepare command", j.ID)}
 		case j != nil && !p.atGate():
 			return trouble{why: fmt.Sprintf("its Slurm job %d did not come to the gate in time", j.ID), node: j.First}
 		}

@@ -143,7 +143,7 @@ func (h *hold) describe() *wire.Report {
 	row := h.row
 	r := &wire.Report{
 		Start: int64(h.start()),
-		Job:   h.id.Job, Attempt: h.id.Number, Reason: row.Reason,
+		Job:   h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Fatal: row.Fatal,
 		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
 		// A first hold is not, since the parent would promise it before Slurm had saved it.
 		Lasting: row.Tentative != nil && row.Committed != nil,

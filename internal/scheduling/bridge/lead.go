@@ -109,7 +109,7 @@ func (v *view) lead(spec *wire.Part) (lead time.Duration) {
 	for _, piece := range spec.Pieces {
 		lead = max(lead, v.partitionOf(piece).leadWith(a))
 	}
-	return lead
+	return lead + stageTime(spec)
 }
 
 func (v *view) longestLead() time.Duration {
@@ -213,15 +213,18 @@ func (b *book) hangs(p *piece) bool {
 		return false
 	}
 	a, now := b.view.allowance(h.row.Part), b.env.Now()
-	due := max(j.Start.Add(a.prolog), h.start().Add(-a.retry()))
-	return !a.guessed && now >= due && due.Add(a.retry()) <= h.start().Add(core.StartWindow) && len(b.candidates(p)) > int(p.size())
+	by := h.start().Add(-stageTime(h.row.Part))
+	due := max(j.Start.Add(a.prolog), by.Add(-a.retry()))
+	return !a.guessed && now >= due && due.Add(a.retry()) <= by.Add(core.StartWindow) && len(b.candidates(p)) > int(p.size())
 }
 
 // progress says what a committed hold's pilots are doing, if there is more to it than waiting.
 func (h *hold) progress() string {
 	switch {
-	case h.view == nil || h.view.Prologs == 0 || h.row.Phase != launched:
+	case h.view == nil || h.view.Prologs == 0 && stageTime(h.row.Part) == 0 || h.row.Phase != launched:
 		return ""
+	case slices.ContainsFunc(h.pieces, func(p *piece) bool { return p.isToStage() && p.latest.GetStaging() != nil }):
+		return "staging in"
 	case h.atGate():
 		return "prepared"
 	}

@@ -46,6 +46,8 @@ type piece struct {
 	// unready is when it was last seen on its way to the gate, and timed is set once it has been there.
 	unready core.Time
 	timed   bool
+	// unstagedAt is the count of scans when its stage-in was first known to have failed, or zero.
+	unstagedAt uint64
 	// failure is what came of the last try at submitting it.
 	failure error
 }
@@ -139,7 +141,7 @@ func (p *piece) silence() time.Duration { return p.hold.env.Now().Sub(p.heard) }
 
 func (p *piece) atGate() bool {
 	j := p.job()
-	return p.latest.GetReady() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
+	return p.latest.GetReady() && !p.isToStage() && p.silence() < callGap && p.row.Ending == nil && j != nil && j.State == Running && !p.endsTooSoon(j)
 }
 
 // lastRunning is the last time at which all of the piece is known to have been running.

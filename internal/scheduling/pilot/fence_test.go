@@ -49,3 +49,5 @@ func TestAPieceIsFrozenOnlyWhileBothTheBridgeAndSlurmAreLongSilent(t *testing.T)
 		}
 	}
 }
+
+func (*lonely) Stage(*wire.StartShare) {}

@@ -41,6 +41,8 @@ type Env interface {
 	Findings() *wire.Findings
 	// Enquire asks Slurm about the job. Pilot.Affirm follows later, if it runs on.
 	Enquire()
+	// Stage runs a job's prepare command on every node. Pilot.Staged or Pilot.Fail follows later.
+	Stage(job *wire.StartShare)
 	// File submits a receipt, unless Slurm has it already. Pilot.Filed follows later.
 	File(receipt *wire.PilotReceipt)
 }
@@ -119,6 +121,9 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 		start.Share, start.Nodes, start.Fence, p.affirmed = share, p.arm.Nodes, int64(p.answered.Add(FenceTime)), p.answered
 		p.next.Lease, p.due, p.opens = start.Lease, 0, core.Time(start.Window.Opens)
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Start{Start: start}})
+	case orders.Stage != nil && p.next.Staging == nil:
+		p.next.Staging, p.due = &wire.Staging{}, 0
+		p.env.Stage(orders.Stage)
 	case orders.Alert && !p.next.Alerted:
 		p.next.Alerted, p.due = true, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
@@ -162,6 +167,11 @@ func (p *Pilot) Fail(why string) {
 	}
 }
 
+// Staged takes the result of Env.Stage, which is "" if all went well. Advance must follow.
+func (p *Pilot) Staged(trouble string) {
+	p.next.Staging, p.due = &wire.Staging{Over: true, Trouble: trouble}, 0
+}
+
 // Recall has the next Advance make a call, as for a new connection.
 func (p *Pilot) Recall() { p.due = 0 }
 
@@ -174,7 +184,7 @@ func (p *Pilot) Advance() core.Time {
 		p.env.Call(&wire.PilotCall{
 			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord),
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted, Findings: w.Findings,
-			Cued: w.Cued,
+			Cued: w.Cued, Staging: w.Staging,
 		})
 	}
 	p.enquire()

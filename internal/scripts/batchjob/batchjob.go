@@ -27,6 +27,7 @@ const (
 	flyWord   = "run"
 	guardWord = "guard"
 	cleanWord = "clean"
+	stageWord = "stage"
 	// passWord is followed by the name or number of a signal, as in pass-USR1.
 	passWord = "pass-"
 )
@@ -65,6 +66,8 @@ func Main(args []string) (int, error) {
 			return fly(dir)
 		case guardWord:
 			return 0, guard(dir)
+		case stageWord:
+			return 0, stage(dir)
 		case cleanWord:
 			return 0, clean(dir)
 		}

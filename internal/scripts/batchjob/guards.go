@@ -84,21 +84,28 @@ type guards struct {
 	deserter string
 }
 
+// onEveryNode returns the srun that gives each of the job's nodes a role.
+func onEveryNode(ticket *wire.PilotTicket, nodes int, role, dir string) (*exec.Cmd, error) {
+	program, err := os.Executable()
+	// With --overlap it takes nothing from the script's own steps.
+	srun := exec.Command(filepath.Join(ticket.Commands, "srun"), "--overlap", fmt.Sprint("--nodes=", nodes), fmt.Sprint("--ntasks=", nodes),
+		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-"+role,
+		program, Word, role, dir)
+	srun.Env = append(os.Environ(), commandsName+"="+ticket.Commands)
+	// A signal for the whole job goes to the batch script's group, and srun would kill its tasks for it.
+	srun.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return srun, err
+}
+
 // startGuards runs a step on every node, which also gets their prologs out of the way before the start.
 func startGuards(dir string, ticket *wire.PilotTicket, roll *roll, post func(func()), fail func(why string)) (*guards, error) {
-	program, err := os.Executable()
+	g := &guards{nodes: len(roll.nodes), orders: make(chan string, 1024), said: map[string]map[string]int64{}, dismissed: map[string]bool{}}
+	srun, err := onEveryNode(ticket, g.nodes, guardWord, dir)
 	if err != nil {
 		return nil, err
 	}
-	g := &guards{nodes: len(roll.nodes), orders: make(chan string, 1024), said: map[string]map[string]int64{}, dismissed: map[string]bool{}}
-	// With --overlap it takes nothing from the script's own steps.
-	srun := exec.Command(filepath.Join(ticket.Commands, "srun"), "--overlap", fmt.Sprint("--nodes=", g.nodes), fmt.Sprint("--ntasks=", g.nodes),
-		"--ntasks-per-node=1", "--cpu-bind=none", "--mpi=none", "--wait=0", "--kill-on-bad-exit=0", "--job-name=tutti-guard",
-		program, Word, guardWord, dir)
 	var complaint strings.Builder
-	srun.Stderr, srun.Env = &complaint, append(os.Environ(), commandsName+"="+ticket.Commands)
-	// A signal for the whole job goes to the batch script's group, and srun would kill the guards for it.
-	srun.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	srun.Stderr = &complaint
 	input, err := srun.StdinPipe()
 	if err != nil {
 		return nil, err

@@ -22,24 +22,29 @@ const stageWindow = 20 * time.Second
 // stageIn runs a prepare command as a script with a watchdog of its own, and says what went wrong.
 // Anyone can read a job's reason, so that has none of the command's output.
 func (c *Chores) stageIn(ctx context.Context, node folder, chore *wire.Chore) (trouble string) {
-	dir := node.path(choreFolders[chore.Kind])
+	env := jobenv.OfStageIn(chore.Job, chore.Node, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
+	return c.scripts.StageIn(ctx, node.path(choreFolders[chore.Kind]), chore, env)
+}
+
+// StageIn is that for a folder of its own, which it removes, and the variables of a batch system. Its receiver may be zero.
+func (s *Scripts) StageIn(ctx context.Context, dir string, chore *wire.Chore, batchEnv []string) (trouble string) {
 	defer os.RemoveAll(dir) //nolint:errcheck // The next agent removes it.
-	s, err := openReadable(dir, nil)
+	own, err := openReadable(dir, nil)
 	if err != nil {
 		return lastWords(nil, fmt.Errorf("its node cannot write in %s: %w", dir, rootCause(err)))
 	}
-	defer s.Close()
-	s.Links, s.cgroup = c.scripts.Links, c.scripts.cgroup
-	order := stageOrder(chore, c.cluster.GPUsOf(chore.Node))
-	s.Start(order)
+	defer own.Close()
+	own.Links, own.cgroup = s.Links, s.cgroup
+	order := stageOrder(chore, batchEnv)
+	own.Start(order)
 	for stop := ctx.Done(); ; {
 		select {
 		case <-stop:
 			stop = nil
-			s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
-		case <-s.posted:
+			own.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+		case <-own.posted:
 		}
-		for _, state := range s.takeNews() {
+		for _, state := range own.takeNews() {
 			if state.Phase == wire.ShareState_PHASE_ENDED {
 				return stageTrouble(chore, state)
 			}
@@ -48,7 +53,7 @@ func (c *Chores) stageIn(ctx context.Context, node folder, chore *wire.Chore) (t
 }
 
 // stageOrder has the command run as the piece's script would, and add to the same files.
-func stageOrder(chore *wire.Chore, gpus int) *wire.StartShare {
+func stageOrder(chore *wire.Chore, batchEnv []string) *wire.StartShare {
 	job, now := chore.Job, Now()
 	task, script := job.Task, job.Task.Script
 	order := &wire.StartShare{
@@ -60,7 +65,7 @@ func stageOrder(chore *wire.Chore, gpus int) *wire.StartShare {
 		Append: true, Umask: script.Umask, Limits: script.Limits, Gid: script.Gid, Login: script.Login,
 	}
 	order.Setting.Nodes = cmp.Or(order.Setting.Nodes, chore.Node)
-	order.Setting.BatchEnv = jobenv.OfStageIn(job, chore.Node, gpus, ownerOf(task))
+	order.Setting.BatchEnv = batchEnv
 	return order
 }
 
