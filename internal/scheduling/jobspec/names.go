@@ -30,11 +30,14 @@ func PieceLabel(pieces []*tuttiv1.Piece, i int) string { return "piece " + Piece
 
 // FindPiece returns the index of the piece that a name or an index stands for.
 func FindPiece(pieces []*tuttiv1.Piece, word string) (int, error) {
-	var known []string
 	for i := range pieces {
-		if known = append(known, PieceWord(pieces, i)); word == strconv.Itoa(i) || strings.EqualFold(word, known[i]) {
+		if word == strconv.Itoa(i) || strings.EqualFold(word, PieceWord(pieces, i)) {
 			return i, nil
 		}
+	}
+	var known []string
+	for i := range pieces {
+		known = append(known, PieceWord(pieces, i))
 	}
 	return 0, fmt.Errorf("no piece %.40q, only %s", word, strings.Join(known, ", "))
 }

@@ -84,9 +84,12 @@ func passOnRole(option, piece *tuttiv1.Piece) {
 	option.ReadyLimit, option.ReadyAfter = piece.ReadyLimit, piece.ReadyAfter
 }
 
-// tidyNeeds spells each need of a checked piece as PieceWord does.
+// tidyNeeds spells each need as PieceWord does. It passes over those of a spec that was refused for their number.
 func tidyNeeds(pieces []*tuttiv1.Piece) {
 	for i, piece := range pieces {
+		if max(len(pieces), len(piece.Needs)) > MaxPieces {
+			continue
+		}
 		needed := Needs(pieces, i)
 		slices.Sort(needed)
 		piece.Needs = nil

@@ -15,6 +15,17 @@ func wasCancelled(run *wire.RunStatus) bool {
 	return run.GetDismissed() == wire.Outcome_OUTCOME_CANCELLED
 }
 
+// markCancelled has a cancel count from when it is saved, even if the piece is lost before its cluster hears of that.
+func (w *workflow) markCancelled(runs []*wire.RunStatus) []*wire.RunStatus {
+	for _, piece := range w.row.GetCancelled() {
+		if run := runs[piece]; run != nil && !wasCancelled(run) {
+			runs[piece] = proto.CloneOf(run)
+			runs[piece].Dismissed = wire.Outcome_OUTCOME_CANCELLED
+		}
+	}
+	return runs
+}
+
 // workHasEnded reports whether nothing but services is left of an attempt.
 func (w *workflow) workHasEnded(runs []*wire.RunStatus) bool {
 	for piece, run := range runs {

@@ -228,7 +228,7 @@ func (w *workflow) runs() []*wire.RunStatus {
 			}
 		}
 	}
-	return runs
+	return w.markCancelled(runs)
 }
 
 func (pt *part) name() string { return pt.link.cluster.Name }
