@@ -66,7 +66,7 @@ func TestAJobRunsAgainOnceItsMachineIsSwitchedOff(t *testing.T) {
 	lost := s.machineOf(0)
 	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	must(s.Isolate(lost.agent))(s)
-	if asked := s.read("asked"); asked != lost.node+" ash" || s.ran(0, 2) {
+	if asked := s.read("asked"); asked != lost.node+" ash" {
 		t.Fatalf("%s is cut off, and power_off was told %q", lost.node, asked)
 	}
 	s.awaitDrains(lost.node + ": it fell silent, and is being switched off")
@@ -76,7 +76,9 @@ func TestAJobRunsAgainOnceItsMachineIsSwitchedOff(t *testing.T) {
 		t.Fatal("it ran again before power_off had ended")
 	}
 	s.touch("off")
-	s.within("the second run", time.Now(), s.eventually("the second run", func() bool { return s.ran(0, 2) }), aloneLimit)
+	off := time.Now()
+	s.read("at.0.2")
+	s.within("the second run", off, time.Now(), aloneLimit)
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.awaitDrains(lost.node + ": it fell silent, and was switched off")
 }

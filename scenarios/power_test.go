@@ -151,6 +151,23 @@ func TestNothingIsSwitchedOff(t *testing.T) {
 	}
 }
 
+func TestAMachineIsNotSwitchedOffUnderAJobThatIsGivenUpAndMayNotRunAgain(t *testing.T) {
+	s := newSwitchboard(t, 4, 1)
+	line := job("j", "jo", 4*hour, on("a", 2))
+	line.NoRequeue = true
+	s.send(0, line)
+	s.RunUntil(cutAt)
+	failed := s.nodeOf("j", 1)
+	s.silence(trace.Isolate, s.nodeOf("j", 0), 6*minute)
+	s.send(cutAt+10, nodeDown(failed, 10))
+	s.RunUntil(givenUpAt + minute)
+	if state := s.get("j").Summary.State; state == running || state == unknown {
+		t.Errorf("it is still %v", state)
+	}
+	s.finish(cutAt + 7*minute)
+	s.wantSwitched()
+}
+
 func TestOnlyAFewMachinesAreSwitchedOffAtOnce(t *testing.T) {
 	s := newSwitchboard(t, 20, 1)
 	s.send(0, job("j", "jo", 4*hour, on("a", 9)))

@@ -39,7 +39,7 @@ func (t *trial) judgeAppointments(j *job) {
 			until = min(until, next.At)
 		}
 		taken := t.nodesTaken(j, next) || t.takenByBooking(j, next)
-		excused := taken || t.excused(j, promise, until) || t.endedBefore(j, promise, events[i+1:])
+		excused := taken || j.cannotStage() || t.excused(j, promise, until) || t.endedBefore(j, promise, events[i+1:])
 		moved := next.T != 0 && next.T <= promise.T
 		if j.Fixed {
 			t.check(pinned, !moved || sameT(next.T, promise.T) || excused, "%v moved from %.2f to %.2f", j, promise.T, next.T)

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"tutti/check/record"
@@ -26,7 +27,9 @@ type nodesChores map[string][]record.Chore
 
 func (t *trial) judgeChores(r *record.Record) {
 	chores := nodesChores{}
+	t.firstChore = map[uint64]float64{}
 	for _, c := range r.Chores {
+		t.firstChore[c.Job] = cmp.Or(t.firstChore[c.Job], c.Start)
 		if r.Restored == nil || c.Start < r.Restored.Calls[0].Sent {
 			chores[c.Node] = append(chores[c.Node], c)
 		}
@@ -49,6 +52,11 @@ func (t *trial) judgeChores(r *record.Record) {
 			}
 		}
 	}
+}
+
+// turn returns when a job that ran was first given nodes. Prologs differ in length, and some fail.
+func (t *trial) turn(j *job) float64 {
+	return min(j.attempts[0].launch, cmp.Or(t.firstChore[j.end.ID], never))
 }
 
 // unheardUntil returns by when a node's scheduler must know of a change in its health.

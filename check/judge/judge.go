@@ -85,8 +85,10 @@ type trial struct {
 	jobs   []*job
 
 	drainedBySlurm []string
-	sicknesses     []record.Sickness
-	excusedStarts  int
+	// firstChore has when each job first had a node prepared.
+	firstChore    map[uint64]float64
+	sicknesses    []record.Sickness
+	excusedStarts int
 }
 
 func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
@@ -106,6 +108,7 @@ func Judge(r *record.Record) *Verdict {
 	}
 	t.drainedBySlurm, t.sicknesses = r.DrainedBySlurm, r.Sicknesses
 	t.arrange(r)
+	t.judgeChores(r)
 	for _, j := range t.jobs {
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown,
@@ -128,7 +131,6 @@ func Judge(r *record.Record) *Verdict {
 	t.judgeSettlements()
 	t.judgeInspections()
 	t.judgeNatives(r.Natives)
-	t.judgeChores(r)
 	if r.Restored != nil {
 		t.judgeRestore(r.Restored)
 	}

@@ -35,7 +35,7 @@ func (t *trial) judgeRank() {
 		for _, high := range jobs {
 			for _, low := range jobs {
 				earlier := high.Priority == low.Priority && high.Account == low.Account && high.acked < low.firstSent(record.Submit)
-				due, went := high.attempts[0].launch, low.attempts[0].launch
+				due, went := t.turn(high), t.turn(low)
 				if (earlier || high.Priority > low.Priority && high.acked < went-slack) && due > low.firstSent(record.Submit) {
 					t.check(noOvertaking, due <= high.late.deadline(went, slack), "%v started at %.2f, and %v at %.2f", low, went, high, due)
 				}

@@ -168,7 +168,7 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 		}
 		if l.Programs != "" && cluster == Prepared {
 			add("prolog = '%[1]s/prolog'\nepilog = '%[1]s/epilog'\nhealth = '%[1]s/health'", l.Programs)
-			add("prolog_limit = '%ds'\nhealth_interval = '%ds'", PrologLimit, HealthInterval)
+			add("prolog_limit = '%[1]ds'\nepilog_limit = '%[1]ds'\nhealth_interval = '%[2]ds'", PrologLimit, HealthInterval)
 		}
 		nodes, each := l.shape(cluster)
 		if size == Grown && cluster != Rank {

@@ -5,6 +5,7 @@ import (
 	"hash/fnv"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"tutti/internal/contract/core"
@@ -64,19 +65,14 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 	})
 	w.mayOversleep = stateMachine.Empty
 	if d.hooks != nil {
-		down := d.hooks.faults().Down
-		stateMachine.SetDown(down, true)
+		applied := d.hooks.faults()
+		applied.changeNodes(stateMachine, &noFaults)
 		go func() {
 			d.stop(d.hooks.follow(func(f *Faults) {
-				if slices.Equal(down, f.Down) {
-					return
+				if was := applied; !reflect.DeepEqual([]any{f.Down, f.Sick, f.Prologs}, []any{was.Down, was.Sick, was.Prologs}) {
+					applied = f
+					w.post(func() { f.changeNodes(stateMachine, was) })
 				}
-				mended := without(down, f.Down)
-				down = f.Down
-				w.post(func() {
-					stateMachine.SetDown(mended, false)
-					stateMachine.SetDown(f.Down, true)
-				})
 			}))
 		}()
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/server/daemon"
 	"tutti/internal/upkeep/folder"
@@ -208,26 +209,45 @@ func (s *Site) Skew(by time.Duration, addrs ...core.Addr) (Undo, error) {
 
 // FailNodes fails the named nodes, of any clusters, until Undo.
 func (s *Site) FailNodes(names ...string) (Undo, error) {
+	return s.hookNodes(names, func(own []string) *daemon.Faults { return &daemon.Faults{Down: own} })
+}
+
+// Sicken gives simulated nodes an ailment.
+func (s *Site) Sicken(how agent.Ailment, names ...string) (Undo, error) {
+	return s.hookNodes(names, func(own []string) *daemon.Faults { return &daemon.Faults{Sick: map[agent.Ailment][]string{how: own}} })
+}
+
+// SetProlog gives simulated nodes a prolog for good, and an epilog unless that is nil.
+func (s *Site) SetProlog(takes, epilog *agent.Takes, names ...string) error {
+	_, err := s.hookNodes(names, func(own []string) *daemon.Faults {
+		return &daemon.Faults{Prologs: []daemon.Prolog{{Nodes: own, Takes: takes, Epilog: epilog}}}
+	})
+	return err
+}
+
+// hookNodes gives each agent of some nodes a fault for its own.
+func (s *Site) hookNodes(names []string, faultOf func(own []string) *daemon.Faults) (Undo, error) {
 	missing := make(map[string]bool, len(names))
 	for _, name := range names {
 		missing[name] = true
 	}
-	faults := map[core.Addr]*daemon.Faults{}
+	own := map[core.Addr][]string{}
 	for _, cluster := range s.Config.Clusters {
 		for _, node := range cluster.Nodes {
 			if !missing[node.Name] {
 				continue
 			}
 			delete(missing, node.Name)
-			agent := core.Addr{Peer: core.Peer{Group: cluster.Group, Agent: node.Agent}}
-			if faults[agent] == nil {
-				faults[agent] = &daemon.Faults{}
-			}
-			faults[agent].Down = append(faults[agent].Down, node.Name)
+			addr := core.Addr{Peer: core.Peer{Group: cluster.Group, Agent: node.Agent}}
+			own[addr] = append(own[addr], node.Name)
 		}
 	}
 	for name := range missing {
 		return nil, fmt.Errorf("the site has no node %q", name)
+	}
+	faults := map[core.Addr]*daemon.Faults{}
+	for addr, nodes := range own {
+		faults[addr] = faultOf(nodes)
 	}
 	return s.inflict(slices.Collect(maps.Keys(faults)),
 		func(p *process) error { return p.hook(faults[p.addr], true) },

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/server/daemon"
 )
 
@@ -22,13 +23,17 @@ type hookedFaults []*daemon.Faults
 
 // faults adds them up.
 func (h hookedFaults) faults() daemon.Faults {
-	var sum daemon.Faults
+	sum := daemon.Faults{Sick: map[agent.Ailment][]string{}}
 	down := map[string]bool{}
 	for _, f := range h {
 		sum.Skew += f.Skew
 		sum.Boots += f.Boots
 		sum.Simulated = sum.Simulated || f.Simulated
 		sum.Islands = append(sum.Islands, f.Islands...)
+		sum.Prologs = append(sum.Prologs, f.Prologs...)
+		for how, nodes := range f.Sick {
+			sum.Sick[how] = append(sum.Sick[how], nodes...)
+		}
 		for _, node := range f.Down {
 			down[node] = true
 		}

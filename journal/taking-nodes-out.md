@@ -1,0 +1,60 @@
+# When a node is taken out, and when it returns
+
+## The problem
+
+A node could be drained by Tutti for one thing, a failed launch, and returned when the same launch passed. Prologs, epilogs and health checks add
+three more ways to fail, and `power_off` a fourth. For a prolog there is no test to repeat: running it needs a job. And a check that passes says
+little, since the node may then fail the next prolog, and the next. Each such round costs a job minutes, or a workflow its spare.
+
+The opposite danger is larger. One typing mistake in a prolog fails on every node, and so does a prolog that needs a home folder which one user lacks.
+
+## Options
+
+Only the last was built.
+
+| Option | Against it |
+| --- | --- |
+| Drain until an admin resumes, as Slurm does | A mistake at night empties the cluster until morning. With 1% of nodes sick for hours at a time, nodes are only ever lost. |
+| Bound how many are drained, as for one user's launches | Past the bound, nodes that are truly sick stay in service and take job after job. |
+| Run the failed epilog again as the node's test | A centre's epilog need not be safe to repeat once an admin has resumed the node and another job is on it. |
+| Keep a third offender out for good | Three outages of a file system in a day would do that to every node. |
+| **Always drain, and bound only how long** | One user's array can keep many nodes out, for 10 minutes at a time or until their next check, until its tasks are held or cancelled. |
+
+So there is one rule. A failure of any kind drains the node as *unfit*. It returns once it has passed its agent's check and had its rest, which is none,
+or 10 minutes where no health program could say that it has mended, or a day at the third offence. While over a tenth of the cluster is unfit, every record is
+forgiven. That is also what bounds the nodes that are kept out for their record, with no second mechanism.
+
+- A node's record is an archived row. It is read only when that node fails or is about to return, so a new leader loads nothing, and nothing need expire.
+- The agent repeats a failed prolog or epilog until a scheduler has saved it. A failed health check is simply told each time, so an admin's `resume` lasts until the next.
+- A simulated agent leaves out the checks that could only pass. Otherwise 25,000 agents would make 36 million events in a simulated day.
+- Drains are now saved once in a batch, since each row has all the nodes with one reason.
+
+| All nodes fail their check, each in a report of its own | The leader's time to drain them | Longest batch | To return them |
+| --- | --- | --- | --- |
+| 25,000, at 100 reports a batch | 0.29 s | 16 ms | 1.1 s |
+| 5,000, at one report a batch | 1.0 s | 17 ms | 0.8 s |
+
+That is one run of the fleet alone, on a shared machine. The second row is what saving for each report would always cost, and it grows with the square.
+
+## Running the programs
+
+We first meant to run a prolog as a script under a watchdog, which has limits, records and adoption already. But a watchdog kills all that a script leaves,
+and centres' prologs start daemons. So the admin's programs have a small *keeper*, which kills the whole tree only at the limit. A `prepare` command
+must leave nothing, and does run under a watchdog.
+
+A keeper holds a lock on its folder and writes its result there. So "run it" and "take it up after a restart" are one function: lock, read the result, and start it if there is none.
+
+## Wrong guesses
+
+- Unfit nodes were to be warnings of their cluster. `tutti up` waits for warnings to pass, so one sick node would have held up every start of the site. The page lists them by itself.
+- A keeper that was stopped by its machine's shutdown recorded a failure, which would have drained the node after each reboot in an epilog. It now records nothing, and the epilog runs again.
+- A `prepare` command's last words were to be in its job's reason. Anyone can read that, and such commands print addresses with tokens. The reason names the output instead.
+- The outside check's first run left `epilog_limit` at 10 minutes. Until a cluster has seen an epilog, it plans for the limit, so a fixed start that was agreed in the first second lay 10 minutes off, and outlasted the run.
+
+## What is left
+
+- A node takes jobs from when its agent connects, which may be before its first health check has ended.
+- Where an agent stands for many nodes, each has its own keeper, and 16 health checks run at a time.
+- A prolog is told the spares among the job's nodes. An epilog on any machine but the script's is not told the script's exit code.
+
+**Tests.** `fleet/offences_test.go`, `watchdog/program_test.go`, `e2e/health_test.go`, `e2e/prolog_test.go`, and `check run --plan programs`.
