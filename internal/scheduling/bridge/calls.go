@@ -170,6 +170,8 @@ func (p *piece) passOrders() {
 		p.answer(&wire.PilotOrders{Signals: jobspec.SignalsOf(h.signals, p.row.Status.Piece)})
 	case p.latest.Lease < h.lease:
 		p.answer(&wire.PilotOrders{Lease: h.lease})
+	case p.latest.Places < jobspec.RevisionOf(h.places):
+		p.answer(&wire.PilotOrders{Places: h.places})
 	case len(p.visits) > 0:
 		p.answer(&wire.PilotOrders{})
 	}

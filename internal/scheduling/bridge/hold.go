@@ -43,6 +43,7 @@ type hold struct {
 	// lease and signals are not saved, since the parent repeats them in each session.
 	lease   int64
 	signals *wire.SignalPart
+	places  []*wire.Place
 	// fallback is that of the last commit, until the parent settles it.
 	fallback *wire.Fallback
 	// reported is what the parent last heard.

@@ -41,6 +41,32 @@ func (r *runner) noteChanges(w *workflow, piece int, run *wire.RunStatus) {
 	}
 }
 
+// sendPlaces tells each cluster that runs a script of a workflow where the pieces are, if that is news in this session.
+func (r *runner) sendPlaces(w *workflow, runs []*wire.RunStatus) {
+	scripted := func(piece int) bool { return r.task(w, piece).Script != nil }
+	var revision uint32
+	for _, run := range runs {
+		if run != nil {
+			revision += 1 + run.Changes.GetVersion()
+		}
+	}
+	for _, pt := range w.parts {
+		if !pt.link.open || pt.toldPlaces == revision {
+			continue
+		}
+		if pt.toldPlaces = revision; len(runs) == 1 || !slices.ContainsFunc(pt.pieces, scripted) {
+			continue
+		}
+		places := &wire.Places{Job: w.id, Attempt: w.row.Attempt}
+		for _, run := range runs {
+			if run != nil {
+				places.Places = append(places.Places, jobspec.PlaceOf(run))
+			}
+		}
+		r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Places{Places: places}})
+	}
+}
+
 // besideLoss turns a script's failure into the loss that another piece had lately outlived, if there is one.
 func (r *runner) besideLoss(w *workflow, v verdict, runs []*wire.RunStatus) verdict {
 	if v.outcome != wire.Outcome_OUTCOME_FAILED || r.task(w, v.piece).Script == nil {

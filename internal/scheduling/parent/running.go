@@ -37,6 +37,7 @@ func (r *runner) stepRunning(w *workflow) {
 		r.releaseParts(w, wire.Outcome_OUTCOME_COMPLETED)
 	default:
 		r.passOnStart(w, runs)
+		r.sendPlaces(w, runs)
 		r.sendCues(w, runs)
 		r.extendLeases(w, runs)
 	}

@@ -97,7 +97,9 @@ type partState struct {
 	sent      order
 	sentLease time.Duration
 	signalled uint32
-	cued      cued
+	// toldPlaces is the revision of the last places.
+	toldPlaces uint32
+	cued       cued
 	// toldStart and toldEnd are set once it has been told when its hetjob's script started and ended.
 	toldStart, toldEnd bool
 	// toldDoubt is what it was last told of its partners.

@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -133,6 +134,9 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	case orders.Signals.GetCount() > p.next.Signals:
 		p.next.Signals, p.due = orders.Signals.Count, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: &wire.SignalShare{Share: share, Signals: orders.Signals}}})
+	case jobspec.RevisionOf(orders.Places) > p.next.Places:
+		p.next.Places, p.due = jobspec.RevisionOf(orders.Places), 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: &wire.Roster{Share: share, Places: orders.Places}}})
 	case orders.Lease > p.next.Lease && p.next.Lease != 0:
 		p.next.Lease, p.due = orders.Lease, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Extend{Extend: &wire.ExtendShare{Share: share, Lease: orders.Lease}}})
@@ -182,7 +186,7 @@ func (p *Pilot) Advance() core.Time {
 		w.Ready, p.due = ready, now.Add(CallPeriod)
 		missing, lastWord := p.env.Missing()
 		p.env.Call(&wire.PilotCall{
-			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord),
+			Token: w.Token, Incarnation: w.Incarnation, Clock: int64(now), Ready: ready, Missing: missing, LastWord: int64(lastWord), Places: w.Places,
 			Share: w.Share, Swept: p.env.Swept(), Lease: w.Lease, Kill: w.Kill, Signals: w.Signals, Alerted: w.Alerted, Findings: w.Findings,
 			Cued: w.Cued, Staging: w.Staging,
 		})

@@ -34,6 +34,7 @@ type Book interface {
 	Forget(m *wire.Forget)
 	Standby(m *wire.Standby)
 	Partners(m *wire.Partners)
+	Places(m *wire.Places)
 	Cues(m *wire.Cues)
 	Visit(m *wire.Visit)
 	// Inventory describes every hold, in a fixed order.
@@ -93,6 +94,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		l.sendInventory(body.Recount.Id)
 	case *wire.ToChild_Partners:
 		l.book.Partners(body.Partners)
+	case *wire.ToChild_Places:
+		l.book.Places(body.Places)
 	case *wire.ToChild_Cues:
 		l.book.Cues(body.Cues)
 	}
