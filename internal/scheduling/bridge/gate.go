@@ -144,7 +144,7 @@ func (b *book) launch(h *hold) {
 func (b *book) newPiece(h *hold, index int) *rows.BridgeHold_Piece {
 	return &rows.BridgeHold_Piece{
 		Token:  fmt.Sprintf("%016x%016x", b.env.Random(), b.env.Random()),
-		Status: &wire.RunStatus{Piece: h.row.Tasks[index].Piece, Nodes: h.row.Committed.Reservation.Nodes[index]},
+		Status: &wire.RunStatus{Piece: h.row.Tasks[index].Piece, Waiting: h.row.Tasks[index].Waits, Nodes: h.row.Committed.Reservation.Nodes[index]},
 	}
 }
 
