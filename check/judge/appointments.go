@@ -47,7 +47,7 @@ func (t *trial) judgeAppointments(j *job) {
 		if moved || j.wentBack(promise, events[i+1:]) {
 			continue
 		}
-		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.whole(a) })
+		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.startedWhole(a) })
 		if !met && excused && !j.withdrawn(promise, until) && !taken {
 			t.excusedStarts++
 		}

@@ -68,9 +68,11 @@ func (o *order) scripted() (n int) {
 
 func (j *job) whole(a *attempt) bool { return len(a.scripts) >= j.scripted() }
 
-// completed reports whether every script of an attempt came to its end, with 0.
+// completed reports whether every script of an attempt, but for services, came to its end with 0.
 func (j *job) completed(a *attempt) bool {
-	return j.whole(a) && !slices.ContainsFunc(a.scripts, func(n *record.Note) bool { return n.Exit == nil || *n.Exit != 0 })
+	return j.whole(a) && !slices.ContainsFunc(a.scripts, func(n *record.Note) bool {
+		return !j.Pieces[n.Piece].Service && (n.Exit == nil || *n.Exit != 0)
+	})
 }
 
 func (w *weather) struck(agent string, from, to float64) bool {

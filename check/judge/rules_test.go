@@ -48,6 +48,10 @@ var forgeries = []forgery{
 		release.ID, release.Outcome, release.Code = plain, record.Refused, "failed_precondition"
 	}},
 
+	{waitsForReady, func(f *forge) { _, model := f.serve(); model.Start = 110.1 }},
+	{servesToEnd, func(f *forge) { service, _ := f.serve(); service.Term = 111.5 }},
+	{servesToEnd, func(f *forge) { service, _ := f.serve(); service.Last = 142.1 }},
+
 	{known, func(f *forge) { f.run(9001, 1, 130, "a01") }},
 	{survives, func(f *forge) { f.submit("lost", 9001, "a") }},
 	{survives, func(f *forge) { f.try("plain").Jobs[0].ID = 9001 }},

@@ -32,10 +32,11 @@ func (t *trial) judgeStarts(j *job) {
 					latest = event.T
 				}
 			}
-			t.check(nearT, sameT(latest, script.Launch) && script.Start >= latest-window && script.Start <= t.frozenInLaunch(script).deadline(latest, window),
+			t.check(nearT, sameT(latest, script.Launch) && script.Start >= latest-window &&
+				(j.Pieces[script.Piece].Waits || script.Start <= t.frozenInLaunch(script).deadline(latest, window)),
 				"%v piece %d started at %.2f, told T=%.3f; the history has %.3f", j, script.Piece, script.Start, script.Launch, latest)
 		}
-		if !j.whole(a) && !t.notesLost(j, a.launch) {
+		if !j.startedWhole(a) && !t.notesLost(j, a.launch) {
 			for _, note := range a.notes() {
 				t.check(loneDies, note.Last <= t.during(frozen, t.agentOf(note)).deadline(a.launch, cleanup),
 					"%v piece %d was alone from %.2f to %.2f", j, note.Piece, a.launch, note.Last)

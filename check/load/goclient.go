@@ -139,6 +139,11 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 			sent.Script.Prepare = act.Chore{Act: *piece.Prepare, Kind: record.Stage, Folder: p.Programs}.Command(p.Program)
 			sent.PrepareLimit = record.StageLimit
 		}
+		if sent.Service = piece.Service; piece.Service {
+			sent.Name, sent.Script.Ready = "service", fmt.Sprint("sleep ", piece.ReadyAfter)
+		} else if piece.Waits {
+			sent.Needs = []string{"service"}
+		}
 		if ask.NoFolder {
 			sent.Script.Dir = filepath.Join(p.Notes, "absent")
 		}

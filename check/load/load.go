@@ -93,7 +93,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Programs != "" {
 		roles = append(roles, p.stagings)
 	}
-	for i, role := range append(roles, p.households, p.astray) {
+	for i, role := range append(roles, p.households, p.astray, p.tiers) {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}
 	p.tasks.Wait()

@@ -152,6 +152,10 @@ type Piece struct {
 	Act     *Act   `json:"act,omitempty"`
 	// Prepare is what its prepare command does, if it has one.
 	Prepare *Act `json:"prepare,omitempty"`
+	// A Service is ready so many seconds after its start. A piece that Waits needs the first.
+	Service    bool    `json:"service,omitempty"`
+	ReadyAfter float64 `json:"ready_after,omitempty"`
+	Waits      bool    `json:"waits,omitempty"`
 	// Or names another cluster on which the same piece may run in its place.
 	Or string `json:"or,omitempty"`
 }
