@@ -66,7 +66,7 @@ func Parse(filename string, data []byte) (*Site, error) {
 		return nil, err
 	}
 	r := reader{map[string]bool{}, map[string]bool{}, map[string]nodePlace{}}
-	top.Allow("name", "short_ids", "policy", "parent", "account", "cluster")
+	top.Allow("name", "short_ids", "policy", "parent", "account", "cluster", "facility")
 	top.Require("name")
 	s := &Site{Name: readTitle(top), Policy: readPolicy(top.Table("policy")), ShortIDs: top.Bool("short_ids")}
 	parent := top.Table("parent")
@@ -82,6 +82,9 @@ func Parse(filename string, data []byte) (*Site, error) {
 		if s.ShortIDs && s.Clusters[i].Slurm != nil {
 			top.Fail("short_ids", "short_ids does not go with a cluster that keeps its Slurm, which has the same ids")
 		}
+	}
+	if top.Err() == nil {
+		s.readFacilities(top)
 	}
 	if err := top.Err(); err != nil {
 		return nil, err

@@ -23,6 +23,8 @@ type Site struct {
 	// Parent holds the parent's replicas.
 	Parent   []Replica
 	Clusters []*Cluster
+	// Facilities are only for a simulation.
+	Facilities []*Facility
 	// ShortIDs has job ids count from 1000, as in the simulator, which makes them easier to type. It is off because
 	// a real Slurm has the same ids. Turn it on only where no user or node can reach one. See journal/ids-apart-from-slurm.md.
 	ShortIDs bool
@@ -155,12 +157,14 @@ func (s *Site) Group(n int) *Cluster {
 	return s.Clusters[n-1]
 }
 
-// GroupName returns "parent" or a cluster's name, or "" if there is no such group.
+// GroupName returns "parent", or a cluster's or facility's name, or "" if there is no such group.
 func (s *Site) GroupName(n int) string {
 	if c := s.Group(n); c != nil {
 		return c.Name
 	}
-	if n == core.ParentGroup {
+	if f := s.FacilityOf(n); f != nil {
+		return f.Name
+	} else if n == core.ParentGroup {
 		return ParentName
 	}
 	return ""
@@ -171,7 +175,7 @@ func (s *Site) Replicas(group int) []Replica {
 	if c := s.Group(group); c != nil {
 		return c.Replicas
 	}
-	if group == core.ParentGroup {
+	if group >= core.ParentGroup && group < s.Groups() {
 		return s.Parent
 	}
 	return nil

@@ -47,14 +47,15 @@ type faults []outage
 var sameHarm = map[string]string{"power_cut": trace.Kill, "shut_down": trace.Kill, "drift": trace.Skew}
 
 func (h *history) findOutages() (all faults) {
-	for i, f := range h.Faults {
+	byGroup := h.FaultsByGroup()
+	for i, f := range byGroup {
 		switch {
 		case f.NodeSick != "":
 			all = append(all, h.misfireOutages(f)...)
 		case f.NodeDown != "":
 			all = append(all, h.nodeOutages(f)...)
 		default:
-			all = append(all, processOutages(h.Faults, i)...)
+			all = append(all, processOutages(byGroup, i)...)
 		}
 	}
 	slices.SortStableFunc(all, func(a, b outage) int { return cmp.Compare(a.from, b.from) })
@@ -320,7 +321,15 @@ func (j *job) groups() (groups []string) {
 		groups = append(groups, want.cluster)
 	}
 	if j.workflow && groups != nil {
-		groups = append(groups, trace.Parent)
+		groups = append(groups, j.parents()...)
 	}
 	return groups
+}
+
+// parents returns a job's home, and then the facilities that host it.
+func (j *job) parents() []string {
+	if j.submit == nil || j.submit.Home == "" {
+		return []string{trace.Parent}
+	}
+	return append([]string{j.submit.Home}, j.submit.Hosts...)
 }

@@ -179,6 +179,9 @@ func (j *job) priorities(from, until float64) (possible []int64) {
 	if !replaced(-never) {
 		possible = append(possible, int64(j.submit.Priority))
 	}
+	if len(j.submit.Hosts) > 0 && j.submit.Priority != 0 {
+		possible = append(possible, 0) // Its hosts give it none.
+	}
 	if j.keepsBooking(until) {
 		possible = append(possible, core.KeptPriority)
 	}

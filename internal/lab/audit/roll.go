@@ -9,7 +9,6 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/lab/record"
-	"tutti/internal/lab/trace"
 )
 
 // A roll follows one cluster's jobs and usage through time, from what clients and
@@ -255,8 +254,10 @@ func (r *roll) checkEntries(pass *wire.Pass) error {
 }
 
 func (r *roll) checkEntry(j *job, e *wire.Pass_Entry) error {
-	switch {
-	case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
+	switch guest := slices.Contains(j.submit.Hosts, r.Site.FacilityOf(r.cluster)); {
+	case guest && e.Priority != 0:
+		return fmt.Errorf("job %d has priority %d, but is a guest", e.Job, e.Priority)
+	case !guest && !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
 		return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
 	case j.surelyHeld(r.heard(j), r.now+blur):
 		return fmt.Errorf("job %d is planned, although it is held", e.Job)
@@ -273,7 +274,7 @@ func (r *roll) checkEntry(j *job, e *wire.Pass_Entry) error {
 func (r *roll) isUnsaved(j *job, e *wire.Pass_Entry, pass *wire.Pass) bool {
 	submitted := r.now + time.Duration(e.Submitted-pass.Now).Seconds()
 	interrupted := func(j *job) bool {
-		return submitted < j.submit.Replied && r.faults.during(submitted-lag, j.submit.Replied, down|cut, []string{trace.Parent})
+		return submitted < j.submit.Replied && r.faults.during(submitted-lag, j.submit.Replied, down|cut, j.parents()[:1])
 	}
 	return e.Part && interrupted(j) && slices.ContainsFunc(r.live, func(other enrolled) bool {
 		return other.workflow && other.sent() <= submitted+lag && interrupted(other.job) && r.checkEntry(other.job, e) == nil

@@ -21,7 +21,7 @@ const (
 )
 
 func (r *run) hasBookings() bool {
-	return r.seed&bookingSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0
+	return r.seed&bookingSeeds != 0 && !hasRelays(r.seed) && r.seed&(focusedSeeds|facilitySeeds) == 0
 }
 
 // addBookings gives each booking the shape of one of the trace's jobs, and rivals that would run past its start.

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -34,7 +33,7 @@ type bill struct {
 // readBill asks an idle site, whose history fits on one page.
 func (r *run) readBill() (bill, error) {
 	b := bill{map[uint64]*tuttiv1.Summary{}, map[string]float64{}}
-	for group := range len(r.site.Clusters) + 1 {
+	for group := range r.site.Groups() {
 		history, err := sim.Ask[*tuttiv1.HistoryResponse](r.sim, group, &tuttiv1.HistoryRequest{})
 		if err != nil {
 			return b, fmt.Errorf("reading the history: %w", err)
@@ -42,7 +41,7 @@ func (r *run) readBill() (bill, error) {
 		for _, job := range history.Jobs {
 			b.jobs[job.Id] = job
 		}
-		if group == core.ParentGroup {
+		if r.site.Group(group) == nil {
 			continue
 		}
 		shares, err := sim.Ask[*tuttiv1.ShareResponse](r.sim, group, &tuttiv1.ShareRequest{})

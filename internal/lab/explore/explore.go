@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -72,6 +73,7 @@ func Run(seed uint64, log io.Writer) Result {
 	switch {
 	case seed&powerSeeds != 0:
 		play = r.playPower
+	case r.hasFacilities():
 	case seed&togetherSeeds == togetherSeeds:
 		play = r.playTogether
 	case seed&focusedSeeds != 0:
@@ -106,6 +108,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.seed&choiceSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0 {
 		r.addChoices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 7))})
 	}
+	if r.hasFacilities() {
+		r.addHomes(r.trace, dice{rand.New(rand.NewPCG(r.seed, 41))})
+	}
 	if r.hasBookings() {
 		r.addBookings(r.trace, dice{rand.New(rand.NewPCG(r.seed, 8))})
 	}
@@ -128,10 +133,15 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		}
 		return t
 	}
-	if err := r.prepare(r.drawSite(), draw, log); err != nil {
+	drawSite := func() (string, map[string]time.Duration) { return r.drawSite(), nil }
+	if r.hasFacilities() {
+		drawSite = r.drawPartners
+	}
+	siteFile, ahead := drawSite()
+	if err := r.prepare(siteFile, draw, log); err != nil {
 		return nil, err
 	}
-	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log}
+	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log, Ahead: ahead, OtherUsers: users}
 	if seed%2 == 0 {
 		options.LogBytes = 2 << 10
 	}
@@ -143,6 +153,9 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		r.keptUp = seed&upkeepSeeds != 0
 		if r.keptUp {
 			r.planUpkeep(dice{rand.New(rand.NewPCG(seed, 3))})
+		}
+		if r.hasFacilities() && r.roughness >= oneLoss {
+			r.planBorders(dice{rand.New(rand.NewPCG(seed, 42))})
 		}
 		if seed&severedSeeds != 0 && r.roughness >= oneLoss {
 			r.planSevering(dice{rand.New(rand.NewPCG(seed, 5))})
@@ -175,7 +188,7 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))
-	r.blind = findBlindness(r.sim.Faults(), len(r.site.Clusters)+1)
+	r.blind = findBlindness(r.sim.Faults(), r.site.Groups())
 	r.sim.Heal()
 	r.healedAt = r.sim.Now()
 	stuck := r.drain(idleRows)
@@ -187,6 +200,7 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	if err != nil {
 		return nil, err
 	}
+	played.Faults = played.FaultsByGroup()
 	if err := errors.Join(r.readSiteClock(played), stuck); err != nil {
 		return played, err
 	}

@@ -115,9 +115,9 @@ func (r *run) party(seen sim.Sighting) core.Addr {
 }
 
 func (r *run) anyProcess() core.Addr {
-	group := r.IntN(len(r.site.Clusters) + 1)
+	group := r.IntN(r.site.Groups())
 	who := pick(r.dice, trace.Leader, trace.Leader, trace.Follower, trace.OneAgent)
-	if group == core.ParentGroup && who == trace.OneAgent {
+	if r.site.Group(group) == nil && who == trace.OneAgent {
 		who = trace.Leader
 	}
 	return r.sim.Pick(group, who)[0]
@@ -156,7 +156,7 @@ func (r *run) strike(victim core.Addr) {
 		r.sim.Inject(&trace.Line{NodeDown: pick(r.dice, cluster.Nodes...).Name, For: line.For})
 		return
 	case blackout:
-		for group := range len(r.site.Clusters) + 1 {
+		for group := range r.site.Groups() {
 			r.sim.Inject(&trace.Line{Fault: sim.PowerCut, Target: r.site.GroupName(group), Who: trace.WholeCluster, For: r.scale(0.1, 10)})
 		}
 		return
@@ -203,7 +203,7 @@ func (r *run) strikeOne(line *trace.Line, victim core.Addr) {
 // strandLeader has a leader wake, cut off from all but its clients, after another has
 // taken a job. Chance alone too seldom puts a question to one that is so far behind.
 func (r *run) strandLeader() {
-	group := r.IntN(len(r.site.Clusters) + 1)
+	group := r.IntN(r.site.Groups())
 	leader, ok := r.sim.Leader(group)
 	if !ok {
 		return

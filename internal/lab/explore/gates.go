@@ -83,7 +83,7 @@ func (r *run) drawSlowDeath(d dice) []*trace.Line {
 
 // releaseHeld releases what a healed site still holds, so that everything can finish.
 func (r *run) releaseHeld() {
-	for group := range len(r.site.Clusters) + 1 {
+	for group := range r.site.Groups() {
 		listing, _ := sim.Ask[*tuttiv1.ListResponse](r.sim, group, &tuttiv1.ListRequest{SkipEstimates: true}) // the next look tries again
 		for _, job := range listing.GetJobs() {
 			if !jobspec.Held(job.Cause) {

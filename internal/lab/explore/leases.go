@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
-	"tutti/internal/lab/trace"
 )
 
 // leaseGap is the most seconds by which a piece may outlive a partner's lease.
@@ -23,7 +22,7 @@ func checkLeases(played *record.Record) error {
 	}
 	ordinary := map[string]bool{}
 	for _, s := range played.Submits {
-		ordinary[s.ID] = len(s.Pieces) == 1 && !s.Book && trace.ForParent(s.Pieces)
+		ordinary[s.ID] = len(s.Pieces) == 1 && !s.Book && s.ForParent()
 	}
 	firstBad := map[attempt]record.Run{}
 	for _, run := range played.Runs {

@@ -15,9 +15,9 @@ const severedSeeds = 512
 func (r *run) planSevering(d dice) {
 	for range d.between(1, 3) {
 		r.sim.At(d.seconds(0, r.trace.Stop), func() {
-			leader := r.sim.Pick(d.IntN(len(r.site.Clusters)+1), trace.Leader)
+			leader := r.sim.Pick(d.IntN(r.site.Groups()), trace.Leader)
 			var others []core.Addr
-			for group := range len(r.site.Clusters) + 1 {
+			for group := range r.site.Groups() {
 				others = append(others, r.sim.Pick(group, trace.WholeCluster)...)
 			}
 			spared := pick(d, 0, 0.3, 0.7)

@@ -77,6 +77,9 @@ var bugs = []bug{
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
 	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
 	{"a short booking keeps nothing", "scheduling/planner/booking.go", "w.part.spec.Booked && !s.line.Fits", "false && !s.line.Fits"},
+	{"partners: a guest keeps its priority", "scheduling/crossing/fields.go", "priority:stays submitted:stays", "priority submitted:stays"},
+	{"partners: holds outlive their home", "scheduling/hosting/home.go", "\t\tl.doubtAll()\n", ""},
+	{"partners: a guest is kept for ever", "scheduling/partners/remote.go", "if !r.parent.Unfinished(forget.Job) {", "if false {"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
@@ -94,6 +97,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "power: ") {
 				first, seeds = powerSeeds, 1000
+			}
+			if strings.HasPrefix(b.name, "partners: ") {
+				first, seeds = facilitySeeds, 1000
 			}
 			if strings.HasPrefix(b.name, "a sick node ") {
 				first, seeds = sickSeeds, 200

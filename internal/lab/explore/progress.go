@@ -96,7 +96,7 @@ func (r *run) checkIdle(idleRows [][]core.Key) error {
 }
 
 func (r *run) liveRows() [][]core.Key {
-	rows := make([][]core.Key, len(r.site.Clusters)+1)
+	rows := make([][]core.Key, r.site.Groups())
 	for group := range rows {
 		rows[group] = r.sim.LiveRows(group)
 	}

@@ -43,7 +43,7 @@ func mayHideRun(played *record.Record, job record.Submit, attempt uint32, until 
 	troubled := func(cluster string, from float64) bool {
 		return slices.ContainsFunc(troubles(played.Faults, cluster), func(t *trouble) bool { return t.from <= until && t.until >= from })
 	}
-	if !trace.ForParent(job.Pieces) && !job.Book {
+	if !job.ForParent() {
 		return troubled(job.Pieces[0].Cluster, 0)
 	}
 	armed := slices.DeleteFunc(slices.Clone(played.Holds), func(h record.Hold) bool { return h.ID != job.ID || h.Attempt != attempt || h.Armed == nil })

@@ -77,7 +77,7 @@ func (g *generator) worsen(l *trace.Line) {
 // a bad disk strikes one replica, and the group then has time to repair it.
 func (g *generator) faults() (lines []*trace.Line) {
 	const restSeconds, repairSeconds = 5, 30
-	targets := append(g.site.ClusterNames(), trace.Parent)
+	targets := append(g.site.ClusterNames(), g.site.ParentNames()...)
 	free := map[string]float64{}
 	if g.KillLeader != "" {
 		lines = append(lines, &trace.Line{At: milli(g.stop / 2), Fault: trace.Kill, Target: g.KillLeader, Who: trace.Leader, For: 10})
@@ -99,7 +99,7 @@ func (g *generator) faults() (lines []*trace.Line) {
 		case l.Fault == trace.Wipe || l.Fault == trace.Rollback:
 			whos = whos[:3]
 			free[l.Target] += repairSeconds
-		case l.Target == trace.Parent:
+		case g.site.Cluster(l.Target) == nil:
 			whos = whos[:4]
 		}
 		l.Who = whos[g.IntN(len(whos))]

@@ -227,6 +227,9 @@ func (f *finisher) submit(j *job) Submit {
 		User: l.User, Account: l.Account, Priority: l.Priority, Begin: l.Begin, Limit: l.Limit, Pieces: l.Pieces,
 		NoRequeue: l.NoRequeue, Array: j.array, Gates: l.Gates,
 	}
+	if home := l.Facility(f.site); home != nil {
+		s.Home, s.Hosts = home.Name, f.hosts(l, home)
+	}
 	if l.Book {
 		s.Book, s.Priority, s.NoRequeue = true, max(l.Priority, core.BookingPriority), true
 	}

@@ -38,7 +38,7 @@ func (b *Builder) ReadFinals(ask Asker) error {
 			}
 		}
 	}
-	for group := range len(b.site.Clusters) + 1 {
+	for group := range b.site.Groups() {
 		jobs, err := ask.List(group)
 		if err != nil {
 			return fmt.Errorf("listing the jobs of %s: %w", b.site.GroupName(group), err)

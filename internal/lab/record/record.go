@@ -81,6 +81,8 @@ type Cluster struct {
 	Nodes int    `json:"nodes"`
 	// Names is the host list of its nodes.
 	Names string `json:"names"`
+	// Facility is set if the site file has any.
+	Facility string `json:"facility,omitempty"`
 	// Without Kinds, the nodes are taken to be alike.
 	Kinds []Kind `json:"kinds,omitempty"`
 }
@@ -120,6 +122,9 @@ type Submit struct {
 	Limit     float64       `json:"limit,omitempty"`
 	Pieces    []trace.Piece `json:"pieces,omitempty"`
 	NoRequeue bool          `json:"no_requeue,omitempty"`
+	// Home is the facility that took it, if there are any, and Hosts are the others whose clusters it names.
+	Home  string   `json:"home,omitempty"`
+	Hosts []string `json:"hosts,omitempty"`
 	// Book marks a booking, whose start is Begin.
 	Book bool `json:"book,omitempty"`
 	// Array is the id of a task's array, which has no line of its own.

@@ -15,7 +15,11 @@ func (f *finisher) describeSite() *Site {
 		Uncoupled: slices.ContainsFunc(f.submitted, func(j *job) bool { return j.line.Whole != nil }),
 	}
 	for _, c := range f.site.Clusters {
-		s.Clusters = append(s.Clusters, describeCluster(c))
+		described := describeCluster(c)
+		if in := f.site.FacilityOf(c.Group); in != nil {
+			described.Facility = in.Name
+		}
+		s.Clusters = append(s.Clusters, described)
 	}
 	return s
 }

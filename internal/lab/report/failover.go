@@ -30,7 +30,7 @@ func (r *run) failovers() (all []Failover) {
 				continue
 			}
 			onTarget := func(p trace.Piece) bool { return p.Cluster == f.Target }
-			if f.Target == trace.Parent && trace.ForParent(s.Pieces) || slices.ContainsFunc(s.Pieces, onTarget) {
+			if (f.Target == trace.Parent || f.Target == s.Home) && trace.ForParent(s.Pieces) || slices.ContainsFunc(s.Pieces, onTarget) {
 				f.Submissions, f.Slowest = f.Submissions+1, max(f.Slowest, Seconds(took(s.Due, s.Replied, s.Answer)))
 			}
 		}

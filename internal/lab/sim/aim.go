@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"cmp"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/replication/detour"
@@ -52,10 +54,11 @@ type Sighting struct {
 }
 
 // sightings returns the messages that begin their way in an envelope.
-func sightings(from, to core.Addr, envelope *wire.Envelope) (seen []Sighting) {
+func (p *process) sightings(receiver *process, envelope *wire.Envelope) (seen []Sighting) {
+	from, to := p.addr, receiver.addr
 	if d := envelope.GetDetour(); d != nil {
 		from, to = detour.Ends(d)
-		envelope = d.Envelope
+		from, to, envelope = global(p.facility, from), global(p.facility, to), d.Envelope
 	}
 	see := func(segment *wire.Segment, way Sighting) {
 		for _, way.Message = range segment.GetMessages() {
@@ -112,6 +115,8 @@ func stepOf(msg *wire.Message) Step {
 		return stepToParent(body.ToParent)
 	case *wire.Message_ToAgent:
 		return stepToAgent(body.ToAgent)
+	case *wire.Message_ToPartner:
+		return cmp.Or(stepToChild(body.ToPartner.GetOrder().GetOrder()), stepToParent(body.ToPartner.GetNews().GetNews()))
 	}
 	for _, share := range msg.GetFromAgent().GetShares() {
 		if share.Ran && share.Phase == wire.ShareState_PHASE_ENDED {
@@ -122,7 +127,7 @@ func stepOf(msg *wire.Message) Step {
 }
 
 func stepToChild(msg *wire.ToChild) Step {
-	switch body := msg.Body.(type) {
+	switch body := msg.GetBody().(type) {
 	case *wire.ToChild_Hold:
 		if len(body.Hold.Tasks) == 0 {
 			return Move

@@ -89,7 +89,7 @@ func (s *Sim) Logf(format string, args ...any) { s.logf(format, args...) }
 
 // Call puts a request to a group as a client would, and calls done once. The record does not show it.
 func (s *Sim) Call(group int, user string, request proto.Message, done func(proto.Message, error)) {
-	s.backend.call(group, user, request, done)
+	s.call(group, user, request, done)
 }
 
 var errRefused = errors.New("connection refused")

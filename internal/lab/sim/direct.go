@@ -7,6 +7,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/lab/facility"
 	"tutti/internal/scheduling/agent"
 )
 
@@ -33,7 +34,10 @@ type letter struct {
 type host struct {
 	*direct
 	*actor
-	peer         core.Peer
+	peer     core.Peer
+	facility *facility.Facility
+	// partners are the parents that it has asked for sessions with.
+	partners     []*host
 	stateMachine core.StateMachine
 	// No scheduler is ever loaded, so only archived rows are kept. They are
 	// encoded when the batch ends.
@@ -43,7 +47,7 @@ type host struct {
 
 func newDirect(sim *Sim) *direct {
 	d := &direct{sim: sim}
-	for group := range len(sim.site.Clusters) + 1 {
+	for group := range sim.site.Groups() {
 		h := d.newHost(core.Peer{Group: group})
 		h.changed, h.archive = map[core.Key]proto.Message{}, core.Encoded{}
 		d.hosts = append(d.hosts, []*host{h})
@@ -53,7 +57,7 @@ func newDirect(sim *Sim) *direct {
 }
 
 func (d *direct) newHost(peer core.Peer) *host {
-	h := &host{direct: d, peer: peer}
+	h := &host{direct: d, peer: peer, facility: d.sim.facilities.Of(peer.Group)}
 	h.actor = d.sim.newActor(d.sim.name(core.Addr{Peer: peer}), h.endBatch)
 	return h
 }
@@ -66,19 +70,25 @@ func (d *direct) start() {
 	}
 	for _, cluster := range d.sim.site.Clusters {
 		child := d.hosts[cluster.Group][0]
-		connectHosts(d.hosts[core.ParentGroup][0], child)
+		f := child.facility
+		connectHosts(d.hosts[f.Parent()][0], child)
 		for i := range cluster.Agents {
 			h := d.newHost(core.Peer{Group: cluster.Group, Agent: i + 1})
-			h.stateMachine = agent.New(h, cluster, i+1, nil)
+			h.stateMachine = agent.New(h, f.Site.Cluster(cluster.Name), i+1, nil)
 			d.hosts[cluster.Group] = append(d.hosts[cluster.Group], h)
 			connectHosts(child, h)
 		}
 	}
 }
 
+// knows returns another host's peer as h knows it.
+func (h *host) knows(other *host) core.Peer {
+	return local(h.facility, core.Addr{Peer: other.peer}).Peer
+}
+
 func connectHosts(a, b *host) {
-	a.stateMachine.Connected(b.peer)
-	b.stateMachine.Connected(a.peer)
+	a.stateMachine.Connected(a.knows(b))
+	b.stateMachine.Connected(b.knows(a))
 	a.wake()
 	b.wake()
 }
@@ -104,7 +114,7 @@ func (d *direct) deliver(post *[]letter) {
 	}
 	for _, l := range *post {
 		d.sim.logMessage(l.from.peer, core.Addr{Peer: l.to.peer}, l.msg)
-		l.to.stateMachine.Receive(l.from.peer, l.msg)
+		l.to.stateMachine.Receive(l.to.knows(l.from), l.msg)
 		l.to.wake()
 	}
 }
@@ -112,7 +122,10 @@ func (d *direct) deliver(post *[]letter) {
 func (h *host) endBatch() core.Time {
 	due := h.stateMachine.Advance()
 	h.save()
-	return due
+	if due == core.Never {
+		return due
+	}
+	return due.Add(-h.facility.Ahead)
 }
 
 func (h *host) save() {
@@ -133,18 +146,23 @@ func (h *host) encode(row proto.Message) []byte {
 }
 
 func (h *host) Send(to core.Peer, msg *wire.Message) {
+	l := letter{h, h.hosts[h.facility.Global(to.Group)][to.Agent], msg}
+	if to.Partner() != 0 {
+		h.sim.delay(directLatency+h.facility.Distance(l.to.facility), func() { h.deliver(&[]letter{l}) })
+		return
+	}
 	if h.post == nil || h.postedAt != h.sim.now {
 		post := new([]letter)
 		h.post, h.postedAt = post, h.sim.now
 		h.sim.delay(directLatency, func() { h.deliver(post) })
 	}
-	*h.post = append(*h.post, letter{h, h.hosts[to.Group][to.Agent], msg})
+	*h.post = append(*h.post, l)
 }
 
 func (h *host) Witness(w *wire.Witness) {
 	w.At += int64(h.sim.now)
-	w.Group, w.Agent = int32(h.peer.Group), int32(h.peer.Agent)
-	h.sim.witness(w)
+	w.Group, w.Agent = int32(h.knows(h).Group), int32(h.peer.Agent)
+	h.sim.witness(h.facility.Witness(w))
 }
 
 func (h *host) Put(key core.Key, row proto.Message) {
@@ -192,7 +210,7 @@ func (h *host) Background(work, done func()) {
 	})
 }
 
-func (h *host) Now() core.Time   { return h.sim.now }
+func (h *host) Now() core.Time   { return h.sim.now.Add(h.facility.Ahead) }
 func (h *host) Random() uint64   { return h.sim.random.Uint64() }
 func (h *host) Witnessing() bool { return true }
 func (h *host) InStep(int) bool  { return true }
@@ -200,13 +218,11 @@ func (h *host) Guessing() bool   { return false }
 
 func (h *host) SteadySince() core.Time { return 0 }
 
-func (h *host) LastHeard(core.Peer) core.Time { return h.sim.now }
+func (h *host) LastHeard(core.Peer) core.Time { return h.Now() }
 
 func (h *host) Faultless() bool { return true }
 
 func (h *host) HandOver(string) {}
-
-func (h *host) SetPartners([]core.Partner) {}
 
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }
 

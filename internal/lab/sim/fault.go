@@ -64,6 +64,10 @@ func (s *Sim) Pick(group int, who string) []core.Addr {
 	leader := s.full.leader(group)
 	chosen := slices.Clone(s.full.replicas[group])
 	switch {
+	case who == trace.WholeCluster && len(s.site.Facilities) > 0 && s.site.Group(group) == nil:
+		for _, c := range s.site.FacilityOf(group).Clusters {
+			chosen = slices.Concat(chosen, s.full.replicas[c.Group], s.full.agents[c.Group])
+		}
 	case who == trace.WholeCluster:
 		chosen = append(chosen, s.full.agents[group]...)
 	case who == trace.Leader && leader != nil:

@@ -29,7 +29,7 @@ type full struct {
 }
 
 func newFull(sim *Sim) *full {
-	groups := len(sim.site.Clusters) + 1
+	groups := sim.site.Groups()
 	f := &full{
 		Sim: sim, replicas: make([][]*process, groups), agents: make([][]*process, groups),
 		hints: map[clientOf]int{}, firstLeaders: make([]int, groups),

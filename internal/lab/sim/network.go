@@ -92,23 +92,24 @@ func (f *full) lost(from, to *process, seen ...Sighting) bool {
 }
 
 func (f *full) send(from, to *process, envelope *wire.Envelope) {
-	if f.lost(from, to, sightings(from.addr, to.addr, envelope)...) {
+	if f.lost(from, to, from.sightings(to, envelope)...) {
 		return
 	}
 	var original *wire.Envelope
 	if f.options.CheckEnvelopes {
 		original = proto.CloneOf(envelope)
 	}
+	sender := local(to.facility, from.addr)
 	arrive := func() {
 		if original != nil && !proto.Equal(original, envelope) {
 			f.fail("%s changed an envelope after sending it, from %v to %v", from.actor.name, original, envelope)
 		}
 		switch l := to.life; {
-		case l == nil || f.blocked(from, to):
+		case l == nil || f.blocked(from, to) || !l.admits(sender):
 		case to.pauses > 0:
-			l.post(func() { l.Deliver(from.addr, envelope) })
+			l.post(func() { l.Deliver(sender, envelope) })
 		default:
-			l.Deliver(from.addr, envelope)
+			l.Deliver(sender, envelope)
 			to.actor.wake()
 		}
 	}
@@ -124,6 +125,7 @@ func (f *full) send(from, to *process, envelope *wire.Envelope) {
 		}
 	}
 	f.arrivals[path] = at
+	at = at.Add(from.facility.Distance(to.facility))
 	for _, w := range f.weather {
 		if f.chance(w.Repeat) {
 			f.at(at.Add(f.draw(0, w.Delay)), arrive)

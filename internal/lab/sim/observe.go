@@ -20,7 +20,7 @@ func (s *Sim) LiveRows(group int) []core.Key {
 }
 
 func (l *life) newAgent(env core.Env) core.StateMachine {
-	l.agent = agent.New(env, l.sim.site.Group(l.addr.Group), l.addr.Agent, nil)
+	l.agent = agent.New(env, l.facility.Site.Group(l.facility.Local(l.addr.Group)), l.addr.Agent, nil)
 	return loggedStateMachine{l.agent, l}
 }
 
@@ -47,13 +47,13 @@ func (m loggedStateMachine) Disconnected(peer core.Peer) {
 }
 
 func (m loggedStateMachine) Receive(peer core.Peer, msg *wire.Message) {
-	m.life.sim.logMessage(peer, m.life.addr, msg)
+	m.life.sim.logMessage(global(m.life.facility, core.Addr{Peer: peer}).Peer, m.life.addr, msg)
 	m.StateMachine.Receive(peer, msg)
 }
 
 func (m loggedStateMachine) logSession(verb string, peer core.Peer) {
 	sim := m.life.sim
-	sim.logf("%s %s a session with %s", m.life.actor.name, verb, sim.name(core.Addr{Peer: peer}))
+	sim.logf("%s %s a session with %s", m.life.actor.name, verb, sim.name(global(m.life.facility, core.Addr{Peer: peer})))
 }
 
 // observedScheduler and observedEnv keep the list of a leader's live rows.
@@ -112,6 +112,6 @@ func (e *observedEnv) Now() core.Time {
 		e.life.sim.fail("site time went back by %v on %s", e.latest.Sub(now), e.life.actor.name)
 	}
 	e.latest = now
-	e.life.sim.noteSiteTime(e.life.addr.Group, now)
+	e.life.sim.noteSiteTime(e.life.addr.Group, now.Add(-e.life.facility.Ahead))
 	return now
 }

@@ -136,7 +136,7 @@ func (s *Sim) askAbout(line *trace.Line) {
 
 // list asks every group for a user's jobs. The listing fails if any group does.
 func (s *Sim) list(line *trace.Line) {
-	left, jobs := len(s.site.Clusters)+1, 0
+	left, jobs := s.site.Groups(), 0
 	var failure error
 	for group := range left {
 		request := &tuttiv1.ListRequest{User: line.Queue, SkipEstimates: true}
@@ -161,7 +161,7 @@ func exchange[R proto.Message](s *Sim, group int, user string, request proto.Mes
 	if s.options.Log != nil {
 		s.logf("%s asks %s: %s %v", user, s.site.GroupName(group), proto.MessageName(request).Name(), request)
 	}
-	s.backend.call(group, user, request, func(response proto.Message, err error) {
+	s.call(group, user, request, func(response proto.Message, err error) {
 		s.open--
 		if s.options.Log != nil {
 			s.logf("%s answers %s: %v %v", s.site.GroupName(group), proto.MessageName(request).Name(), response, err)

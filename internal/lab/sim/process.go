@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/lab/facility"
 	"tutti/internal/replication/replica"
 	"tutti/internal/replication/session"
 	"tutti/internal/scheduling/agent"
@@ -20,10 +21,11 @@ const (
 
 // A process is one replica or agent across its restarts, with its machine.
 type process struct {
-	sim   *full
-	addr  core.Addr
-	actor *actor
-	clock machineClock
+	sim      *full
+	addr     core.Addr
+	facility *facility.Facility
+	actor    *actor
+	clock    machineClock
 	// disk is nil for an agent.
 	disk *disk
 	// life is nil while the process is down.
@@ -37,8 +39,9 @@ type life struct {
 	*process
 	core.Process
 	// One of these is the Process, or is inside it.
-	replica *replica.Replica
-	agent   *agent.Agent
+	replica  *replica.Replica
+	agent    *agent.Agent
+	partners []core.Partner
 	// backlog holds what has arrived during a pause.
 	backlog []func()
 	// ledAt is when its latest scheduler started, and rows are the newest one's live rows.
@@ -47,7 +50,7 @@ type life struct {
 }
 
 func (f *full) newProcess(addr core.Addr) *process {
-	p := &process{sim: f, addr: addr}
+	p := &process{sim: f, addr: addr, facility: f.facilities.Of(addr.Group)}
 	p.actor = f.newActor(f.name(addr), p.advance)
 	p.reboot()
 	if addr.Agent == 0 {
@@ -61,7 +64,7 @@ func (p *process) reboot() {
 }
 
 func (p *process) config() replica.Config {
-	return replica.Config{Site: p.sim.site, Addr: p.addr, FS: p.disk.mount(), Dir: dataDir, LogBytes: p.sim.options.LogBytes, Vouchers: p}
+	return replica.Config{Site: p.facility.Site, Addr: local(p.facility, p.addr), FS: p.disk.mount(), Dir: dataDir, LogBytes: p.sim.options.LogBytes, Vouchers: p}
 }
 
 func (p *process) Synchronised() bool {
@@ -84,7 +87,7 @@ func (p *process) start() {
 	l := &life{process: p}
 	p.life = l
 	if p.addr.Agent != 0 {
-		l.Process = session.NewAgentHost(l, p.sim.site, p.addr.Group, p.addr.Agent, l.newAgent)
+		l.Process = session.NewAgentHost(l, p.facility.Site, p.facility.Local(p.addr.Group), p.addr.Agent, l.newAgent)
 		for _, o := range []*outages{&p.sim.outages, &p.sim.sicknesses} {
 			if failed := o.on(p.sim.site.Group(p.addr.Group), p.addr.Agent); len(failed) > 0 {
 				o.set(l.agent, failed, true)
@@ -196,19 +199,20 @@ func (l *life) post(event func()) {
 
 func (l *life) Mono() core.Time  { return l.clock.mono(l.sim.now) }
 func (l *life) Boot() uint64     { return l.clock.boot }
-func (l *life) Wall() core.Time  { return l.sim.now.Add(l.clock.skew) }
+func (l *life) Wall() core.Time  { return l.sim.now.Add(l.facility.Ahead + l.clock.skew) }
 func (l *life) Truth() core.Time { return l.sim.now }
 func (l *life) Witnessing() bool { return true }
 func (l *life) Random() uint64   { return l.sim.random.Uint64() }
 
 func (l *life) Witness(w *wire.Witness) {
 	if l.alive() {
-		l.sim.witness(w)
+		l.sim.witness(l.facility.Witness(w))
 	}
 }
 
 func (l *life) Send(to core.Addr, envelope *wire.Envelope) {
-	if l.alive() {
+	// A parent does not know how many replicas its partner has.
+	if to = global(l.facility, to); l.alive() && to.Replica <= len(l.sim.replicas[to.Group]) {
 		l.sim.send(l.process, l.sim.process(to), envelope)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/lab/facility"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/agent"
@@ -62,6 +63,10 @@ type Options struct {
 	Slurms map[int]bridge.Slurm
 	// Switching, if set, is asked each time that a cluster with the key power_off is to switch a host list off.
 	Switching func(nodes string) Switching
+	// Ahead has, by name, how far each facility's wall clocks are ahead of the true time.
+	Ahead map[string]time.Duration
+	// OtherUsers may use other facilities, as those of the trace's jobs may.
+	OtherUsers []string
 	// Witness, if set, is shown each witness.
 	Witness func(*wire.Witness)
 	// Progress is told the share of the trace that Play has played.
@@ -87,7 +92,8 @@ type Sim struct {
 	builder *record.Builder
 	zero    core.Time
 
-	backend backend
+	facilities *facility.Map
+	backend    backend
 	// full is the backend, in full mode.
 	full *full
 
@@ -130,6 +136,10 @@ func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 		site:       s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
 	}
+	sim.facilities = facility.Split(s)
+	for _, f := range sim.facilities.All {
+		f.Ahead = options.Ahead[f.Site.Name]
+	}
 	sim.now, sim.zero = epoch, epoch.Add(time.Second)
 	if options.Full || slices.ContainsFunc(t.Lines, (*trace.Line).StrikesProcesses) {
 		sim.full = newFull(sim)
@@ -138,6 +148,7 @@ func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 	} else {
 		sim.backend = newDirect(sim)
 	}
+	sim.makePartners()
 	// Backlog lines are a nanosecond apart, so that submit times keep their order.
 	backlog, _ := t.Split()
 	sim.run(sim.zero-core.Time(len(backlog)), nil)
@@ -173,13 +184,14 @@ func (s *Sim) RunUntil(t float64) { s.run(s.time(t), nil) }
 func (s *Sim) time(t float64) core.Time { return s.zero + core.TimeOf(t) }
 
 func (s *Sim) newScheduler(env core.SchedulerEnv, group int) core.Scheduler {
-	if group == core.ParentGroup {
-		return parent.New(env, s.site)
+	f := s.facilities.Of(group)
+	if group == f.Parent() {
+		return parent.New(hostingEnv{env, f}, f.Site)
 	}
 	if slurm := s.options.Slurms[group]; slurm != nil {
-		return bridge.New(env, s.site, group, slurm)
+		return bridge.New(env, f.Site, f.Local(group), slurm)
 	}
-	return child.New(env, s.site, group).WithPowerSwitch(s.powerSwitch(env, group))
+	return child.New(env, f.Site, f.Local(group)).WithPowerSwitch(s.powerSwitch(env, group))
 }
 
 func (s *Sim) witness(w *wire.Witness) {

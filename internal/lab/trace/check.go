@@ -49,6 +49,8 @@ func (c *checker) line(l *Line) error {
 	switch {
 	case kind == KindJob:
 		return c.job(l)
+	case l.Home != "":
+		return errors.New(`only a job has a "home"`)
 	case kind == KindUpkeep:
 		return c.upkeep(l)
 	case kind >= KindNodeDown && l.At < 0:
@@ -87,6 +89,8 @@ func (c *checker) job(l *Line) error {
 		return errors.New(`a job needs a "runtime" of 0 or more`)
 	case len(l.Pieces) == 0:
 		return errors.New("a job needs at least one piece")
+	case l.Home != "" && c.site.Facility(l.Home) == nil:
+		return fmt.Errorf("the site file has no facility %.80q%s", l.Home, suggest.Hint(l.Home, c.site.ParentNames()))
 	}
 	return c.pieces(l.Pieces)
 }
@@ -108,12 +112,12 @@ func (c *checker) pieces(pieces []Piece) error {
 
 // CheckFault refuses a fault line whose kind, target or victims are unknown.
 func CheckFault(l *Line, s *site.Site) error {
-	if l.Target == Parent && l.Who == OneAgent {
+	if slices.Contains(s.ParentNames(), l.Target) && l.Who == OneAgent {
 		return errors.New("the parent has no agents")
 	}
 	err := errors.Join(
 		oneOf("fault", l.Fault, Faults),
-		oneOf("target", l.Target, append([]string{Parent}, s.ClusterNames()...)),
+		oneOf("target", l.Target, append(s.ParentNames(), s.ClusterNames()...)),
 		oneOf("who", l.Who, Whos))
 	if err == nil && l.Who == Follower && len(s.Replicas(l.Group(s))) < 2 {
 		return fmt.Errorf("%s has one replica, and so no follower", l.Target)

@@ -83,6 +83,8 @@ type Line struct {
 	Book      bool    `json:"book,omitempty"`
 	Pieces    []Piece `json:"pieces,omitempty"`
 	NoRequeue bool    `json:"no_requeue,omitempty"`
+	// Home is the facility that the job is submitted to, if it is not that of its first piece.
+	Home string `json:"home,omitempty"`
 	Gates
 
 	Cancel string `json:"cancel,omitempty"`

@@ -65,7 +65,7 @@ func (t *Trace) Uncoupled() *Trace {
 			case KindJob:
 				piece := whole.Pieces[i]
 				piece.Or, piece.MaxNodes = nil, 0
-				part.ID, part.Pieces, part.FixedStart, part.Book = id, []Piece{piece}, false, false
+				part.ID, part.Pieces, part.FixedStart, part.Book, part.Home = id, []Piece{piece}, false, false, ""
 			case KindCancel:
 				part.Cancel = id
 			default:
@@ -80,16 +80,26 @@ func (t *Trace) Uncoupled() *Trace {
 // Group returns the group that takes a job or upkeep line, or that a fault line strikes.
 // The trace must have been checked against the site.
 func (l *Line) Group(s *site.Site) int {
-	switch {
-	case len(l.Pieces) == 1 && !HasChoice(l.Pieces) && !l.Book:
+	switch f := l.Facility(s); {
+	case len(l.Pieces) == 1 && !HasChoice(l.Pieces) && !l.Book && f == s.FacilityOf(s.Cluster(l.Pieces[0].Cluster).Group):
 		return s.Cluster(l.Pieces[0].Cluster).Group
 	case l.Hosts() != "":
 		cluster, _ := home(s, l.Hosts())
 		return cluster.Group
+	case f != nil:
+		return f.Group
 	case len(l.Pieces) > 0 || l.Target == Parent:
 		return core.ParentGroup
 	}
 	return s.Cluster(l.Target).Group
+}
+
+// Facility returns a job line's home, or a fault line's target if that is a facility, or nil.
+func (l *Line) Facility(s *site.Site) *site.Facility {
+	if len(s.Facilities) > 0 && len(l.Pieces) > 0 && l.Home == "" {
+		return s.FacilityOf(s.Cluster(l.Pieces[0].Cluster).Group)
+	}
+	return s.Facility(l.Home + l.Target)
 }
 
 // Write writes the trace as JSON Lines.

@@ -17,6 +17,8 @@ import (
 // checkFit refuses an option of one of so many pieces that could not run even on an idle site.
 func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob bool) error {
 	switch c := s.Cluster(option.Cluster); {
+	case Remote(option):
+		return nil // Only the parent knows what its partners offer.
 	case c == nil:
 		return fmt.Errorf("unknown cluster %.80q%s", option.Cluster, suggest.Hint(option.Cluster, s.ClusterNames()))
 	case c.Slurm != nil:
@@ -30,7 +32,7 @@ func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob bool) erro
 func checkShared(s *site.Site, pieces []*tuttiv1.Piece) error {
 	for i, piece := range pieces {
 		same := func(other *tuttiv1.Piece) bool { return other.Cluster == piece.Cluster }
-		if c := s.Cluster(piece.Cluster); c.Slurm == nil && !slices.ContainsFunc(pieces[:i], same) && slices.ContainsFunc(pieces[i+1:], same) {
+		if c := s.Cluster(piece.Cluster); c != nil && c.Slurm == nil && !slices.ContainsFunc(pieces[:i], same) && slices.ContainsFunc(pieces[i+1:], same) {
 			if err := checkTogether(c, pieces); err != nil {
 				return err
 			}

@@ -93,17 +93,12 @@ func LongestLimit(spec *tuttiv1.JobSpec) (longest float64) {
 func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
 	for i, piece := range pieces {
 		for n, option := range Options(piece) {
-			if Remote(option) {
-				continue // Only the parent knows what its partners offer.
-			}
 			if err := checkFit(s, option, len(pieces), cmp.Or(option.Script.GetHetjob(), piece.Script.GetHetjob())); err != nil {
 				return inPiece(pieces, i, inOption(n, err))
 			}
 		}
 	}
-	if Crosses(pieces) {
-		return checkShared(s, slices.DeleteFunc(slices.Clone(pieces), Remote))
-	} else if !HasChoice(pieces) {
+	if !HasChoice(pieces) {
 		return checkShared(s, pieces)
 	}
 	combinations := Combinations(pieces)

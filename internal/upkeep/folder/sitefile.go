@@ -28,6 +28,9 @@ func (f Folder) ReadSite(file string) (s *site.Site, text []byte, err error) {
 	if text, err = textfile.Load(file, tomlfile.MaxSize); err == nil {
 		s, err = site.Parse(file, text)
 	}
+	if err == nil && len(s.Facilities) > 0 {
+		err = errors.New(file + ": only `tutti sim` plays [[facility]] tables. Real sites each have a file, and are joined by `tutti partner`")
+	}
 	if err != nil {
 		return nil, nil, SiteFileError{err}
 	}

@@ -1,0 +1,73 @@
+package explore
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// facilitySeeds is a bit of the seed. With it the clusters belong to two or three partners, which are far apart and whose
+// clocks differ by minutes. It goes with the bits for gates, choices, upkeep, lost links and sick nodes.
+const facilitySeeds = 1 << 41
+
+func (r *run) hasFacilities() bool { return r.seed&facilitySeeds != 0 }
+
+// drawPartners returns a site file with facilities, and how far the clocks of each are ahead.
+func (r *run) drawPartners() (string, map[string]time.Duration) {
+	text := r.drawSite()
+	for !strings.Contains(text, "beech") {
+		text = r.drawSite()
+	}
+	clusters := [][]string{{"ash"}, {"beech"}}
+	if strings.Contains(text, "cedar") {
+		clusters = pick(r.dice, [][]string{{"ash"}, {"beech"}, {"cedar"}}, [][]string{{"ash", "cedar"}, {"beech"}}, [][]string{{"ash"}, {"beech", "cedar"}})
+	}
+	ahead := map[string]time.Duration{}
+	for i, own := range clusters {
+		name := []string{"north", "south", "west"}[i]
+		text += fmt.Sprintf("\n[[facility]]\nname = %q\nclusters = [\"%s\"]\nround_trip = \"%dms\"\n", name, strings.Join(own, `", "`), pick(r.dice, 0, 17, 45, 150))
+		ahead[name] = core.DurationOf(r.sign() * pick(r.dice, 0, r.scale(0.001, 2), r.seconds(60, 600)))
+	}
+	return text, ahead
+}
+
+// addHomes sends some jobs to another facility than their first piece's. A job can depend only on those of its own home.
+func (r *run) addHomes(t *trace.Trace, d dice) {
+	homes := map[string]string{}
+	for _, job := range t.Lines {
+		if job.Kind() != trace.KindJob {
+			continue
+		}
+		if d.chance(0.3) {
+			job.Home = pick(d, r.site.Facilities...).Name
+		}
+		homes[job.ID] = job.Facility(r.site).Name
+		for _, after := range []*[]string{&job.AfterOK, &job.AfterAny, &job.AfterNotOK} {
+			*after = slices.DeleteFunc(*after, func(id string) bool { return homes[id] != homes[job.ID] })
+		}
+	}
+}
+
+// planBorders cuts the link between two parents, one way or both, at some step. It keeps a facility from booting with
+// wrong clocks, after which the record's times would not be true.
+func (r *run) planBorders(d dice) {
+	if slices.Contains(r.kinds, trace.Skew) {
+		r.kinds = slices.DeleteFunc(r.kinds, func(kind string) bool { return kind == sim.PowerCut || kind == blackout })
+	}
+	for range d.between(0, 2) {
+		order := d.Perm(len(r.site.Facilities))
+		a, b := r.sim.Pick(r.site.Facilities[order[0]].Group, trace.AllReplicas), r.sim.Pick(r.site.Facilities[order[1]].Group, trace.AllReplicas)
+		seconds, bothWays := pick(d, d.seconds(0.1, 5), d.seconds(5, 45)), d.chance(0.6)
+		r.aim(sim.Steps, func(sim.Sighting) {
+			r.sim.Sever(a, b, seconds)
+			if bothWays {
+				r.sim.Sever(b, a, seconds)
+			}
+		})
+	}
+}
