@@ -120,7 +120,9 @@ func TestBridgeShowsALimitOfSlurmsAccountingBeforeItPromises(t *testing.T) {
 	other := s.queue("--uid="+owner, "--qos=short", "--time=5")
 	s.eventually("the other job", func() bool { return s.slurm(ash, "squeue", "--noheader", "--states=R") != "" })
 	script := stamp + "echo $SLURM_JOB_ACCOUNT $SLURM_JOB_PARTITION $SLURM_JOB_QOS >> said"
-	ids := []uint64{s.submit(s.charged(script, 1, "ocean", "dear", "short")).Id, s.submit(s.charged("true", 1, "", "", "short")).Id}
+	longest := s.charged("true", 1, "", "", "short")
+	longest.Limit = 300 // The wait at its gate takes it past the QOS's.
+	ids := []uint64{s.submit(s.charged(script, 1, "ocean", "dear", "short")).Id, s.submit(longest).Id}
 	for _, id := range ids {
 		s.await(id, "the limit as its reason", func(job *tuttiv1.Job) bool {
 			if job.Summary.State != tuttiv1.State_STATE_WAITING {

@@ -62,7 +62,7 @@ func (c *Cluster) Scan(map[bridge.JobID]string, ...string) (*bridge.Scan, error)
 		}
 		if j.State == bridge.Over {
 			j.Nodes = nil
-		} else if j.Label != "" && j.ticket == nil {
+		} else if j.State < bridge.Running && j.ticket == nil {
 			j.Limits = c.limitsOf(j.owner)
 		}
 		if j.Label != "" || j.State != bridge.Over {

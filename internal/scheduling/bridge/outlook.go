@@ -144,10 +144,10 @@ func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn boo
 	v := l.view
 	b = l.book.board(spec.Job)
 	b.take(l.book.shunned(spec), span{0, core.Never})
-	for _, s := range l.book.timesOverLimits(spec) {
+	higher = v.higher(core.Time(spec.Submitted), l.probeJob(spec))
+	for _, s := range l.book.timesOverLimits(spec, higher) {
 		b.take(v.everyNode, s)
 	}
-	higher = v.higher(core.Time(spec.Submitted), l.probeJob(spec))
 	for _, w := range higher {
 		v.pencil(b, w)
 	}

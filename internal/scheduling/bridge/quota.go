@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -151,13 +152,21 @@ func (b *book) withinLimitsNow(spec *wire.Part) error {
 	return nil
 }
 
-// timesOverLimits returns those in which other holds leave too little of some limit for a part.
-func (b *book) timesOverLimits(spec *wire.Part) (spans []span) {
+// timesOverLimits returns those in which other holds and higher jobs leave too little of some limit for a part.
+func (b *book) timesOverLimits(spec *wire.Part, higher []waiter) (spans []span) {
 	demands := b.view.demands(spec, b.view.leastSizes(spec))
 	if demands == nil {
 		return nil
 	}
 	draws := b.draws(spec.Job)
+	for _, w := range higher {
+		for _, l := range w.Limits {
+			if s := w.expected(b.env.Now()); l.Shared && w.nodes != nil {
+				need := l.Need(b.view.Nodes[w.nodes[0]].Class, int32(w.Size), w.Limit)
+				draws[l.Name] = append(draws[l.Name], draw{span{s.from, s.until.Add(b.view.Overrun)}, need})
+			}
+		}
+	}
 	for _, d := range demands {
 		for _, one := range draws[d.Name] {
 			left := d.left()
@@ -171,7 +180,20 @@ func (b *book) timesOverLimits(spec *wire.Part) (spans []span) {
 			}
 		}
 	}
-	return spans
+	return merged(spans)
+}
+
+// merged joins the spans that meet, since each is put on every node.
+func merged(spans []span) (joined []span) {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.from, b.from) })
+	for _, s := range spans {
+		if last := len(joined) - 1; last >= 0 && s.from <= joined[last].until {
+			joined[last].until = max(joined[last].until, s.until)
+		} else {
+			joined = append(joined, s)
+		}
+	}
+	return joined
 }
 
 // sizesWithinLimits returns how far each of a part's ranges can grow, the first ones first.

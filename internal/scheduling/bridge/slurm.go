@@ -157,7 +157,7 @@ type Job struct {
 	ExitCode int32
 	// Killed is set if its batch script itself died of a signal. Slurm does not say whose.
 	Killed bool
-	// Limits is set for a probe. It has those of Slurm's accounting that a job like it must keep to.
+	// Limits has those of Slurm's accounting that it must keep to, if it is a probe or has a plan.
 	Limits []Limit
 	// Receipt is set if the job is one that a pilot has left.
 	Receipt *wire.PilotReceipt

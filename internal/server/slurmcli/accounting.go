@@ -2,7 +2,6 @@ package slurmcli
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -55,39 +54,44 @@ func (c *Client) readQOSFlags(a *accounting) {
 	}
 }
 
-// addLimits gives each probe the limits of the account, QOS and partition that Slurm has given it.
+// addLimits gives each probe, and each job that may start before a part, the limits of its account, QOS and partition.
 func (c *Client) addLimits(s *bridge.Scan, config *config) error {
-	if !config.enforced {
+	isProbe := func(j bridge.Job) bool { return strings.HasPrefix(j.Label, "rank-") && j.State < bridge.Running }
+	if !config.enforced || !slices.ContainsFunc(s.Jobs, isProbe) {
 		return nil
 	}
-	var numbers []string
-	probes := map[string]*bridge.Job{}
-	for i, j := range s.Jobs {
-		if strings.HasPrefix(j.Label, "rank-") && j.State < bridge.Running {
-			numbers, probes[fmt.Sprint(j.ID)] = append(numbers, fmt.Sprint(j.ID)), &s.Jobs[i]
-		}
-	}
-	if numbers == nil {
-		return nil
-	}
-	jobs, err := c.list("squeue", []string{"JobID", "UserName", "Account", "QOS", "Partition"}, "--all", "--states=all", "--jobs="+strings.Join(numbers, ","))
+	records, err := c.list("squeue", []string{"JobID", "UserName", "Account", "QOS", "Partition"}, "--all", "--states=PD")
 	if err != nil {
 		return err
 	}
 	output, err := c.ask("scontrol", "--oneliner", "show", "assoc_mgr", "flags=assoc,qos")
-	ledger := readLedger(output)
-	for _, job := range jobs {
-		if j := probes[job["JobID"]]; j != nil {
-			own := tally{accounting: &config.accounting, classes: s.Classes, partition: job["Partition"]}
-			for _, other := range jobs {
-				if other["UserName"] == job["UserName"] && other["Account"] == job["Account"] && other["QOS"] == job["QOS"] {
-					own.probes++
-				}
-			}
-			j.Limits = own.limits(ledger.holdersFor(job, &config.accounting))
+	payers, probes := make(map[uint64]payer, len(records)), map[payer]float64{}
+	for _, r := range records {
+		partition, _, _ := strings.Cut(r["Partition"], ",")
+		payers[uint64(r.number("JobID"))] = payer{association{r["Account"], r["UserName"], partition}, r["QOS"]}
+	}
+	for _, j := range s.Jobs {
+		if isProbe(j) {
+			probes[payers[j.ID]]++
 		}
 	}
+	ledger, limits := readLedger(output), map[payer][]bridge.Limit{}
+	for i, j := range s.Jobs {
+		p, pending := payers[j.ID]
+		if _, known := limits[p]; !pending && isProbe(j) {
+			s.Jobs[i].State = bridge.Over // It has gone meanwhile, and must not pass for one with no limits.
+		} else if !known && pending && (isProbe(j) || j.Nodes != nil) {
+			limits[p] = tally{&config.accounting, s.Classes, p.partition, probes[p]}.limits(ledger.holdersFor(p, &config.accounting))
+		}
+		s.Jobs[i].Limits = limits[p]
+	}
 	return err
+}
+
+// A payer is all that a job's limits follow from.
+type payer struct {
+	association
+	qos string
 }
 
 // A ledger has the controller's lines, which are read only when they are needed.
@@ -129,16 +133,16 @@ type holder struct {
 }
 
 // holdersFor returns a job's, in Slurm's order.
-func (l ledger) holdersFor(job record, a *accounting) (holders []holder) {
-	user, account := job["UserName"], job["Account"]
-	line, name := l.associations[association{account, user, job["Partition"]}], fmt.Sprintf("%s in the account %s and partition %s", user, account, job["Partition"])
+func (l ledger) holdersFor(p payer, a *accounting) (holders []holder) {
+	user, account := p.user, p.account
+	line, name := l.associations[p.association], fmt.Sprintf("%s in the account %s and partition %s", user, account, p.partition)
 	if line == "" {
 		line, name = l.associations[association{account, user, ""}], fmt.Sprintf("%s in the account %s", user, account)
 	}
 	own := pairs(line)
 	uid := strings.Trim(strings.TrimPrefix(own["UserName"], user), "()")
-	order := slices.Compact([]string{a.partitionQOS[job["Partition"]], job["QOS"]})
-	if slices.Contains(a.overriding, job["QOS"]) {
+	order := slices.Compact([]string{a.partitionQOS[p.partition], p.qos})
+	if slices.Contains(a.overriding, p.qos) {
 		slices.Reverse(order)
 	}
 	for _, qos := range order {
@@ -157,8 +161,7 @@ func (l ledger) holdersFor(job record, a *accounting) (holders []holder) {
 
 // blockOf returns what is between the braces that follow a name, in a QOS's list of accounts or users.
 func blockOf(list, name string) string {
-	if match := regexp.MustCompile(` ` + regexp.QuoteMeta(name) + `=\{([^}]*)`).FindStringSubmatch(list); match != nil {
-		return match[1]
-	}
-	return ""
+	_, block, _ := strings.Cut(list, " "+name+"={")
+	block, _, _ = strings.Cut(block, "}")
+	return block
 }

@@ -240,8 +240,9 @@ func (c *Client) lacks() (lacks []string) {
 		return nil // The bridge's status warns of it.
 	}
 	lacks = append(lacks, config.unusable...)
-	if _, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1")); err != nil && isRefusalOfRoot(err) {
-		c.refusesRoot, c.config = true, nil
+	if !config.barsRoot {
+		_, err := c.run(c.sbatch(bridge.Pulse, "--test-only", "--time=1"))
+		c.refusesRoot, c.config = err != nil && isRefusalOfRoot(err), nil
 	}
 	if _, err := watchdog.Credential(config.slurmUser, nil); err != nil {
 		lack("it cannot become SlurmUser, %s, who alone may set triggers: %v", config.slurmUser, err)
