@@ -61,6 +61,7 @@ type pace struct {
 	sparings int
 
 	frontier frontier
+	fresh    freshening
 
 	// quick is the pass that each batch may use. long is one that goes on from a copy, or nil,
 	// and nextLong is when it, or another, may.
@@ -124,7 +125,7 @@ func (p *Planner) NextPass(now core.Time) core.Time {
 	}
 	next := core.Never
 	if p.pace.whole || p.pace.focused {
-		next = p.pace.next
+		next = max(p.pace.next, p.freshAt())
 	}
 	if p.pace.long != nil {
 		next = min(next, p.pace.nextLong)
@@ -139,18 +140,22 @@ func (p *Planner) passIfDue(now core.Time) {
 	if len(p.parts.asks) > 0 {
 		p.beginPass(now, scope{quotes: true, focus: make([]bool, len(c.focus))})
 	}
+	due := (c.whole || c.focused) && now >= c.next
+	if due {
+		p.freshenIfDue(now)
+	}
 	switch {
 	case len(p.parts.asks) > 0:
-	case c.whole && now >= c.next:
-		c.whole, c.focused = false, false
+	case due && now >= p.freshAt():
+		var s scope
+		if c.whole {
+			p.timers.Stop(&c.later)
+		} else {
+			s.focus = slices.Clone(c.focus)
+		}
+		c.whole, c.focused, c.fresh.until = false, false, 0
 		clear(c.focus)
-		p.timers.Stop(&c.later)
-		p.beginPass(now, scope{})
-	case c.focused && now >= c.next:
-		focus := slices.Clone(c.focus)
-		c.focused = false
-		clear(c.focus)
-		p.beginPass(now, scope{focus: focus})
+		p.beginPass(now, s)
 	case c.long != nil && now >= c.nextLong:
 		p.resumePass(now)
 	}

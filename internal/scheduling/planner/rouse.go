@@ -39,7 +39,9 @@ func (p *Planner) rest(pt *part, d time.Duration) {
 }
 
 // WorkflowYields follows a workflow's giving up nodes, or a hold.
-func (p *Planner) WorkflowYields() { p.holds.rousing.wanted = true }
+func (p *Planner) WorkflowYields() {
+	p.holds.rousing.wanted, p.pace.fresh.least = true, p.env.Now().Add(partnersLag)
+}
 
 // RunEnded follows the end of any run.
 func (p *Planner) RunEnded() { p.holds.rousing.runEnded = int64(p.env.Now()) < p.holds.hopeUntil }

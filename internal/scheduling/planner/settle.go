@@ -33,6 +33,8 @@ func (p *Planner) Aims(m *wire.Aims) {
 	if m.Number != 0 {
 		p.surveyor.aims += p.version - before // The number says whether they call for a survey.
 	}
+	fresh := &p.pace.fresh
+	fresh.unsettled = !m.Settled && (fresh.unsettled || m.Number > p.parts.heard)
 	p.parts.heard = max(p.parts.heard, m.Number) // Guests' aims have none.
 	p.parentRead(m.Read)
 	if m.Settled {
