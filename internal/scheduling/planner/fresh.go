@@ -28,7 +28,8 @@ type freshening struct {
 // freshenIfDue comes before a pass that is due.
 func (p *Planner) freshenIfDue(now core.Time) {
 	f, front := &p.pace.fresh, &p.surveyor.levels[0]
-	if f.until == 0 && front.basis.changes != p.basis().changes && front.paidUntil <= now.Add(burstGap) && p.Tree.Len() <= frontDepth {
+	prompt := front.paidUntil <= now.Add(burstGap) && (front.running == nil || now.Sub(front.at) < freshPatience)
+	if f.until == 0 && front.basis.changes != p.basis().changes && prompt && p.Tree.Len() <= frontDepth {
 		f.until, f.survey, f.unsettled = now.Add(freshPatience), p.surveyor.begun+1, false
 	}
 }
