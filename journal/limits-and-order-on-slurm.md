@@ -8,10 +8,15 @@ A resume reckons a job's end from its limit, which the bridge [rounds down](bugs
 | --- | --- |
 | Round up | Every script is told of up to 70 s that it lacks. |
 | Round up, and let the piece have that time | Not built. A partner on any other cluster still times out at the true limit, and stops the piece. So the same lie returns, with no fault at all. |
-| **Round up only while the job is suspended** | Chosen. That piece completes. |
+| Round up only while the job is suspended | That piece completes, but only if the bridge sees the suspension. It was the first choice. |
+| Have the reaper round up once the bridge is silent | Not built. It leaves the 20 s before the reaper acts, and scripts are told of too much time for the whole outage. |
+| **Round up 2 s before the limit runs out, by a trigger of Slurm's** | Chosen. It needs no bridge, and took the place of the rule for suspended jobs. |
 
-If the bridge is down for all of a suspension of under a minute and until the end, the job still ends early: only an operator may raise a limit, and the pilot is none. That end is now the site's doing, so the workflow runs again and is no `timeout`.
-`TestBridgeIsKnownToLoseSomeOfALimitToASuspensionThatItNeverSaw` is expected to fail.
+The time left that `squeue` shows and the end after a resume are the same sum: the limit less the time used. So no one limit is right for both. But they are needed at different times.
+A script reads its time left until that is zero, and no resume can end a job before then. With the bridge killed before the suspension and down to the end, a piece of 95 s now completes.
+
+The price is one trigger for each piece, and a script that asks after its time has shown zero is told of up to a minute again. A trigger may take 15 s to fire, so a limit that would run out within 20 s is rounded up at once.
+A controller that restarts in the last two minutes may kill the trigger's program. With the bridge down too, and a suspension, the job then still ends early, and runs again.
 
 The end is also trimmed before the bridge says that it is ready, so a script's first question gets the right answer. A slow controller is waited for only until 0.5 s before T, since a lost start costs more.
 
@@ -36,3 +41,8 @@ Neither has a better default than today's.
 - Tutti's admin need not be Slurm's. A priority that passed Slurm's jobs would let one take another's nodes, so it has none there, and a workflow that waits behind them says so.
 - Slurm's only ways to keep room are a reservation and a pending job. A reservation before the part's turn would pass higher jobs. A pending job may really start, alone, and cannot be planned for a joint start.
   The harm is bounded: a part holds as soon as all have their turns, however far off T is.
+
+## A silent piece that may not run again
+
+The bridge, the pilot and the guards each gave a silent node up at the node timeout, which failed a `no_requeue` piece that a pause would have left whole. All three take that time from one place, and for such a piece it is now its limit.
+Waiting for the fence was the other option, but Slurm already judges its nodes, and ends the job of a dead one after `SlurmdTimeout`. So a dead node keeps the others for 5 minutes by default, and not 2.
