@@ -25,7 +25,7 @@ On Tutti's own clusters the three words are refused. A piece's account would nee
 ## Shared nodes
 
 I expected to have to pack small jobs in the bridge's plan. It needed no change: a hold takes nodes that are empty by its start, as an exclusive job does. On real Slurm a workflow started after 16 higher jobs of one core, and ahead of a stream of 400 lower ones, with its nodes to itself.
-The bridge guesses a whole node for each waiting job, so behind many small ones its first T is late, and then moves forward. The model has no shared nodes.
+The bridge guesses a whole node for each waiting job, so behind many small ones its first T is late, and then moves forward.
 
 ## A pulse with no job of root's
 
@@ -33,7 +33,7 @@ The bridge guesses a whole node for each waiting job, so behind many small ones 
 | --- | --- |
 | A job of a system account | With accounting it needs an association, which the admin would have to add. |
 | A job of a workflow's owner | `scancel --me` would have the reaper remove everyone's holds, and it takes one of the owner's `MaxSubmitJobs`. |
-| A reservation whose time is the deadline | Each change goes to the database, and backfill heeds changes to reservations. |
+| A reservation whose time is the deadline | Not tried. Reservations are recorded in the database, and this one would change every 4 s. |
 | A partition of the bridge's that takes root | It would undo the admin's setting. |
 | **A trigger that does nothing, with the deadline as its argument** | Chosen. Holds went 16 s after all replicas were killed. |
 

@@ -8,7 +8,7 @@ A resume reckons a job's end from its limit, which the bridge [rounds down](bugs
 | --- | --- |
 | Round up | Every script is told of up to 70 s that it lacks. |
 | Round up, and let the piece have that time | Not built. A partner on any other cluster still times out at the true limit, and stops the piece. So the same lie returns, with no fault at all. |
-| Round up only while the job is suspended | That piece completes, but only if the bridge sees the suspension. It was the first choice. |
+| Round up only while the job is suspended | That piece completes, but only if the bridge sees the suspension. It was the first choice, and is in cbca2edf. |
 | Have the reaper round up once the bridge is silent | Not built. It leaves the 20 s before the reaper acts, and scripts are told of too much time for the whole outage. |
 | **Round up 2 s before the limit runs out, by a trigger of Slurm's** | Chosen. It needs no bridge, and took the place of the rule for suspended jobs. |
 

@@ -8,7 +8,8 @@ import (
 	"tutti/internal/lab/slurmsim"
 )
 
-// planCentres may set a seed's Slurms up as centres do, with prologs, epilogs and limits. An admin also suspends jobs there.
+// planCentres may set a seed's Slurms up as centres do, with prologs, epilogs, limits, shared nodes and no jobs of root's.
+// An admin also suspends jobs there.
 func (r *bridgedRun) planCentres(d dice) {
 	if r.plain || !d.chance(0.5) {
 		return
@@ -22,6 +23,11 @@ func (r *bridgedRun) planCentres(d dice) {
 			c.MaxJobs, r.limited = 2, true
 			// It is there before any workflow. One that started after a promise could break that.
 			c.Run(pick(d, "ann", "bob"), 1, 5*time.Minute, slurmsim.Sleep(r.clock, core.DurationOf(d.seconds(10, 300)), false))
+		}
+		c.BarsRoot = d.chance(0.5)
+		for range pick(d, 0, 0, 40) {
+			runtime := core.DurationOf(d.seconds(1, 150))
+			r.sim.At(d.seconds(0, bridgedArrivals), func() { c.RunSmall("dan", 2*time.Minute, slurmsim.Sleep(r.clock, runtime, false)) })
 		}
 		for at := d.seconds(0, 20); at < 1000; at += 20 {
 			r.sim.At(at, c.Suspend)
@@ -50,11 +56,21 @@ func (r *bridgedRun) planSickNodes(d dice) {
 
 // addStageIns gives one to some of the pieces that run on Slurm.
 func (r *bridgedRun) addStageIns(d dice) {
+	r.addPartitions(d)
 	for _, w := range r.workflows {
 		for _, piece := range w.spec.Pieces {
 			if !r.plain && d.chance(0.15) && r.site.Cluster(piece.Cluster).Slurm != nil {
 				piece.PrepareLimit = d.seconds(1, 200)
 			}
+		}
+	}
+}
+
+// addPartitions has some first pieces name their own.
+func (r *bridgedRun) addPartitions(d dice) {
+	for _, w := range r.workflows {
+		if first := w.spec.Pieces[0]; !r.plain && d.chance(0.2) && r.site.Cluster(first.Cluster).Slurm != nil {
+			first.Partition = slurmsim.Upper
 		}
 	}
 }

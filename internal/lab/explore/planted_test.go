@@ -80,6 +80,12 @@ var bugs = []bug{
 	{"partners: a guest keeps its priority", "scheduling/crossing/fields.go", "priority:stays submitted:stays", "priority submitted:stays"},
 	{"partners: holds outlive their home", "scheduling/hosting/home.go", "\t\tl.doubtAll()\n", ""},
 	{"partners: a guest is kept for ever", "scheduling/partners/remote.go", "if !r.parent.Unfinished(forget.Job) {", "if false {"},
+	{"on Slurm: a limit stays rounded down", "scheduling/bridge/limit.go", "return down, true", "return down, false"},
+	{"on Slurm: a prolog takes no time", "scheduling/bridge/lead.go", " + a.prolog + a.retry()", ""},
+	{"on Slurm: a stage-in takes no time", "scheduling/bridge/lead.go", "return lead + stageTime(spec)", "return lead"},
+	{"on Slurm: holds share no limit", "scheduling/bridge/quota.go", "if left < 0 {", "if false {"},
+	{"on Slurm: a pulse has no sponsor", "scheduling/bridge/errands.go", "if jobs == nil {", "if true {"},
+	{"on Slurm: every node is in every partition", "scheduling/bridge/partition.go", "return s.Members == nil ||", "return true ||"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
@@ -100,6 +106,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "partners: ") {
 				first, seeds = facilitySeeds, 1000
+			}
+			if strings.HasPrefix(b.name, "on Slurm: ") {
+				first, seeds = BridgedSeeds, 2000
 			}
 			if strings.HasPrefix(b.name, "a sick node ") {
 				first, seeds = sickSeeds, 200

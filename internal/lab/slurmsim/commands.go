@@ -35,7 +35,7 @@ func (c *Cluster) command(do func() error) error {
 }
 
 // Scan implements bridge.Slurm. Nobody renames a job here.
-func (c *Cluster) Scan(map[bridge.JobID]string, ...string) (*bridge.Scan, error) {
+func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge.Scan, error) {
 	if err := c.command(func() error { return nil }); err != nil {
 		return nil, err
 	}
@@ -47,7 +47,9 @@ func (c *Cluster) Scan(map[bridge.JobID]string, ...string) (*bridge.Scan, error)
 	for n, down := range c.down {
 		s.Nodes = append(s.Nodes, bridge.Node{Name: c.nodeName(int32(n)), Down: down, Drained: c.drained[int32(n)]})
 	}
-	if c.OwnFeatures {
+	if slices.Contains(partitions, Upper) {
+		c.addUpper(s)
+	} else if c.OwnFeatures {
 		s.Classes = slices.Repeat(s.Classes, c.Nodes)
 		for n, node := range s.Nodes {
 			s.Nodes[n].Class, s.Classes[n].Count, s.Classes[n].Features = n, 1, []string{node.Name}
@@ -163,7 +165,7 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 	return c.command(func() error {
 		j := job{
 			Job:   bridge.Job{Label: s.Label, User: s.User, Size: int(s.Size), Limit: s.Limit},
-			owner: s.User, reservation: s.Reservation, named: c.places(s.Names),
+			owner: s.User, reservation: s.Reservation, named: within(s.Partition, c.places(s.Names)),
 		}
 		switch r := c.reservationNamed(s.Reservation); {
 		case s.User == Stranger:
@@ -272,12 +274,14 @@ func (c *Cluster) Suspend() {
 }
 
 // KeepAlive implements bridge.Slurm.
-func (c *Cluster) KeepAlive(until core.Time, _ bridge.Submission) error {
+func (c *Cluster) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 	return c.command(func() error {
 		if !slices.ContainsFunc(c.jobs, func(j job) bool { return j.Label == bridge.Pulse && j.State != bridge.Over }) {
 			c.add(job{Job: bridge.Job{Label: bridge.Pulse, Size: 1, Limit: time.Minute}})
 		}
-		c.deadline = until
+		if c.deadline = until; sponsor.User != "" {
+			c.sponsored = c.now()
+		}
 		return nil
 	})
 }

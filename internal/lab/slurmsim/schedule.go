@@ -101,7 +101,10 @@ func (c *Cluster) startInOrder() {
 		if !c.withinLimits(j) {
 			continue
 		}
-		nodes := c.fit(j, c.now(), append(c.running(), c.reserved()...))
+		nodes := c.share(j)
+		if nodes == nil {
+			nodes = c.fit(j, c.now(), append(c.running(), c.reserved()...))
+		}
 		if nodes == nil {
 			return
 		}

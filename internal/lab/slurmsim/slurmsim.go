@@ -68,6 +68,8 @@ type Config struct {
 	RefuseReceipts bool
 	// Prolog and Epilog, unless they are nil, return how long one job's takes.
 	Prolog, Epilog func() time.Duration
+	// BarsRoot has a reaper start only by a job of some user's.
+	BarsRoot bool
 	// MaxJobs, unless it is zero, is how many jobs one user may run.
 	MaxJobs int
 	// Pilot returns the program of a job with a ticket.
@@ -100,6 +102,8 @@ type Cluster struct {
 	// sick has the nodes whose prologs fail or hang, and drained those that Slurm has found out.
 	sick    map[int32]Sickness
 	drained map[int32]bool
+	// sponsored is when such a job was last offered.
+	sponsored core.Time
 	// tasks has what runs on the nodes, whether or not the controller knows of it.
 	tasks  []*task
 	serial int
@@ -121,6 +125,7 @@ type job struct {
 	owner       string
 	reservation string
 	named       []int32
+	small       bool
 	program     Program
 	ticket      *wire.PilotTicket
 }
@@ -187,7 +192,7 @@ func (c *Cluster) tick(second int) {
 	} else if c.random.IntN(2) == 0 || every(3*time.Second, 0) {
 		c.startInOrder()
 	}
-	if now := c.Clock.Now(); now > c.deadline.Add(reaperDelay) && now > c.upSince.Add(reaperGrace) {
+	if now := c.Clock.Now(); now > c.deadline.Add(reaperDelay) && now > c.upSince.Add(reaperGrace) && (!c.BarsRoot || c.sponsored != 0) {
 		c.reap()
 	}
 	if every(savePeriod, 0) {
