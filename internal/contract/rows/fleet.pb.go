@@ -704,8 +704,10 @@ type FleetShare struct {
 	// Exit is how its script ended, if that was told ahead of the roll call's answers.
 	Exit *wire.End `protobuf:"bytes,110,opt,name=exit,proto3" json:"exit,omitempty"`
 	// Recruit is set if it joins a run that has started.
-	Recruit       *FleetRecruit `protobuf:"bytes,220,opt,name=recruit,proto3" json:"recruit,omitempty"`
-	Leave         FleetLeave    `protobuf:"varint,221,opt,name=leave,proto3,enum=tutti.rows.FleetLeave" json:"leave,omitempty"`
+	Recruit *FleetRecruit `protobuf:"bytes,220,opt,name=recruit,proto3" json:"recruit,omitempty"`
+	Leave   FleetLeave    `protobuf:"varint,221,opt,name=leave,proto3,enum=tutti.rows.FleetLeave" json:"leave,omitempty"`
+	// Frozen is how long it is known to have been frozen, if its run outlives nodes.
+	Frozen        int64 `protobuf:"varint,222,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +901,13 @@ func (x *FleetShare) GetLeave() FleetLeave {
 		return x.Leave
 	}
 	return FleetLeave_FLEET_LEAVE_UNSPECIFIED
+}
+
+func (x *FleetShare) GetFrozen() int64 {
+	if x != nil {
+		return x.Frozen
+	}
+	return 0
 }
 
 // FleetSilence marks an agent that a new leader need not wait for.
@@ -1458,7 +1467,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xa6\x05\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xbf\x05\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1483,7 +1492,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06opened\x18_ \x01(\x03R\x06opened\x12#\n" +
 	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\x123\n" +
 	"\arecruit\x18\xdc\x01 \x01(\v2\x18.tutti.rows.FleetRecruitR\arecruit\x12-\n" +
-	"\x05leave\x18\xdd\x01 \x01(\x0e2\x16.tutti.rows.FleetLeaveR\x05leave\"\xb0\x01\n" +
+	"\x05leave\x18\xdd\x01 \x01(\x0e2\x16.tutti.rows.FleetLeaveR\x05leave\x12\x17\n" +
+	"\x06frozen\x18\xde\x01 \x01(\x03R\x06frozen\"\xb0\x01\n" +
 	"\fFleetSilence\x12\x14\n" +
 	"\x05agent\x18\x01 \x01(\x05R\x05agent\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x14\n" +

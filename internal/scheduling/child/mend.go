@@ -18,8 +18,8 @@ import (
 // A lot keeps one node idle once runs that replace their lost nodes have standbyFrom of it, and one more for
 // each standbyEach. journal/outliving-a-node.md has what that gains and costs.
 const (
-	standbyFrom = 128
-	standbyEach = 2048
+	standbyFrom = 64
+	standbyEach = 512
 )
 
 // recountPause is the least time between two counts of those runs.

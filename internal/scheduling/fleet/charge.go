@@ -122,7 +122,11 @@ func (s *share) lastedInTouch() time.Duration {
 		return 0
 	}
 	start := max(r.lastStart, core.Time(r.Status.Started), core.Time(s.row.Recruit.GetStart()))
-	return min(max(0, s.agent.lostAt.Sub(start)-time.Duration(r.row.Frozen)), time.Duration(r.row.Task.Limit))
+	frozen := r.row.Frozen
+	if jobspec.Outlives(r.row.Task.OnNodeLoss) && !s.frozen {
+		frozen = s.row.Frozen // The others may have been frozen before it came, or after it went.
+	}
+	return min(max(0, s.agent.lostAt.Sub(start)-time.Duration(frozen)), time.Duration(r.row.Task.Limit))
 }
 
 // noteAlive dates a report by the agent's own clock, with room for drift, because it may
