@@ -34,7 +34,9 @@ linters:
             tutti/internal/text/term$, tutti/internal/text/units$, tutti/internal/scheduling/agent$, tutti/internal/scheduling/fairshare$,
             tutti/internal/scheduling/fleet$, tutti/internal/scheduling/history$, tutti/internal/scheduling/jobspec$,
             tutti/internal/scheduling/lobby$, tutti/internal/scheduling/pilot$, tutti/internal/scheduling/plan$, tutti/internal/scheduling/planner$,
-            tutti/internal/scheduling/calibration$, tutti/internal/scheduling/forecast$, tutti/internal/scheduling/leads$, tutti/internal/scheduling/uplink$]
+            tutti/internal/scheduling/calibration$, tutti/internal/scheduling/forecast$, tutti/internal/scheduling/leads$, tutti/internal/scheduling/uplink$,
+            google.golang.org/protobuf/reflect/protoreflect$, tutti/internal/scheduling/crossing$, tutti/internal/scheduling/hosting$,
+            tutti/internal/scheduling/partners$]
         parent:
           files: ["**/internal/scheduling/parent/**", "!$test"]
           deny:

@@ -168,7 +168,7 @@ env = {DATA = "~/in/$USER/$TUTTI_CLUSTER"}
 [[piece]]
 cluster = "hill/ash"
 nodes = 4
-dir = "/$BASE/%[4]s"
+dir = "$BASE/%[4]s"
 env = {BASE = %[5]q}
 %[2]s
 `, home.work, report, coast.work, filepath.Base(hill.work), filepath.Dir(hill.work))

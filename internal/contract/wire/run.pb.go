@@ -192,7 +192,9 @@ type Task struct {
 	PrepareLimit int64            `protobuf:"varint,180,opt,name=prepare_limit,json=prepareLimit,proto3" json:"prepare_limit,omitempty"`
 	OnNodeLoss   tuttiv1.NodeLoss `protobuf:"varint,220,opt,name=on_node_loss,json=onNodeLoss,proto3,enum=tutti.v1.NodeLoss" json:"on_node_loss,omitempty"`
 	// Restarts counts the times that the piece's script has been started again in this attempt.
-	Restarts      uint32 `protobuf:"varint,221,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Restarts uint32 `protobuf:"varint,221,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	// Abroad says that its workflow is on more than one site, or not on its own.
+	Abroad        bool `protobuf:"varint,300,opt,name=abroad,proto3" json:"abroad,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *Task) GetRestarts() uint32 {
 		return x.Restarts
 	}
 	return 0
+}
+
+func (x *Task) GetAbroad() bool {
+	if x != nil {
+		return x.Abroad
+	}
+	return false
 }
 
 // Readiness is the terms on which a piece becomes ready. Both times count from when its script begins.
@@ -1381,7 +1390,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xf5\x06\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x8e\a\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1415,7 +1424,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\rprepare_limit\x18\xb4\x01 \x01(\x03R\fprepareLimit\x125\n" +
 	"\fon_node_loss\x18\xdc\x01 \x01(\x0e2\x12.tutti.v1.NodeLossR\n" +
 	"onNodeLoss\x12\x1b\n" +
-	"\brestarts\x18\xdd\x01 \x01(\rR\brestartsB\x06\n" +
+	"\brestarts\x18\xdd\x01 \x01(\rR\brestarts\x12\x17\n" +
+	"\x06abroad\x18\xac\x02 \x01(\bR\x06abroadB\x06\n" +
 	"\x04_gid\"7\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x14\n" +

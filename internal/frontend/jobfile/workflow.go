@@ -160,7 +160,9 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 	if script.Ready = t.Text("ready"); t.Has("ready") && script.Ready == "" {
 		t.Fail("ready", "the ready command is empty")
 	}
-	if t.Has("dir") {
+	if strings.Contains(t.Word("cluster"), "/") {
+		script.Dir = t.Word("dir") // It is on a partner's machines.
+	} else if t.Has("dir") {
 		script.Dir = resolve("dir")
 	}
 	env := t.Table("env")

@@ -159,7 +159,7 @@ func (p *piece) passOrders() {
 		opens := h.start().Add(p.offset)
 		p.answer(&wire.PilotOrders{Start: &wire.StartShare{
 			Job: h.id.Job, Attempt: h.id.Number, Task: p.task(), Lease: int64(core.LeaseStep),
-			Window: &wire.Window{Incarnation: p.row.Incarnation, Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline))},
+			Window: &wire.Window{Incarnation: p.row.Incarnation, Opens: int64(opens), Closes: int64(opens.Add(jobspec.StartDeadline(p.task())))},
 			Setting: &wire.Setting{
 				Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start()), Meeting: row.Meeting, Host: p.row.Status.Lead,
 			},

@@ -9,17 +9,17 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners rank:stays job_news:stays standby:stays recount:stays`,
+		signal partners cues places visit:stays rank:stays job_news:stays standby:stays recount:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue
 		account:stays priority:stays submitted:stays booked:stays had:stays`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
 	"tutti.wire.Withdraw":     `job:job`,
-	"tutti.wire.Aims":         `parts number settled:stays`,
-	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:stays`,
-	"tutti.wire.Ask":          `id part dry precise firm:stays`,
+	"tutti.wire.Aims":         `parts number settled:stays read:stays`,
+	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:stays distant:stays`,
+	"tutti.wire.Ask":          `id part dry precise unsurveyed firm:stays`,
 	"tutti.wire.AskEstimates": `id jobs:job`,
-	"tutti.wire.Decline":      `job:job apart`,
+	"tutti.wire.Decline":      `job:job apart lone`,
 	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back`,
 	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope`,
 	"tutti.wire.Fallback":     `start:time until:time`,
@@ -30,13 +30,18 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Go":           `job:job attempt revision meeting`,
 	"tutti.wire.Meeting":      `leads rendezvous ports groups:stays`,
 	"tutti.wire.Extend":       `job:job attempt lease:span script_started:stays`,
-	"tutti.wire.SignalPart":   `job:job attempt signals`,
+	"tutti.wire.SignalPart":   `job:job attempt signals of_pieces`,
+	"tutti.wire.Cues":         `job:job attempt begin finish cancel`,
+	"tutti.wire.Places":       `job:job attempt places`,
+	"tutti.wire.Place":        `piece version nodes lead port awaits`,
+	"tutti.wire.Readiness":    `limit:span after:span`,
 	"tutti.wire.Signals":      `count earlier latest:stays`,
 	"tutti.wire.Release":      `job:job attempt outcome fallback hopeless script_ended:stays`,
 	"tutti.wire.Forget":       `job:job attempt charged_until:stays`,
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue
-		names user:stays account:stays gid:stays warning:stays limits:stays`,
+		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays comment:stays features:stays
+		prepare_limit:stays on_node_loss:stays restarts:stays`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
@@ -44,28 +49,30 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Inventory": `reports answers:stays`,
 	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
-		growth least hope`,
+		growth least hope overhead:span`,
 	"tutti.wire.Growth":    `from:time nodes`,
 	"tutti.wire.Estimates": `id quotes`,
-	"tutti.wire.Nudge":     `job:job revision hope_lost`,
+	"tutti.wire.Nudge":     `job:job revision hope_lost keeps`,
 	"tutti.wire.Held":      `job:job attempt revision ok`,
-	"tutti.wire.Survey":    `parts front:job heard`,
-	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached`,
-	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time`,
+	"tutti.wire.Survey":    `parts front:job heard number:stays`,
+	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant:stays`,
+	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time fatal progress`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus told costs_try untold frozen:span out_of_memory
-		silence unheard fence:time basis exited_with_zero whole_pieces:stays lasted:stays cpus:stays if_alive:stays`,
+		silence unheard fence:time basis exited_with_zero waiting ready dismissed last_words
+		whole_pieces:stays lasted:stays cpus:stays if_alive:stays changes:stays`,
 	"tutti.wire.Silence": `nodes since:time awaited`,
 
 	// What users ask for. A JobSpec is never sent.
 	"tutti.v1.JobSpec": `key:stays name:stays user:stays account:stays priority:stays limit:stays begin:stays fixed_start:stays pieces:stays
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
-		fresh_key:stays book:barred`,
+		fresh_key:stays keep_waiting:stays book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features tasks cpus_per_task max_nodes limit alternative name
-		cluster:stays script:stays or:stays`,
-	"tutti.v1.Script": `text env dir output error input args patterns append umask warning
-		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred`,
+		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss:stays
+		prepare_limit:barred account:barred partition:barred qos:barred`,
+	"tutti.v1.Script": `text env dir output error input args patterns append umask warning ready
+		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare:barred`,
 	"tutti.v1.Array":   `indices throttle`,
 	"tutti.v1.Warning": `signal before`,
-	"tutti.v1.Signal":  `number target`,
+	"tutti.v1.Signal":  `number target restart:stays`,
 }

@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/agent"
 )
 
@@ -25,7 +26,7 @@ func (f *Fleet) openWindow(s *share) {
 	opens := core.Time(s.run.row.Start).Add(s.agent.offset)
 	s.row.Window = &wire.Window{
 		Incarnation: s.agent.incarnation, Machine: s.agent.machine, Place: s.agent.place,
-		Opens: int64(opens), Closes: int64(opens.Add(core.StartDeadline)),
+		Opens: int64(opens), Closes: int64(opens.Add(jobspec.StartDeadline(s.run.row.Task))),
 	}
 	f.saveShare(s)
 }

@@ -150,13 +150,17 @@ func (l *link) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		// Its folder is checked as that of any remote piece.
 		spec.Pieces[i].Cluster = l.partnership.Name + "/" + l.cluster.Name
 		sized := len(task.Sizes) == 0 || len(task.Sizes) <= jobspec.MaxPieces && int(task.Piece) < len(task.Sizes)
+		outside := func(piece int32) bool { return piece < 0 || int(piece) >= len(task.Sizes) }
 		switch {
+		case len(task.World) > jobspec.MaxPieces, task.Script != nil && slices.ContainsFunc(task.World, outside), task.World != nil && l.cluster.Slurm != nil:
+			return false
 		case task.Piece <= last, task.Piece >= jobspec.MaxPieces, task.Limit <= 0, task.Limit > limit, !sized, len(task.Where) > jobspec.MaxPath,
 			jobspec.CheckWords(task.Names...) != nil, strings.ContainsFunc(task.Where, unicode.IsControl), jobspec.CheckGuest(l.site, l.cluster, spec) != nil:
 			return false
 		}
 		spec.Pieces[i].Script, last = nil, task.Piece
 		task.User, task.Account, task.NoRequeue = part.User, part.Account, part.NoRequeue
+		task.Abroad, task.Features = true, part.Pieces[i].Features
 		if task.Script != nil {
 			task.Script.Guest = true
 		}

@@ -2,7 +2,9 @@ package hosting
 
 import (
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -26,6 +28,8 @@ const (
 	mostSlip = time.Hour
 	// mostSignals is far more than a user sends to one attempt.
 	mostSignals = 1 << 16
+	// mostPlaceBytes is room for the scattered nodes of a very wide piece.
+	mostPlaceBytes = 256 << 10
 )
 
 // aboutAttempt is any order that names one.
@@ -97,7 +101,7 @@ func (l *link) question(g *guest, order *wire.ToChild) {
 }
 
 func (l *link) ask(sent *wire.Ask) {
-	ask := &wire.Ask{Id: l.questionID(sent.GetId()), Dry: sent.GetDry(), Precise: sent.GetPrecise()}
+	ask := &wire.Ask{Id: l.questionID(sent.GetId()), Dry: sent.GetDry(), Precise: sent.GetPrecise(), Unsurveyed: sent.GetUnsurveyed()}
 	var g *guest
 	var err error
 	if ask.Dry {
@@ -220,7 +224,19 @@ func (g *guest) allows(a *attempt, about aboutAttempt) bool {
 		return meeting != nil && len(meeting.Ports) <= jobspec.MaxPieces && !slices.ContainsFunc(meeting.Ports, badPort) &&
 			jobspec.CheckWords(meeting.Leads...) == nil && jobspec.CheckWords(meeting.Rendezvous) == nil
 	case *wire.SignalPart:
-		return soundSignals(m.Signals)
+		for i, signals := range m.OfPieces {
+			if !soundSignals(signals) {
+				m.OfPieces[i] = &wire.Signals{} // A piece elsewhere may have been restarted.
+			}
+		}
+		if m.OfPieces != nil {
+			m.Signals = nil
+		}
+		return m.OfPieces != nil && len(m.OfPieces) <= jobspec.MaxPieces || soundSignals(m.Signals)
+	case *wire.Cues:
+		return max(len(m.Begin), len(m.Finish), len(m.Cancel)) <= jobspec.MaxPieces
+	case *wire.Places:
+		return len(m.Places) <= jobspec.MaxPieces && !slices.ContainsFunc(m.Places, badPlace)
 	case *wire.Release:
 		a.released, m.Outcome = true, known(m.Outcome)
 		g.limitFallback(m.Fallback)
@@ -234,6 +250,11 @@ func (g *guest) allows(a *attempt, about aboutAttempt) bool {
 }
 
 func badPort(port int32) bool { return port < 0 || port > 65535 }
+
+func badPlace(p *wire.Place) bool {
+	return p.Piece < 0 || p.Piece >= jobspec.MaxPieces || badPort(p.Port) || jobspec.CheckWords(p.Lead) != nil ||
+		len(p.Nodes)+len(p.Awaits) > mostPlaceBytes || strings.ContainsFunc(p.Nodes+p.Awaits, unicode.IsControl)
+}
 
 func soundSignals(signals *wire.Signals) bool {
 	unsound := func(streak *wire.Signals_Streak) bool { return jobspec.CheckSignal(streak.Signal) != nil }

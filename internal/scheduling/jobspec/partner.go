@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
 )
 
 // Remote reports whether a piece is for a partner's cluster, which is named as SITE/CLUSTER.
@@ -24,6 +27,14 @@ func Crosses(pieces []*tuttiv1.Piece) bool {
 		}
 	}
 	return false
+}
+
+// StartDeadline is how long after T a piece may still start. Between sites, more of the time goes to their clocks' errors.
+func StartDeadline(task *wire.Task) time.Duration {
+	if task.GetAbroad() {
+		return core.StartDeadline - 2*core.MaxOffsetError
+	}
+	return core.StartDeadline
 }
 
 // CheckGuest is Check for a partner's pieces on one cluster, with the limit, begin and runtime of their job.

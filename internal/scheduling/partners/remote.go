@@ -153,7 +153,7 @@ func cut(text string) string {
 }
 
 func (r *remote) vetReport(report *wire.Report) {
-	report.Reason = cut(report.Reason)
+	report.Reason, report.Progress = cut(report.Reason), cut(report.Progress)
 	last := int32(-1)
 	for _, run := range report.Pieces {
 		if run.Piece <= last || !r.parent.MayRun(report.Job, run.Piece, r.cluster.Name) {

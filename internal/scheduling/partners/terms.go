@@ -121,7 +121,7 @@ func (d *Desk) Check(spec *tuttiv1.JobSpec) error {
 			if !jobspec.Remote(option) {
 				continue
 			}
-			trouble := cmp.Or(d.checkOption(spec, option), notYet(d.rules.Barred(option)), notYet(d.rules.Barred(cmp.Or(option.Script, piece.Script))))
+			trouble := cmp.Or(d.checkOption(spec, option), notYet(d.barred(piece, option)))
 			if err == nil && trouble != nil {
 				err = fmt.Errorf("%s: %w", jobspec.PieceLabel(spec.Pieces, i), trouble)
 			}
@@ -131,6 +131,17 @@ func (d *Desk) Check(spec *tuttiv1.JobSpec) error {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	return nil
+}
+
+// barred names a key of a remote option that cannot cross, or returns "".
+func (d *Desk) barred(piece, option *tuttiv1.Piece) string {
+	switch cluster := d.Cluster(option.Cluster); {
+	case cmp.Or(option.OnNodeLoss, piece.OnNodeLoss) > tuttiv1.NodeLoss_NODE_LOSS_REQUEUE:
+		return "on_node_loss"
+	case piece.World && cluster != nil && cluster.Slurm != nil:
+		return "world"
+	}
+	return cmp.Or(d.rules.Barred(option.Script), d.rules.Barred(option), d.rules.Barred(cmp.Or(option.Script, piece.Script)))
 }
 
 func notYet(field string) error {
