@@ -30,7 +30,9 @@ type job struct {
 	submit  *record.Submit // nil if nobody submitted it
 	submits int
 	final   string
-	cancels []*record.Cancel
+	// cancels are of the whole job, and pieceCancels of single pieces.
+	cancels, pieceCancels []*record.Cancel
+
 	updates []*record.Update // that may have taken effect
 	answers []*record.Query  // status queries that were answered
 	holds   []*record.Hold
@@ -66,7 +68,10 @@ func newHistory(r *record.Record) *history {
 		j.submit, j.submits = &r.Submits[i], j.submits+1
 	}
 	for i := range r.Cancels {
-		if c := &r.Cancels[i]; c.Answer != record.Refused {
+		if c := &r.Cancels[i]; c.Answer != record.Refused && c.Piece != nil {
+			j := h.job(c.ID)
+			j.pieceCancels = append(j.pieceCancels, c)
+		} else if c.Answer != record.Refused {
 			j := h.job(c.ID)
 			j.cancels = append(j.cancels, c)
 		}
@@ -96,9 +101,10 @@ func newHistory(r *record.Record) *history {
 		j.holds = append(j.holds, &r.Holds[i])
 		h.closed = max(h.closed, r.Holds[i].Placed)
 	}
-	for i := range r.Runs {
-		h.job(r.Runs[i].ID).addRun(&r.Runs[i])
-		h.closed = max(h.closed, r.Runs[i].Start)
+	runs := r.CountedRuns()
+	for i := range runs {
+		h.job(runs[i].ID).addRun(&runs[i])
+		h.closed = max(h.closed, runs[i].Start)
 	}
 	for _, final := range r.Finals {
 		h.job(final.ID).final = final.State
@@ -107,6 +113,7 @@ func newHistory(r *record.Record) *history {
 		h.closed = max(r.Stop.At, cmp.Or(r.Stop.Closed, r.Stop.At))
 	}
 	for _, j := range h.jobs {
+		j.widenCancels()
 		j.arrange(r.Site != nil && r.Site.Uncoupled)
 		if len(r.Holds) > 0 {
 			j.dropVoidDecisions()

@@ -36,6 +36,7 @@ func (h *history) checkStarts(v *Verdict) {
 				lone++
 			}
 			h.checkAttempt(v, j, a)
+			h.checkPieces(v, j, a)
 		}
 		for _, hold := range j.holds {
 			h.checkHold(v, j, hold)

@@ -69,7 +69,12 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 			jobs, e := exchange(ctx, p, queryWait-time.Since(begun), client.Filter{User: l.Queue}, p.client().List)
 			p.builder.Listed(l, e, len(jobs))
 		case trace.KindCancel:
-			_, e := exchangeAbout(ctx, p, l, changeWait, p.client().Cancel)
+			_, e := exchangeAbout(ctx, p, l, changeWait, func(ctx context.Context, number uint64) (*tuttiv1.Summary, error) {
+				if l.Piece != nil {
+					return p.client().CancelPiece(ctx, number, *l.Piece)
+				}
+				return p.client().Cancel(ctx, number)
+			})
 			p.builder.Changed(l, e)
 		case trace.KindUpdate:
 			_, e := exchangeAbout(ctx, p, l, changeWait, func(ctx context.Context, number uint64) (*tuttiv1.Summary, error) {

@@ -111,6 +111,9 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	if seed&choiceSeeds != 0 {
 		r.addChoices(dice{rand.New(rand.NewPCG(seed, 7))})
 	}
+	if seed&serviceSeeds != 0 {
+		r.addServices(dice{rand.New(rand.NewPCG(seed, 36))})
+	}
 	r.rough = r.chance(0.85)
 	if r.rough {
 		r.planFaults()

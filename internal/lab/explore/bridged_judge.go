@@ -133,6 +133,7 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 		r.fail("workflow %d was not brought forward at its gates", w.id)
 	}
 	r.judgeAnswers(w, runs)
+	r.judgeServices(w, runs)
 }
 
 func (r *bridgedRun) allOnSlurm(w *bridgedWorkflow) bool {
@@ -147,7 +148,7 @@ func (r *bridgedRun) judgeAttempt(w *bridgedWorkflow, runs []*pieceRun, start co
 		if late := run.from.Sub(start); late.Abs() > core.StartWindow || !r.rough && late.Abs() > 100*time.Millisecond {
 			r.fail("piece %d of workflow %d started %v after T", run.piece, w.id, late)
 		}
-		if run.outcome != wire.Outcome_OUTCOME_COMPLETED {
+		if run.outcome != wire.Outcome_OUTCOME_COMPLETED && !w.outlivedWork(run, runs) {
 			firstLoss = min(firstLoss, run.until)
 		}
 		if w.cancelled != 0 && !r.rough && run.until > w.cancelled.Add(newsTime) {

@@ -25,7 +25,7 @@ func checkLeases(played *record.Record) error {
 		ordinary[s.ID] = len(s.Pieces) == 1 && !s.Book && s.ForParent()
 	}
 	firstBad := map[attempt]record.Run{}
-	for _, run := range played.Runs {
+	for _, run := range played.CountedRuns() {
 		key := attempt{run.ID, run.Attempt}
 		if first, ok := firstBad[key]; !ordinary[run.ID] && run.Outcome != record.Completed && (!ok || *run.End < *first.End) {
 			firstBad[key] = run

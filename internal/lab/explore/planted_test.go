@@ -86,6 +86,11 @@ var bugs = []bug{
 	{"on Slurm: holds share no limit", "scheduling/bridge/quota.go", "if left < 0 {", "if false {"},
 	{"on Slurm: a pulse has no sponsor", "scheduling/bridge/errands.go", "if jobs == nil {", "if true {"},
 	{"on Slurm: every node is in every partition", "scheduling/bridge/partition.go", "return s.Members == nil ||", "return true ||"},
+	{"services: a script begins before its needs are met", "scheduling/parent/cues.go", "&& w.awaited(runs, piece) == nil:", ":"},
+	{"services: they are stopped too soon", "scheduling/parent/cues.go", "case done && w.spec.Pieces[piece].Service", "case w.spec.Pieces[piece].Service"},
+	{"services: an agent that returns gets no cue", "scheduling/fleet/inventory.go", "f.sendCues(s)", ""},
+	{"services: a late loss counts", "scheduling/parent/services.go", "return jobspec.Cause(last, v.end()) == 0", "return false"},
+	{"services: a cancelled piece stops the rest", "scheduling/parent/verdict.go", " && !wasCancelled(v.run)", ""},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
@@ -109,6 +114,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "on Slurm: ") {
 				first, seeds = BridgedSeeds, 2000
+			}
+			if strings.HasPrefix(b.name, "services: ") {
+				first, seeds = serviceSeeds, 1000
 			}
 			if strings.HasPrefix(b.name, "a sick node ") {
 				first, seeds = sickSeeds, 200

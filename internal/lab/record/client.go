@@ -210,7 +210,7 @@ func (f *finisher) addChange(r *Record, o observation) {
 	answer, cause := o.answer()
 	for _, id := range f.subjects(l) {
 		if l.Kind() == trace.KindCancel {
-			r.Cancels = append(r.Cancels, Cancel{ID: id, Due: l.At, Sent: &sent, Replied: replied, Answer: answer, Error: cause})
+			r.Cancels = append(r.Cancels, Cancel{ID: id, Piece: l.Piece, Due: l.At, Sent: &sent, Replied: replied, Answer: answer, Error: cause})
 			continue
 		}
 		r.Updates = append(r.Updates, Update{

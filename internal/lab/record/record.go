@@ -160,6 +160,8 @@ type Cancel struct {
 	// Optional.
 	Sent  *float64 `json:"sent,omitempty"`
 	Error string   `json:"error,omitempty"`
+	// Piece is set if only that one was to be cancelled.
+	Piece *int `json:"piece,omitempty"`
 }
 
 // Query is a status query, which has an ID, or a listing of one user's jobs.
@@ -233,6 +235,9 @@ type Run struct {
 	Restarts uint32 `json:"restarts,omitempty"`
 	// LastStart is when the last of the agents started, if that is after Start.
 	LastStart *float64 `json:"last_start,omitempty"`
+	// Begun is when a piece with needs ended its wait, and Ready when one was ready for others. Each is the first agent's.
+	Begun *float64 `json:"begun,omitempty"`
+	Ready *float64 `json:"ready,omitempty"`
 	// Frozen lists the times for which its agents had stopped it without killing it.
 	Frozen []Freeze `json:"frozen,omitempty"`
 	// Cleared is when a run that never went on after a freeze was killed. Its End is that freeze.

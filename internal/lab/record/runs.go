@@ -27,6 +27,8 @@ type share struct {
 	frozen     []Freeze
 	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
 	freeFrom, freeUntil float64
+	// begun and ready are in those too, or nil.
+	begun, ready *float64
 }
 
 func (s *share) isFrozen() bool { return len(s.frozen) > 0 && s.frozen[len(s.frozen)-1].Until == nil }
@@ -55,8 +57,16 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
 			if s := latest[key]; s == nil || s.end < at {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1)}
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1), nil, nil}
 				shares = append(shares, latest[key])
+			}
+		case wire.Witness_KIND_RUN_BEGUN:
+			if s := latest[key]; s != nil {
+				s.begun = cmp.Or(s.begun, new(f.seconds(at)))
+			}
+		case wire.Witness_KIND_RUN_READY:
+			if s := latest[key]; s != nil {
+				s.ready = cmp.Or(s.ready, new(f.seconds(at)))
 			}
 		case wire.Witness_KIND_RUN_FROZEN:
 			if s := latest[key]; s != nil && !s.isFrozen() {
@@ -178,7 +188,7 @@ func (f *finisher) run(group []*share) Run {
 	var names []string
 	for _, s := range group {
 		end, outcome = max(end, s.end), min(outcome, slices.Index(outcomes, s.outcome))
-		names = append(names, expand(s.nodes)...)
+		names, r.Begun, r.Ready = append(names, expand(s.nodes)...), earlier(r.Begun, s.begun), earlier(r.Ready, s.ready)
 	}
 	r.Count, r.Outcome = len(names), outcomes[outcome]
 	if len(group) > 1 {

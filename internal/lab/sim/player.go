@@ -119,7 +119,7 @@ func (s *Sim) askAbout(line *trace.Line) {
 	case number == 0:
 		s.builder.Changed(line, record.NotSent(s.now))
 	case kind == trace.KindCancel:
-		exchange(s, group, admin, &tuttiv1.CancelRequest{Id: number}, func(_ *tuttiv1.CancelResponse, e record.Exchange) {
+		exchange(s, group, admin, line.Cancelling(number), func(_ *tuttiv1.CancelResponse, e record.Exchange) {
 			s.builder.Changed(line, e)
 		})
 	case kind == trace.KindUpdate:

@@ -47,6 +47,8 @@ func (c *checker) line(l *Line) error {
 		}
 	}
 	switch {
+	case l.Piece != nil && (kind != KindCancel || *l.Piece < 0 || *l.Piece > math.MaxInt32):
+		return errors.New(`only a cancel takes "piece", which is an index from 0`)
 	case kind == KindJob:
 		return c.job(l)
 	case l.Home != "":

@@ -97,6 +97,8 @@ type Line struct {
 	Rerun bool `json:"rerun,omitempty"`
 	// Task narrows a cancel, status or update to one task of an array.
 	Task *int `json:"task,omitempty"`
+	// Piece narrows a cancel to one piece of a running workflow.
+	Piece *int `json:"piece,omitempty"`
 
 	Upkeep
 
@@ -135,6 +137,12 @@ type Piece struct {
 	// MaxNodes makes a range of Nodes, and Limit replaces the job's.
 	MaxNodes int32   `json:"max_nodes,omitempty"`
 	Limit    float64 `json:"limit,omitempty"`
+	// These are as in the API.
+	Name       string   `json:"name,omitempty"`
+	Service    bool     `json:"service,omitempty"`
+	Needs      []string `json:"needs,omitempty"`
+	ReadyAfter float64  `json:"ready_after,omitempty"`
+	ReadyLimit float64  `json:"ready_limit,omitempty"`
 	// Or has pieces of which any one may run in this one's place.
 	Or []Piece `json:"or,omitempty"`
 }
@@ -198,6 +206,15 @@ func (l *Line) kinds() (kind Kind, count int) {
 // Subject returns the id of the job that a cancel, status or update line is about.
 func (l *Line) Subject() string { return l.Cancel + l.Status + l.Update }
 
+// Cancelling returns the request of a cancel line, for the job with a number.
+func (l *Line) Cancelling(number uint64) *tuttiv1.CancelRequest {
+	request := &tuttiv1.CancelRequest{Id: number}
+	if l.Piece != nil {
+		request.Piece = new(int32(*l.Piece))
+	}
+	return request
+}
+
 // NodeSeconds returns the work of one of a job line's pieces.
 func (l *Line) NodeSeconds(p Piece) float64 {
 	return float64(max(1, l.Tasks)) * float64(p.Nodes) * min(*l.Runtime, cmp.Or(p.Limit, l.Limit))
@@ -231,6 +248,7 @@ func (p Piece) Spec() *tuttiv1.Piece {
 	piece := &tuttiv1.Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, Cpus: p.CPUs, Memory: int64(p.Memory),
 		Gpus: p.GPUs, GpuType: p.GPUType, Storage: int64(p.Storage), Features: p.Features,
+		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, other.Spec())
@@ -243,6 +261,7 @@ func PieceOf(p *tuttiv1.Piece) Piece {
 	piece := Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, CPUs: p.Cpus, Memory: Size(p.Memory),
 		GPUs: p.Gpus, GPUType: p.GpuType, Storage: Size(p.Storage), Features: p.Features,
+		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, PieceOf(other))

@@ -64,10 +64,13 @@ func (t *Trace) Uncoupled() *Trace {
 			switch l.Kind() {
 			case KindJob:
 				piece := whole.Pieces[i]
-				piece.Or, piece.MaxNodes = nil, 0
+				piece.Or, piece.MaxNodes, piece.Service, piece.Needs, piece.ReadyAfter, piece.ReadyLimit = nil, 0, false, nil, 0, 0
 				part.ID, part.Pieces, part.FixedStart, part.Book, part.Home = id, []Piece{piece}, false, false, ""
 			case KindCancel:
-				part.Cancel = id
+				if l.Piece != nil && *l.Piece != i {
+					continue
+				}
+				part.Cancel, part.Piece = id, nil
 			default:
 				continue
 			}

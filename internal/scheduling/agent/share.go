@@ -67,7 +67,8 @@ func (a *Agent) wake(s *share) {
 		s.state.ExitCode = exitCode
 		if outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
 			s.state.Detail = jobspec.CutShort
-		} else if outcome == wire.Outcome_OUTCOME_FAILED {
+		}
+		if outcome == wire.Outcome_OUTCOME_FAILED {
 			_, _, s.state.Detail = s.work()
 		}
 		a.end(s, at, outcome)

@@ -3,7 +3,6 @@ package jobspec
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,8 +10,11 @@ import (
 	"tutti/api/tuttiv1"
 )
 
-// A piece's name goes into the names of variables and files, and cannot be taken for an index.
-var pieceName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,31}$`)
+// isPieceName reports whether a name can go into those of variables and files, and cannot be taken for an index.
+func isPieceName(name string) bool {
+	const letters, longest = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ", 32
+	return len(name) <= longest && strings.IndexAny(name, letters) == 0 && strings.Trim(name, letters+"0123456789-_") == ""
+}
 
 // VariableSuffix is a piece's name as it stands in that of a variable. No two of a job's are equal.
 func VariableSuffix(name string) string { return strings.ToUpper(strings.ReplaceAll(name, "-", "_")) }
@@ -49,7 +51,7 @@ func checkNames(pieces []*tuttiv1.Piece) error {
 		case slices.ContainsFunc(piece.Or, func(other *tuttiv1.Piece) bool { return other.Name != "" }):
 			return inPiece(pieces, i, errors.New("an alternative has its piece's name, and none of its own"))
 		case piece.Name == "":
-		case !pieceName.MatchString(piece.Name):
+		case !isPieceName(piece.Name):
 			return fmt.Errorf("the name %.40q of piece %d must begin with a letter, and have at most 32 letters, digits, - and _", piece.Name, i)
 		case clash >= 0 && pieces[clash].Name == piece.Name:
 			return fmt.Errorf("two pieces have the name %s", piece.Name)

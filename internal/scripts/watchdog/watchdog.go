@@ -291,10 +291,10 @@ func (w *watchdog) spawn() {
 	w.outOfMemory = watchOOM()
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	cue, cueErr := w.openWait()
-	defer cue.Close()
 	said, say, err := os.Pipe()
 	if err = cmp.Or(err, cueErr); err == nil {
 		defer say.Close()
+		defer cue.Close()
 		// In a group of its own, the script can signal that group and spare the watchdog.
 		cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{say, w.endpoint, w.witness.file, cue}, &syscall.SysProcAttr{Setpgid: true}
 		err = cmd.Start()

@@ -1,0 +1,91 @@
+package record
+
+import (
+	"math"
+	"slices"
+
+	"tutti/internal/lab/trace"
+)
+
+// CountedRuns returns the runs, with Completed as the outcome of those whose ends do not count against their
+// workflow: a piece that its owner cancelled by itself, and a service that ended once all the others had completed.
+func (r *Record) CountedRuns() []Run {
+	pieces, cancels := map[string][]trace.Piece{}, map[string][]Cancel{}
+	for _, c := range r.Cancels {
+		if c.Piece != nil && c.Answer != Refused {
+			cancels[c.ID] = append(cancels[c.ID], c)
+		}
+	}
+	for _, s := range r.Submits {
+		if cancels[s.ID] != nil || slices.ContainsFunc(s.Pieces, func(p trace.Piece) bool { return p.Service }) {
+			pieces[s.ID] = s.Pieces
+		}
+	}
+	if len(pieces) == 0 {
+		return r.Runs
+	}
+	type attempt struct {
+		id     string
+		number uint32
+	}
+	runs, attempts, last := slices.Clone(r.Runs), map[attempt][]*Run{}, map[string]uint32{}
+	for i, run := range runs {
+		last[run.ID] = max(last[run.ID], run.Attempt)
+		if run.Piece != nil && *run.Piece < len(pieces[run.ID]) {
+			attempts[attempt{run.ID, run.Attempt}] = append(attempts[attempt{run.ID, run.Attempt}], &runs[i])
+		}
+	}
+	for key, all := range attempts {
+		excuse(all, pieces[key.id], cancels[key.id], key.number == last[key.id])
+	}
+	return runs
+}
+
+func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, last bool) {
+	over, done := math.Inf(-1), math.Inf(-1)
+	for _, run := range runs {
+		over = max(over, run.endOr(math.Inf(1)))
+	}
+	for _, run := range runs {
+		cancelled := func(c Cancel) bool {
+			return *c.Piece == *run.Piece && c.Due <= over && c.Replied >= run.Start &&
+				(run.Outcome == Cancelled || c.Answer == OK && c.Replied < *run.End && c.Due > run.Start || last && othersCompleted(runs, run, pieces))
+		}
+		switch {
+		case run.End != nil && run.Outcome != Completed && slices.ContainsFunc(cancels, cancelled):
+			run.Outcome = Completed
+		case pieces[*run.Piece].Service:
+		case run.Outcome == Completed:
+			done = max(done, *run.End)
+		default:
+			done = math.Inf(1)
+		}
+	}
+	for _, run := range runs {
+		if pieces[*run.Piece].Service && !math.IsInf(done, -1) && run.endOr(math.Inf(-1)) >= done {
+			run.Outcome = Completed
+		}
+	}
+}
+
+// othersCompleted reports whether an attempt went on to its end without one piece, of whose loss nobody may have heard.
+func othersCompleted(runs []*Run, but *Run, pieces []trace.Piece) bool {
+	return !slices.ContainsFunc(runs, func(run *Run) bool {
+		return *run.Piece != *but.Piece && !pieces[*run.Piece].Service && run.Outcome != Completed
+	})
+}
+
+func (r *Run) endOr(none float64) float64 {
+	if r.End == nil {
+		return none
+	}
+	return *r.End
+}
+
+// earlier takes nil for never.
+func earlier(a, b *float64) *float64 {
+	if a == nil || b != nil && *b < *a {
+		return b
+	}
+	return a
+}
