@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // newSiteWithBadNode has an agent for each node, and runs one of ash's under a command, in which $WORK is the scripts' folder.
@@ -125,15 +125,23 @@ func TestAJobThatRunsOnlyOnceLeavesASlowNodeBeforeItBegins(t *testing.T) {
 	}
 }
 
-func TestKnownAJobThatRunsOnlyOnceIsLostToASlowNodeThatHasNoSpare(t *testing.T) {
-	s := newSiteWithBadNode(t, 1, withSlowDisk)
-	spec := s.spec(4, time.Minute, "true", "sleep 8")
-	spec.NoRequeue = true
-	var wrong error
-	if job := must(s.client.Wait(s.ctx, s.submit(spec).Id))(t); job.Summary.State != tuttiv1.State_STATE_COMPLETED {
-		wrong = fmt.Errorf("it is %v, and has not waited for the node to mend", job.Summary.State)
+func TestAJobThatRunsOnlyOnceWaitsForASlowNodeThatHasNoSpare(t *testing.T) {
+	for name, scripts := range map[string][]string{"workflow": {"touch ran", "touch ran"}, "ordinary": {"touch ran"}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteWithBadNode(t, 1, withSlowDisk)
+			spec := s.spec(4, time.Minute, scripts...)
+			spec.NoRequeue = true
+			id := s.submit(spec).Id
+			for s.drainsOfAsh() == nil {
+				time.Sleep(100 * time.Millisecond)
+			}
+			s.wantDrained("ash1", "takes over 2s")
+			job := must(s.client.Get(s.ctx, id))(t)
+			if _, err := os.Stat(filepath.Join(s.work, "ran")); err == nil || jobspec.Finished(job.Summary.State) {
+				t.Errorf("it has not waited for the node to mend: %v", job)
+			}
+		})
 	}
-	knownbug.Expect(t, "a no_requeue job that is the first to meet a slow node", wrong)
 }
 
 func TestAWorkflowLeavesANodeWhoseDiskIsTooSlowForItsStarts(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 )
 
@@ -36,13 +35,12 @@ func missedWithScriptsOf(t *testing.T, bytes int) (missed int) {
 	return missed
 }
 
-func TestScriptsThatReachTheirNodesWithinSecondsKeepOneStart(t *testing.T) {
-	if missed := missedWithScriptsOf(t, 16_000); missed > 0 {
-		t.Errorf("%d missed their start", missed)
+func TestManyLargeScriptsKeepOneStart(t *testing.T) {
+	for _, bytes := range []int{16_000, 200_000} {
+		t.Run(fmt.Sprint(bytes), func(t *testing.T) {
+			if missed := missedWithScriptsOf(t, bytes); missed > 0 {
+				t.Errorf("%d missed their start", missed)
+			}
+		})
 	}
-}
-
-func TestKnownManyLargeScriptsMissOneStart(t *testing.T) {
-	missed := missedWithScriptsOf(t, 200_000)
-	knownbug.Expect(t, "many large scripts with one start", errorIf(missed > 0, "%d missed their start", missed))
 }

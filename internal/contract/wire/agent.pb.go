@@ -11,6 +11,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	tuttiv1 "tutti/api/tuttiv1"
 	unsafe "unsafe"
 )
 
@@ -511,7 +512,9 @@ type PrepareNodes struct {
 	// StageLimit, if it is set, has each node go on to the stage-in.
 	StageLimit int64 `protobuf:"varint,4,opt,name=stage_limit,json=stageLimit,proto3" json:"stage_limit,omitempty"`
 	// Round counts the times that nodes were added to the berth.
-	Round         uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	// Script is sent ahead to the node that is likely to run it, if it is large. Such an order does nothing else.
+	Script        *tuttiv1.Script `protobuf:"bytes,6,opt,name=script,proto3" json:"script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -581,6 +584,13 @@ func (x *PrepareNodes) GetRound() uint32 {
 	return 0
 }
 
+func (x *PrepareNodes) GetScript() *tuttiv1.Script {
+	if x != nil {
+		return x.Script
+	}
+	return nil
+}
+
 // DismissNodes has those that no share has tidied, and is answered likewise.
 type DismissNodes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -634,6 +644,7 @@ type NodeSteps struct {
 	Berth uint64                 `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
 	// Trouble says why their stage-in failed.
 	Trouble       string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	HasScript     bool   `protobuf:"varint,5,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,6 +705,13 @@ func (x *NodeSteps) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
+}
+
+func (x *NodeSteps) GetHasScript() bool {
+	if x != nil {
+		return x.HasScript
+	}
+	return false
 }
 
 // NodePrograms lists those of an agent's nodes that have a prolog, and an epilog.
@@ -1092,7 +1110,9 @@ type StartShare struct {
 	// Fence is when the share is frozen, unless that is put off. Zero means never.
 	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Replaces names the lost node whose place it takes, if it does.
-	Replaces      string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// ScriptAhead says that the task lacks its script, which one of the nodes was sent as it was prepared.
+	ScriptAhead   bool `protobuf:"varint,180,opt,name=script_ahead,json=scriptAhead,proto3" json:"script_ahead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1195,6 +1215,13 @@ func (x *StartShare) GetReplaces() string {
 		return x.Replaces
 	}
 	return ""
+}
+
+func (x *StartShare) GetScriptAhead() bool {
+	if x != nil {
+		return x.ScriptAhead
+	}
+	return false
 }
 
 // Setting is what a script is told about its run.
@@ -1843,7 +1870,9 @@ type FromAgent struct {
 	Steps      []*NodeSteps `protobuf:"bytes,180,rep,name=steps,proto3" json:"steps,omitempty"`
 	ChoreTimes []*ChoreTime `protobuf:"bytes,181,rep,name=chore_times,json=choreTimes,proto3" json:"chore_times,omitempty"`
 	// Programs is set when they change, and in an inventory if there are any.
-	Programs      *NodePrograms `protobuf:"bytes,182,opt,name=programs,proto3" json:"programs,omitempty"`
+	Programs *NodePrograms `protobuf:"bytes,182,opt,name=programs,proto3" json:"programs,omitempty"`
+	// GotScript answers a PrepareNodes that had one.
+	GotScript     bool `protobuf:"varint,183,opt,name=got_script,json=gotScript,proto3" json:"got_script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1953,6 +1982,13 @@ func (x *FromAgent) GetPrograms() *NodePrograms {
 		return x.Programs
 	}
 	return nil
+}
+
+func (x *FromAgent) GetGotScript() bool {
+	if x != nil {
+		return x.GotScript
+	}
+	return false
 }
 
 // Trouble says that one of the admin's programs has failed on some nodes.
@@ -2867,7 +2903,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xb0\x06\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xb0\x06\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -2886,21 +2922,24 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x0etroubles_saved\x18\xfa\x01 \x01(\v2\x19.tutti.wire.TroublesSavedH\x00R\rtroublesSaved\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
 	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cueB\x06\n" +
-	"\x04body\"\x9b\x01\n" +
+	"\x04body\"\xc5\x01\n" +
 	"\fPrepareNodes\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12(\n" +
 	"\x03job\x18\x03 \x01(\v2\x16.tutti.wire.StartShareR\x03job\x12\x1f\n" +
 	"\vstage_limit\x18\x04 \x01(\x03R\n" +
 	"stageLimit\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\rR\x05round\"$\n" +
+	"\x05round\x18\x05 \x01(\rR\x05round\x12(\n" +
+	"\x06script\x18\x06 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"$\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"{\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\x9a\x01\n" +
 	"\tNodeSteps\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
 	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +
-	"\atrouble\x18\x04 \x01(\tR\atrouble\">\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x12\x1d\n" +
+	"\n" +
+	"has_script\x18\x05 \x01(\bR\thasScript\">\n" +
 	"\fNodePrograms\x12\x16\n" +
 	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
 	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\x81\x02\n" +
@@ -2936,7 +2975,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\xae\x02\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xd2\x02\n" +
 	"\n" +
 	"StartShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -2948,7 +2987,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
-	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\"\x86\x02\n" +
+	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\"\n" +
+	"\fscript_ahead\x18\xb4\x01 \x01(\bR\vscriptAhead\"\x86\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -2991,7 +3031,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xd7\x03\n" +
+	"\tReadClock\"\xf7\x03\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
@@ -3004,7 +3044,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05steps\x18\xb4\x01 \x03(\v2\x15.tutti.wire.NodeStepsR\x05steps\x127\n" +
 	"\vchore_times\x18\xb5\x01 \x03(\v2\x15.tutti.wire.ChoreTimeR\n" +
 	"choreTimes\x125\n" +
-	"\bprograms\x18\xb6\x01 \x01(\v2\x18.tutti.wire.NodeProgramsR\bprogramsJ\x04\bF\x10G\"O\n" +
+	"\bprograms\x18\xb6\x01 \x01(\v2\x18.tutti.wire.NodeProgramsR\bprograms\x12\x1e\n" +
+	"\n" +
+	"got_script\x18\xb7\x01 \x01(\bR\tgotScriptJ\x04\bF\x10G\"O\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -3112,47 +3154,48 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tutti_wire_agent_proto_goTypes = []any{
-	(NodeStep)(0),         // 0: tutti.wire.NodeStep
-	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
-	(ShareState_Phase)(0), // 2: tutti.wire.ShareState.Phase
-	(*ToAgent)(nil),       // 3: tutti.wire.ToAgent
-	(*PrepareNodes)(nil),  // 4: tutti.wire.PrepareNodes
-	(*DismissNodes)(nil),  // 5: tutti.wire.DismissNodes
-	(*NodeSteps)(nil),     // 6: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),  // 7: tutti.wire.NodePrograms
-	(*Chore)(nil),         // 8: tutti.wire.Chore
-	(*ChoreTime)(nil),     // 9: tutti.wire.ChoreTime
-	(*ArmShare)(nil),      // 10: tutti.wire.ArmShare
-	(*Window)(nil),        // 11: tutti.wire.Window
-	(*StartShare)(nil),    // 12: tutti.wire.StartShare
-	(*Setting)(nil),       // 13: tutti.wire.Setting
-	(*Endpoint)(nil),      // 14: tutti.wire.Endpoint
-	(*Roster)(nil),        // 15: tutti.wire.Roster
-	(*ExtendShare)(nil),   // 16: tutti.wire.ExtendShare
-	(*RenewFences)(nil),   // 17: tutti.wire.RenewFences
-	(*Renewal)(nil),       // 18: tutti.wire.Renewal
-	(*KillShare)(nil),     // 19: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 20: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 21: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 22: tutti.wire.FromAgent
-	(*Trouble)(nil),       // 23: tutti.wire.Trouble
-	(*TroublesSaved)(nil), // 24: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),  // 25: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 26: tutti.wire.Checked
-	(*Knock)(nil),         // 27: tutti.wire.Knock
-	(*SignalShare)(nil),   // 28: tutti.wire.SignalShare
-	(*CueShare)(nil),      // 29: tutti.wire.CueShare
-	(*Greeting)(nil),      // 30: tutti.wire.Greeting
-	(*ShareState)(nil),    // 31: tutti.wire.ShareState
-	(*Shed)(nil),          // 32: tutti.wire.Shed
-	(*Visit)(nil),         // 33: tutti.wire.Visit
-	(*Task)(nil),          // 34: tutti.wire.Task
-	(*Meeting)(nil),       // 35: tutti.wire.Meeting
-	(*NodeList)(nil),      // 36: tutti.wire.NodeList
-	(*Place)(nil),         // 37: tutti.wire.Place
-	(Outcome)(0),          // 38: tutti.wire.Outcome
-	(*Signals)(nil),       // 39: tutti.wire.Signals
-	(*End)(nil),           // 40: tutti.wire.End
+	(NodeStep)(0),          // 0: tutti.wire.NodeStep
+	(Chore_Kind)(0),        // 1: tutti.wire.Chore.Kind
+	(ShareState_Phase)(0),  // 2: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),        // 3: tutti.wire.ToAgent
+	(*PrepareNodes)(nil),   // 4: tutti.wire.PrepareNodes
+	(*DismissNodes)(nil),   // 5: tutti.wire.DismissNodes
+	(*NodeSteps)(nil),      // 6: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),   // 7: tutti.wire.NodePrograms
+	(*Chore)(nil),          // 8: tutti.wire.Chore
+	(*ChoreTime)(nil),      // 9: tutti.wire.ChoreTime
+	(*ArmShare)(nil),       // 10: tutti.wire.ArmShare
+	(*Window)(nil),         // 11: tutti.wire.Window
+	(*StartShare)(nil),     // 12: tutti.wire.StartShare
+	(*Setting)(nil),        // 13: tutti.wire.Setting
+	(*Endpoint)(nil),       // 14: tutti.wire.Endpoint
+	(*Roster)(nil),         // 15: tutti.wire.Roster
+	(*ExtendShare)(nil),    // 16: tutti.wire.ExtendShare
+	(*RenewFences)(nil),    // 17: tutti.wire.RenewFences
+	(*Renewal)(nil),        // 18: tutti.wire.Renewal
+	(*KillShare)(nil),      // 19: tutti.wire.KillShare
+	(*ForgetShares)(nil),   // 20: tutti.wire.ForgetShares
+	(*ReadClock)(nil),      // 21: tutti.wire.ReadClock
+	(*FromAgent)(nil),      // 22: tutti.wire.FromAgent
+	(*Trouble)(nil),        // 23: tutti.wire.Trouble
+	(*TroublesSaved)(nil),  // 24: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),   // 25: tutti.wire.CheckMachine
+	(*Checked)(nil),        // 26: tutti.wire.Checked
+	(*Knock)(nil),          // 27: tutti.wire.Knock
+	(*SignalShare)(nil),    // 28: tutti.wire.SignalShare
+	(*CueShare)(nil),       // 29: tutti.wire.CueShare
+	(*Greeting)(nil),       // 30: tutti.wire.Greeting
+	(*ShareState)(nil),     // 31: tutti.wire.ShareState
+	(*Shed)(nil),           // 32: tutti.wire.Shed
+	(*Visit)(nil),          // 33: tutti.wire.Visit
+	(*tuttiv1.Script)(nil), // 34: tutti.v1.Script
+	(*Task)(nil),           // 35: tutti.wire.Task
+	(*Meeting)(nil),        // 36: tutti.wire.Meeting
+	(*NodeList)(nil),       // 37: tutti.wire.NodeList
+	(*Place)(nil),          // 38: tutti.wire.Place
+	(Outcome)(0),           // 39: tutti.wire.Outcome
+	(*Signals)(nil),        // 40: tutti.wire.Signals
+	(*End)(nil),            // 41: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	10, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -3172,42 +3215,43 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	33, // 14: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
 	29, // 15: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
 	12, // 16: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 17: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	1,  // 18: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	12, // 19: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	31, // 20: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 21: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 22: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	34, // 23: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	11, // 24: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	13, // 25: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	35, // 26: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	14, // 27: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	36, // 28: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	37, // 29: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	18, // 30: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	38, // 31: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	30, // 32: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	31, // 33: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	26, // 34: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	27, // 35: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	23, // 36: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	6,  // 37: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	9,  // 38: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	7,  // 39: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	12, // 40: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	14, // 41: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	39, // 42: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 43: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	38, // 44: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	14, // 45: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	40, // 46: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	32, // 47: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	34, // 17: tutti.wire.PrepareNodes.script:type_name -> tutti.v1.Script
+	0,  // 18: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	1,  // 19: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	12, // 20: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	31, // 21: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 22: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 23: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	35, // 24: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	11, // 25: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	13, // 26: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	36, // 27: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	14, // 28: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	37, // 29: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	38, // 30: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	18, // 31: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	39, // 32: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	30, // 33: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	31, // 34: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	26, // 35: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	27, // 36: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	23, // 37: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	6,  // 38: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	9,  // 39: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	7,  // 40: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	12, // 41: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	14, // 42: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	40, // 43: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 44: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	39, // 45: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	14, // 46: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	41, // 47: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	32, // 48: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }

@@ -40,6 +40,10 @@ func (a *Agent) start(order *wire.StartShare) {
 		a.refuse(s, "the node's agent has restarted")
 		return
 	}
+	if order = a.withScript(order); order == nil {
+		a.refuse(s, "its script was lost on the node")
+		return
+	}
 	s.order, s.state.Phase = order, wire.ShareState_PHASE_WAITING
 	a.owe(order, a.own(s.nodes))
 	if (order.Task.GetScript() != nil || order.Setting != nil) && a.scripts != nil {

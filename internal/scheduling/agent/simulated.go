@@ -32,11 +32,19 @@ var failureOf = [...]Ailment{prolog: FailsProlog, stage: FailsStage, epilog: Fai
 // agents' nodes. The scheduler is told that they have them, and not how long they take.
 func (a *Agent) SetProlog(nodeNames []string, prologTakes, epilogTakes *Takes) {
 	a.catchUp()
+	var outdated []*node
 	for _, name := range nodeNames {
-		if n := a.named[name]; n != nil {
-			n.takes[prolog], n.takes[epilog], a.programsChanged = prologTakes, epilogTakes, true
+		n := a.named[name]
+		if n == nil {
+			continue
 		}
+		if n.order != nil && !a.has(n, prolog) && (n.share == nil || !n.share.state.Ran) {
+			outdated = append(outdated, n)
+		}
+		n.takes[prolog], n.takes[epilog], a.programsChanged = prologTakes, epilogTakes, true
 	}
+	a.refuseOn(outdated, "its nodes now need a prolog")
+	a.dismiss(outdated, nil)
 }
 
 // SetAilment is SetSick for any ailment.
@@ -90,7 +98,7 @@ func (a *Agent) crash(n *node) {
 	} else if t != nil {
 		a.witnessChore(t, wire.Witness_KIND_CHORE_ENDED, []*node{n}, "the node failed")
 	}
-	n.task, n.order, n.owed = nil, nil, nil
+	n.task, n.order, n.owed, n.script = nil, nil, nil, nil
 	if n.step != idle {
 		a.setStep([]*node{n}, idle)
 	}

@@ -4,6 +4,9 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 )
@@ -30,9 +33,9 @@ type preparing struct {
 	chores   Chores
 	programs *site.Programs
 	// What the next report must mention.
-	steppedNodes    []*node
-	choreTimes      []*wire.ChoreTime
-	programsChanged bool
+	steppedNodes               []*node
+	choreTimes                 []*wire.ChoreTime
+	programsChanged, gotScript bool
 }
 
 // readiness is one node's part of that.
@@ -41,6 +44,8 @@ type readiness struct {
 	// order says what it is being prepared for. It is nil if that is nothing.
 	order *wire.PrepareNodes
 	task  *task
+	// script is one that was sent ahead.
+	script *tuttiv1.Script
 	// owed is the job that it has been used for since its last epilog, or nil.
 	owed *wire.StartShare
 	// trouble says why its stage-in failed.
@@ -60,10 +65,16 @@ func (a *Agent) setStep(nodes []*node, step wire.NodeStep) {
 // prepare takes the nodes that are idle, and those that are already in the order's berth.
 func (a *Agent) prepare(order *wire.PrepareNodes) {
 	nodes := a.own(order.Nodes)
+	a.gotScript = a.gotScript || order.Script != nil
 	a.steppedNodes = append(a.steppedNodes, nodes...)
-	a.proceed(order, slices.DeleteFunc(nodes, func(n *node) bool {
+	nodes = slices.DeleteFunc(nodes, func(n *node) bool {
 		return n.down || n.share != nil || n.step != idle && n.order.GetBerth() != order.Berth
-	}))
+	})
+	if order.Script == nil {
+		a.proceed(order, nodes)
+	} else if len(nodes) > 0 && nodes[0].step != idle {
+		nodes[0].script = order.Script
+	}
 }
 
 // proceed takes nodes as far as an order asks.
@@ -176,7 +187,7 @@ func (a *Agent) tidy(nodes []*node, end *wire.ShareState) {
 	for _, alike := range groupBy(nodes, func(n *node) *wire.StartShare { return n.owed }) {
 		job := alike[0].owed
 		for _, n := range alike {
-			n.owed, n.trouble = nil, ""
+			n.owed, n.trouble, n.script = nil, "", nil
 		}
 		if job == nil || !a.has(alike[0], epilog) {
 			a.resume(alike, idle)
@@ -213,6 +224,21 @@ func (a *Agent) refuseUnready(s *share) bool {
 		}
 	}
 	return false
+}
+
+// withScript completes an order whose script was sent ahead. It returns nil if none of its nodes has that.
+func (a *Agent) withScript(order *wire.StartShare) *wire.StartShare {
+	if !order.ScriptAhead {
+		return order
+	}
+	for _, n := range a.own(order.Nodes) {
+		if n.script != nil && n.order != nil {
+			order = proto.CloneOf(order)
+			order.Task.Script, order.ScriptAhead = n.script, false
+			return order
+		}
+	}
+	return nil
 }
 
 // vacate follows the end of a share. One that did not run leaves prepared nodes as they are, for another to take.
@@ -269,6 +295,7 @@ func (a *Agent) tellSteps(report *wire.FromAgent) {
 	if a.programsChanged {
 		report.Programs = a.describePrograms()
 	}
+	report.GotScript, a.gotScript = a.gotScript, false
 	a.steppedNodes, a.choreTimes, a.programsChanged = a.steppedNodes[:0], nil, false
 }
 
@@ -286,10 +313,11 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		step    wire.NodeStep
 		berth   uint64
 		trouble string
+		script  bool
 	}
-	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.step, n.order.GetBerth(), n.trouble} }) {
+	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.step, n.order.GetBerth(), n.trouble, n.script != nil} }) {
 		n := alike[0]
-		steps = append(steps, &wire.NodeSteps{Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble})
+		steps = append(steps, &wire.NodeSteps{Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, HasScript: n.script != nil})
 	}
 	return steps
 }

@@ -94,7 +94,7 @@ func (b *book) lay(h *hold) {
 	}
 	b.planner.Lay(&h.Hold)
 	if h.Row.Committed != nil {
-		b.timers.Set(&h.arm, core.Time(h.Committed().From), func() { h.inLine = b.arming.PushBack(h) })
+		b.timers.Set(&h.arm, h.namedFrom(), func() { h.inLine = b.arming.PushBack(h) })
 	}
 }
 

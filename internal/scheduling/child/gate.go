@@ -50,6 +50,8 @@ func (b *book) tryToArm(h *hold, now core.Time) {
 		b.prepare(h, takes, b.planner.MarginsOf(&h.Hold))
 	} else if takes != nil {
 		b.armHold(h, takes)
+	} else if from := core.Time(h.Committed().From); now < from {
+		b.timers.Set(&h.arm, from, func() {})
 	} else if !h.arm.Pending() {
 		b.timers.Set(&h.arm, deadline, func() {})
 	}

@@ -20,7 +20,7 @@ import (
 const (
 	tableBookings = 'b'
 	tableState    = 'c'
-	tableLeads    = 'e'
+	tableLeads    = 'd'
 	tableForecast = 'f'
 	tableHabits   = 'g'
 	tableHolds    = 'h'

@@ -20,6 +20,26 @@ import (
 // renudge is how long a prepared hold waits to nudge again after the parent has asked in vain. It doubles.
 const renudge = 250 * time.Millisecond
 
+// A script of over largeScript bytes goes to its node before the start, so that many such can have one start. If the
+// hold has no lead, its nodes are named up to sendingTime early for that, as soon as they are idle.
+const (
+	largeScript = 16 << 10
+	sendingTime = 30 * time.Second
+)
+
+func isLarge(task *wire.Task) bool {
+	return task.Script != nil && proto.Size(task.Script) > largeScript
+}
+
+// namedFrom returns when a placed hold first tries for its nodes.
+func (h *hold) namedFrom() core.Time {
+	from := core.Time(h.Committed().From)
+	if slices.ContainsFunc(h.Row.Tasks, isLarge) {
+		return min(from, core.Time(h.Row.Committed.Start).Add(-sendingTime))
+	}
+	return from
+}
+
 // needsPreparing is asked of a placed hold whose span has begun. That is too soon to arm one whose prolog has gone since.
 func (b *book) needsPreparing(h *hold, now core.Time) bool {
 	return b.planner.MarginsOf(&h.Hold).Lead > 0 || now < core.Time(h.Row.Committed.Start).Add(-core.ArmAhead)
@@ -56,7 +76,9 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 			take = takes[i]
 		}
 		h.preparations = append(h.preparations, p)
-		b.preparer.begin(p, task, take)
+		if b.preparer.begin(p, task, take); isLarge(task) {
+			p.berth.SendAhead()
+		}
 	}
 }
 

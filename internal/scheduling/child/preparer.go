@@ -103,7 +103,7 @@ func (r *preparer) stir(p *preparation) {
 func (p *preparation) ready() bool { return p.census.Ready >= p.want }
 
 // reserve is how many spares it still wants once prologs have begun to end, for launches that fail.
-func (p *preparation) reserve() int32 { return (p.spares + 1) / 2 }
+func (p *preparation) reserve() int32 { return (p.spares + 1) / 3 }
 
 // safe reports whether nothing would be gained by waiting.
 func (p *preparation) safe() bool {

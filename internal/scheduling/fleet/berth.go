@@ -35,6 +35,7 @@ type Berth struct {
 	// nodes are in the order of joining, which is the order of preference. Some may have left since the last census.
 	nodes  []int32
 	rounds uint32
+	ahead  bool
 	// quickest is how soon the first prolog that this leader saw ended, or zero.
 	quickest time.Duration
 	changed  func()
@@ -82,12 +83,6 @@ func (f *Fleet) Enlist(b *Berth, take []int32) {
 	job := f.describeJob(b.run, b.task, b.nodes)
 	job.Task = withoutScript(b.task)
 	f.sendPrepare(b, picked, &wire.PrepareNodes{Berth: b.id, Round: b.rounds, Job: job})
-}
-
-func withoutScript(task *wire.Task) *wire.Task {
-	task = proto.CloneOf(task)
-	task.Script = nil
-	return task
 }
 
 func (f *Fleet) describeJob(id RunID, task *wire.Task, nodes []int32) *wire.StartShare {
@@ -179,6 +174,9 @@ func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func
 			c.Spare[lot]++
 		}
 	}
+	if c.Passed >= want {
+		f.sendScript(b, all[:want])
+	}
 	if b.task.PrepareLimit > 0 && c.Passed >= want && len(ranked[0]) < int(want) {
 		f.stage(b, all[len(ranked[0]):want], all[:want])
 	}
@@ -209,7 +207,11 @@ func (f *Fleet) stage(b *Berth, nodes, all []int32) {
 	for _, n := range nodes {
 		f.pool.nodes[n].step = staging
 	}
-	f.sendPrepare(b, nodes, &wire.PrepareNodes{Berth: b.id, StageLimit: b.task.PrepareLimit, Job: f.describeJob(b.run, b.task, all)})
+	task := proto.CloneOf(b.task)
+	if task.Script != nil {
+		task.Script.Text = ""
+	}
+	f.sendPrepare(b, nodes, &wire.PrepareNodes{Berth: b.id, StageLimit: task.PrepareLimit, Job: f.describeJob(b.run, task, all)})
 }
 
 // readyIn returns up to so many of a berth's nodes that a share could take now.

@@ -13,7 +13,7 @@ import (
 // elsewhere. So its shares are vetted: each agent rehearses its launch while it is armed, and one that
 // fails has an inquiry at once. That can only move the run. Blaming the job is left to the real launch.
 
-// vettingPatience is how much of its window a run may spend on this.
+// vettingPatience is how much of its window a run spends on this, before it looks for other nodes.
 const vettingPatience = time.Second
 
 // vet follows an order to arm.
@@ -26,8 +26,20 @@ func (f *Fleet) vet(s *share) {
 	}
 	r.vetting++
 	s.inquiry = &inquiry{launch: f.startOrder(s)}
-	f.askToRehearse(s, []*peer{s.agent}, nil)
-	f.timers.Set(&s.inquiry.timer, until, func() { f.shun(s) })
+	asked := []*peer{s.agent}
+	if slices.Contains(f.misfires, misfire{r.ID.Job, s.agent}) {
+		// It has had its first rehearsal, and a slow machine has no time for two.
+		if jury := f.jury(s); jury != nil {
+			asked = jury
+		}
+	}
+	f.askToRehearse(s, asked, nil)
+	f.timers.Set(&s.inquiry.timer, until, func() {
+		// With nowhere else to go, the run waits for the answers, and would rather miss its start than begin without them.
+		if f.shun(s) {
+			f.endVetting(s)
+		}
+	})
 }
 
 // weighVetted takes an answer of the share's own agent, which goes before the jury and after it.
@@ -36,7 +48,10 @@ func (f *Fleet) weighVetted(s *share, answer *wire.Checked) {
 	case answer.Trouble == "":
 		f.endVetting(s)
 	case s.inquiry.passed == nil:
-		f.askToRehearse(s, f.jury(s), nil)
+		if f.askToRehearse(s, f.jury(s), nil); s.inquiry.awaited == nil {
+			f.shun(s)
+			f.endVetting(s)
+		}
 	case f.drainIfToBlame(s, answer):
 		if !r.decided() && (!r.leased() || f.swapStalled([]*share{s}) == 0) {
 			f.miss(r, agent.CannotLaunch+answer.Trouble)
@@ -44,12 +59,13 @@ func (f *Fleet) weighVetted(s *share, answer *wire.Checked) {
 		f.endVetting(s)
 	default:
 		f.shun(s)
+		f.endVetting(s)
 	}
 }
 
-// shun ends a vetting that has neither cleared its machine nor drained it. A piece takes
-// spare nodes if there are any, and an ordinary job is placed afresh, once.
-func (f *Fleet) shun(s *share) {
+// shun moves a run off a machine that a vetting has neither cleared nor drained. A piece takes spare
+// nodes if there are any, and an ordinary job is placed afresh, once. It reports false if the run must stay.
+func (f *Fleet) shun(s *share) bool {
 	switch r := s.run; {
 	case f.shares[s.row.Id] != s || !s.armed:
 	case !r.leased():
@@ -57,11 +73,12 @@ func (f *Fleet) shun(s *share) {
 		if f.noteMisfire(s); !again && !r.decided() {
 			f.miss(r, f.hostList(s.row.Nodes)+" did not pass a rehearsal of its launch")
 		}
+		return r.decided()
 	case !r.decided():
 		f.noteMisfire(s)
-		f.swapStalled([]*share{s})
+		return f.swapStalled([]*share{s}) > 0
 	}
-	f.endVetting(s)
+	return true
 }
 
 func (f *Fleet) endVetting(s *share) {

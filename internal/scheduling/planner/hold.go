@@ -260,12 +260,12 @@ func hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 
 // NodesToArm splits a hold's nodes among its pieces, given the idle nodes of each lot. If
 // some have failed, it takes others that nothing else has claimed. It returns nil if too few are left,
-// or if a booking or a higher priority now needs them.
+// or if a booking or a higher priority now needs them, or before its span if anything else may.
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
-	if p.robsAnother(h, int64(now)) {
+	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
+	if early := int64(now) < held.From; early && !within(held.Take, p.padded.Free(int64(now), held.From, nil)) || p.robsAnother(h, int64(now)) {
 		return nil
 	}
-	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {
 		return takes
 	}
