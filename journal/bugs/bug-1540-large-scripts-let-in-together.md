@@ -18,3 +18,7 @@
 
 **Since then.** `TestKnownManyLargeScriptsMissOneStart` shows the last, and is expected to fail. If the scripts need 0.8 s to reach their agents, none of 20 workflows misses its start. If they need 10 s, all do.
 A script travels with the order to start, and so only after go. No fix was tried. Pacing cannot keep starts that are already promised: the scripts must reach the agents before T, and so the nodes must be named sooner.
+
+**Then fixed, for the most part.** A hold with a script of over 16 KiB names its nodes up to 30 s early if they are idle, and [its berth](../phases.md) sends the script ahead. All 20 keep their start.
+Sending each script whole did not work, at once or one after another: a message that takes 2 s is repeated every 120 ms, and the session ends in the flood. So a script goes in parts, which grow from 2 KiB while
+they are answered within 10 ms. Nodes that are busy until the start, with no prolog, still leave no time. A lead for every large script would end that, but would show each a start 30 s off, and refuse near bookings.

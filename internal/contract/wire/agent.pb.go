@@ -11,7 +11,6 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
-	tuttiv1 "tutti/api/tuttiv1"
 	unsafe "unsafe"
 )
 
@@ -136,7 +135,7 @@ func (x Chore_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Chore_Kind.Descriptor instead.
 func (Chore_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type ShareState_Phase int32
@@ -191,7 +190,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -212,6 +211,7 @@ type ToAgent struct {
 	//	*ToAgent_Knock
 	//	*ToAgent_Prepare
 	//	*ToAgent_Dismiss
+	//	*ToAgent_ScriptPart
 	//	*ToAgent_TroublesSaved
 	//	*ToAgent_Visit
 	//	*ToAgent_Cue
@@ -374,6 +374,15 @@ func (x *ToAgent) GetDismiss() *DismissNodes {
 	return nil
 }
 
+func (x *ToAgent) GetScriptPart() *ScriptPart {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_ScriptPart); ok {
+			return x.ScriptPart
+		}
+	}
+	return nil
+}
+
 func (x *ToAgent) GetTroublesSaved() *TroublesSaved {
 	if x != nil {
 		if x, ok := x.Body.(*ToAgent_TroublesSaved); ok {
@@ -457,6 +466,10 @@ type ToAgent_Dismiss struct {
 	Dismiss *DismissNodes `protobuf:"bytes,181,opt,name=dismiss,proto3,oneof"`
 }
 
+type ToAgent_ScriptPart struct {
+	ScriptPart *ScriptPart `protobuf:"bytes,182,opt,name=script_part,json=scriptPart,proto3,oneof"`
+}
+
 type ToAgent_TroublesSaved struct {
 	TroublesSaved *TroublesSaved `protobuf:"bytes,250,opt,name=troubles_saved,json=troublesSaved,proto3,oneof"`
 }
@@ -495,6 +508,8 @@ func (*ToAgent_Prepare) isToAgent_Body() {}
 
 func (*ToAgent_Dismiss) isToAgent_Body() {}
 
+func (*ToAgent_ScriptPart) isToAgent_Body() {}
+
 func (*ToAgent_TroublesSaved) isToAgent_Body() {}
 
 func (*ToAgent_Visit) isToAgent_Body() {}
@@ -512,9 +527,7 @@ type PrepareNodes struct {
 	// StageLimit, if it is set, has each node go on to the stage-in.
 	StageLimit int64 `protobuf:"varint,4,opt,name=stage_limit,json=stageLimit,proto3" json:"stage_limit,omitempty"`
 	// Round counts the times that nodes were added to the berth.
-	Round uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
-	// Script is sent ahead to the node that is likely to run it, if it is large. Such an order does nothing else.
-	Script        *tuttiv1.Script `protobuf:"bytes,6,opt,name=script,proto3" json:"script,omitempty"`
+	Round         uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,9 +597,71 @@ func (x *PrepareNodes) GetRound() uint32 {
 	return 0
 }
 
-func (x *PrepareNodes) GetScript() *tuttiv1.Script {
+// ScriptPart is some of an encoded script, for the node of a berth that is likely to run it.
+type ScriptPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Berth         uint64                 `protobuf:"fixed64,1,opt,name=berth,proto3" json:"berth,omitempty"`
+	Node          int32                  `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Bytes         []byte                 `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScriptPart) Reset() {
+	*x = ScriptPart{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScriptPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScriptPart) ProtoMessage() {}
+
+func (x *ScriptPart) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
 	if x != nil {
-		return x.Script
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScriptPart.ProtoReflect.Descriptor instead.
+func (*ScriptPart) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ScriptPart) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
+}
+
+func (x *ScriptPart) GetNode() int32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ScriptPart) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *ScriptPart) GetBytes() []byte {
+	if x != nil {
+		return x.Bytes
 	}
 	return nil
 }
@@ -601,7 +676,7 @@ type DismissNodes struct {
 
 func (x *DismissNodes) Reset() {
 	*x = DismissNodes{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +688,7 @@ func (x *DismissNodes) String() string {
 func (*DismissNodes) ProtoMessage() {}
 
 func (x *DismissNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +701,7 @@ func (x *DismissNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissNodes.ProtoReflect.Descriptor instead.
 func (*DismissNodes) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DismissNodes) GetNodes() []int32 {
@@ -643,15 +718,16 @@ type NodeSteps struct {
 	Step  NodeStep               `protobuf:"varint,2,opt,name=step,proto3,enum=tutti.wire.NodeStep" json:"step,omitempty"`
 	Berth uint64                 `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
 	// Trouble says why their stage-in failed.
-	Trouble       string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	HasScript     bool   `protobuf:"varint,5,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
+	Trouble string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// ScriptBytes is how much of a script they have been sent ahead.
+	ScriptBytes   int64 `protobuf:"varint,5,opt,name=script_bytes,json=scriptBytes,proto3" json:"script_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSteps) Reset() {
 	*x = NodeSteps{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +739,7 @@ func (x *NodeSteps) String() string {
 func (*NodeSteps) ProtoMessage() {}
 
 func (x *NodeSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +752,7 @@ func (x *NodeSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSteps.ProtoReflect.Descriptor instead.
 func (*NodeSteps) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeSteps) GetNodes() []int32 {
@@ -707,11 +783,11 @@ func (x *NodeSteps) GetTrouble() string {
 	return ""
 }
 
-func (x *NodeSteps) GetHasScript() bool {
+func (x *NodeSteps) GetScriptBytes() int64 {
 	if x != nil {
-		return x.HasScript
+		return x.ScriptBytes
 	}
-	return false
+	return 0
 }
 
 // NodePrograms lists those of an agent's nodes that have a prolog, and an epilog.
@@ -725,7 +801,7 @@ type NodePrograms struct {
 
 func (x *NodePrograms) Reset() {
 	*x = NodePrograms{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +813,7 @@ func (x *NodePrograms) String() string {
 func (*NodePrograms) ProtoMessage() {}
 
 func (x *NodePrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +826,7 @@ func (x *NodePrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePrograms.ProtoReflect.Descriptor instead.
 func (*NodePrograms) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodePrograms) GetProlog() []int32 {
@@ -783,7 +859,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +871,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +884,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Chore) GetKind() Chore_Kind {
@@ -859,7 +935,7 @@ type ChoreTime struct {
 
 func (x *ChoreTime) Reset() {
 	*x = ChoreTime{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +947,7 @@ func (x *ChoreTime) String() string {
 func (*ChoreTime) ProtoMessage() {}
 
 func (x *ChoreTime) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +960,7 @@ func (x *ChoreTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChoreTime.ProtoReflect.Descriptor instead.
 func (*ChoreTime) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChoreTime) GetKind() Chore_Kind {
@@ -935,7 +1011,7 @@ type ArmShare struct {
 
 func (x *ArmShare) Reset() {
 	*x = ArmShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1023,7 @@ func (x *ArmShare) String() string {
 func (*ArmShare) ProtoMessage() {}
 
 func (x *ArmShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1036,7 @@ func (x *ArmShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArmShare.ProtoReflect.Descriptor instead.
 func (*ArmShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArmShare) GetShare() uint64 {
@@ -1029,7 +1105,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1117,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1130,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Window) GetIncarnation() uint64 {
@@ -1111,15 +1187,15 @@ type StartShare struct {
 	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Replaces names the lost node whose place it takes, if it does.
 	Replaces string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// ScriptAhead says that the task lacks its script, which one of the nodes was sent as it was prepared.
-	ScriptAhead   bool `protobuf:"varint,180,opt,name=script_ahead,json=scriptAhead,proto3" json:"script_ahead,omitempty"`
+	// ScriptBytes is set if the task lacks its script, of which one of the nodes has been sent so many, in parts.
+	ScriptBytes   int64 `protobuf:"varint,180,opt,name=script_bytes,json=scriptBytes,proto3" json:"script_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartShare) Reset() {
 	*x = StartShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1207,7 @@ func (x *StartShare) String() string {
 func (*StartShare) ProtoMessage() {}
 
 func (x *StartShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1220,7 @@ func (x *StartShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartShare.ProtoReflect.Descriptor instead.
 func (*StartShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StartShare) GetShare() uint64 {
@@ -1217,11 +1293,11 @@ func (x *StartShare) GetReplaces() string {
 	return ""
 }
 
-func (x *StartShare) GetScriptAhead() bool {
+func (x *StartShare) GetScriptBytes() int64 {
 	if x != nil {
-		return x.ScriptAhead
+		return x.ScriptBytes
 	}
-	return false
+	return 0
 }
 
 // Setting is what a script is told about its run.
@@ -1251,7 +1327,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1339,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1352,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Setting) GetCluster() string {
@@ -1365,7 +1441,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1453,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1466,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -1449,7 +1525,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1537,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1550,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Roster) GetShare() uint64 {
@@ -1558,7 +1634,7 @@ type ExtendShare struct {
 
 func (x *ExtendShare) Reset() {
 	*x = ExtendShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1646,7 @@ func (x *ExtendShare) String() string {
 func (*ExtendShare) ProtoMessage() {}
 
 func (x *ExtendShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1659,7 @@ func (x *ExtendShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
 func (*ExtendShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExtendShare) GetShare() uint64 {
@@ -1610,7 +1686,7 @@ type RenewFences struct {
 
 func (x *RenewFences) Reset() {
 	*x = RenewFences{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1698,7 @@ func (x *RenewFences) String() string {
 func (*RenewFences) ProtoMessage() {}
 
 func (x *RenewFences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1711,7 @@ func (x *RenewFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
 func (*RenewFences) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RenewFences) GetRenewals() []*Renewal {
@@ -1659,7 +1735,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1747,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1760,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Renewal) GetShare() uint64 {
@@ -1722,7 +1798,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1734,7 +1810,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1747,7 +1823,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -1781,7 +1857,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1869,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1882,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -1825,7 +1901,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1913,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1926,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -1871,7 +1947,7 @@ type FromAgent struct {
 	ChoreTimes []*ChoreTime `protobuf:"bytes,181,rep,name=chore_times,json=choreTimes,proto3" json:"chore_times,omitempty"`
 	// Programs is set when they change, and in an inventory if there are any.
 	Programs *NodePrograms `protobuf:"bytes,182,opt,name=programs,proto3" json:"programs,omitempty"`
-	// GotScript answers a PrepareNodes that had one.
+	// GotScript answers a ScriptPart.
 	GotScript     bool `protobuf:"varint,183,opt,name=got_script,json=gotScript,proto3" json:"got_script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1879,7 +1955,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1967,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1980,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -2004,7 +2080,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2092,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2105,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Trouble) GetNodes() []int32 {
@@ -2062,7 +2138,7 @@ type TroublesSaved struct {
 
 func (x *TroublesSaved) Reset() {
 	*x = TroublesSaved{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2150,7 @@ func (x *TroublesSaved) String() string {
 func (*TroublesSaved) ProtoMessage() {}
 
 func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2163,7 @@ func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
 func (*TroublesSaved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TroublesSaved) GetNumbers() []uint64 {
@@ -2108,7 +2184,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2120,7 +2196,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2133,7 +2209,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -2160,7 +2236,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2172,7 +2248,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2185,7 +2261,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -2231,7 +2307,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2319,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2332,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -2298,7 +2374,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2386,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2399,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -2354,7 +2430,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2442,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2455,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -2421,7 +2497,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2509,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2522,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -2557,7 +2633,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2645,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2658,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -2849,7 +2925,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2937,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2950,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -2903,7 +2979,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x12tutti/v1/api.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xb0\x06\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xec\x06\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -2918,28 +2994,34 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
 	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x125\n" +
 	"\aprepare\x18\xb4\x01 \x01(\v2\x18.tutti.wire.PrepareNodesH\x00R\aprepare\x125\n" +
-	"\adismiss\x18\xb5\x01 \x01(\v2\x18.tutti.wire.DismissNodesH\x00R\adismiss\x12C\n" +
+	"\adismiss\x18\xb5\x01 \x01(\v2\x18.tutti.wire.DismissNodesH\x00R\adismiss\x12:\n" +
+	"\vscript_part\x18\xb6\x01 \x01(\v2\x16.tutti.wire.ScriptPartH\x00R\n" +
+	"scriptPart\x12C\n" +
 	"\x0etroubles_saved\x18\xfa\x01 \x01(\v2\x19.tutti.wire.TroublesSavedH\x00R\rtroublesSaved\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
 	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cueB\x06\n" +
-	"\x04body\"\xc5\x01\n" +
+	"\x04body\"\x9b\x01\n" +
 	"\fPrepareNodes\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12(\n" +
 	"\x03job\x18\x03 \x01(\v2\x16.tutti.wire.StartShareR\x03job\x12\x1f\n" +
 	"\vstage_limit\x18\x04 \x01(\x03R\n" +
 	"stageLimit\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\rR\x05round\x12(\n" +
-	"\x06script\x18\x06 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"$\n" +
+	"\x05round\x18\x05 \x01(\rR\x05round\"d\n" +
+	"\n" +
+	"ScriptPart\x12\x14\n" +
+	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\x05R\x04node\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"$\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\x9a\x01\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\x9e\x01\n" +
 	"\tNodeSteps\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
 	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +
-	"\atrouble\x18\x04 \x01(\tR\atrouble\x12\x1d\n" +
-	"\n" +
-	"has_script\x18\x05 \x01(\bR\thasScript\">\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x12!\n" +
+	"\fscript_bytes\x18\x05 \x01(\x03R\vscriptBytes\">\n" +
 	"\fNodePrograms\x12\x16\n" +
 	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
 	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\x81\x02\n" +
@@ -2988,7 +3070,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
 	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\"\n" +
-	"\fscript_ahead\x18\xb4\x01 \x01(\bR\vscriptAhead\"\x86\x02\n" +
+	"\fscript_bytes\x18\xb4\x01 \x01(\x03R\vscriptBytes\"\x86\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -3152,101 +3234,101 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_tutti_wire_agent_proto_goTypes = []any{
-	(NodeStep)(0),          // 0: tutti.wire.NodeStep
-	(Chore_Kind)(0),        // 1: tutti.wire.Chore.Kind
-	(ShareState_Phase)(0),  // 2: tutti.wire.ShareState.Phase
-	(*ToAgent)(nil),        // 3: tutti.wire.ToAgent
-	(*PrepareNodes)(nil),   // 4: tutti.wire.PrepareNodes
-	(*DismissNodes)(nil),   // 5: tutti.wire.DismissNodes
-	(*NodeSteps)(nil),      // 6: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),   // 7: tutti.wire.NodePrograms
-	(*Chore)(nil),          // 8: tutti.wire.Chore
-	(*ChoreTime)(nil),      // 9: tutti.wire.ChoreTime
-	(*ArmShare)(nil),       // 10: tutti.wire.ArmShare
-	(*Window)(nil),         // 11: tutti.wire.Window
-	(*StartShare)(nil),     // 12: tutti.wire.StartShare
-	(*Setting)(nil),        // 13: tutti.wire.Setting
-	(*Endpoint)(nil),       // 14: tutti.wire.Endpoint
-	(*Roster)(nil),         // 15: tutti.wire.Roster
-	(*ExtendShare)(nil),    // 16: tutti.wire.ExtendShare
-	(*RenewFences)(nil),    // 17: tutti.wire.RenewFences
-	(*Renewal)(nil),        // 18: tutti.wire.Renewal
-	(*KillShare)(nil),      // 19: tutti.wire.KillShare
-	(*ForgetShares)(nil),   // 20: tutti.wire.ForgetShares
-	(*ReadClock)(nil),      // 21: tutti.wire.ReadClock
-	(*FromAgent)(nil),      // 22: tutti.wire.FromAgent
-	(*Trouble)(nil),        // 23: tutti.wire.Trouble
-	(*TroublesSaved)(nil),  // 24: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),   // 25: tutti.wire.CheckMachine
-	(*Checked)(nil),        // 26: tutti.wire.Checked
-	(*Knock)(nil),          // 27: tutti.wire.Knock
-	(*SignalShare)(nil),    // 28: tutti.wire.SignalShare
-	(*CueShare)(nil),       // 29: tutti.wire.CueShare
-	(*Greeting)(nil),       // 30: tutti.wire.Greeting
-	(*ShareState)(nil),     // 31: tutti.wire.ShareState
-	(*Shed)(nil),           // 32: tutti.wire.Shed
-	(*Visit)(nil),          // 33: tutti.wire.Visit
-	(*tuttiv1.Script)(nil), // 34: tutti.v1.Script
-	(*Task)(nil),           // 35: tutti.wire.Task
-	(*Meeting)(nil),        // 36: tutti.wire.Meeting
-	(*NodeList)(nil),       // 37: tutti.wire.NodeList
-	(*Place)(nil),          // 38: tutti.wire.Place
-	(Outcome)(0),           // 39: tutti.wire.Outcome
-	(*Signals)(nil),        // 40: tutti.wire.Signals
-	(*End)(nil),            // 41: tutti.wire.End
+	(NodeStep)(0),         // 0: tutti.wire.NodeStep
+	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
+	(ShareState_Phase)(0), // 2: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),       // 3: tutti.wire.ToAgent
+	(*PrepareNodes)(nil),  // 4: tutti.wire.PrepareNodes
+	(*ScriptPart)(nil),    // 5: tutti.wire.ScriptPart
+	(*DismissNodes)(nil),  // 6: tutti.wire.DismissNodes
+	(*NodeSteps)(nil),     // 7: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),  // 8: tutti.wire.NodePrograms
+	(*Chore)(nil),         // 9: tutti.wire.Chore
+	(*ChoreTime)(nil),     // 10: tutti.wire.ChoreTime
+	(*ArmShare)(nil),      // 11: tutti.wire.ArmShare
+	(*Window)(nil),        // 12: tutti.wire.Window
+	(*StartShare)(nil),    // 13: tutti.wire.StartShare
+	(*Setting)(nil),       // 14: tutti.wire.Setting
+	(*Endpoint)(nil),      // 15: tutti.wire.Endpoint
+	(*Roster)(nil),        // 16: tutti.wire.Roster
+	(*ExtendShare)(nil),   // 17: tutti.wire.ExtendShare
+	(*RenewFences)(nil),   // 18: tutti.wire.RenewFences
+	(*Renewal)(nil),       // 19: tutti.wire.Renewal
+	(*KillShare)(nil),     // 20: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 21: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 22: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 23: tutti.wire.FromAgent
+	(*Trouble)(nil),       // 24: tutti.wire.Trouble
+	(*TroublesSaved)(nil), // 25: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),  // 26: tutti.wire.CheckMachine
+	(*Checked)(nil),       // 27: tutti.wire.Checked
+	(*Knock)(nil),         // 28: tutti.wire.Knock
+	(*SignalShare)(nil),   // 29: tutti.wire.SignalShare
+	(*CueShare)(nil),      // 30: tutti.wire.CueShare
+	(*Greeting)(nil),      // 31: tutti.wire.Greeting
+	(*ShareState)(nil),    // 32: tutti.wire.ShareState
+	(*Shed)(nil),          // 33: tutti.wire.Shed
+	(*Visit)(nil),         // 34: tutti.wire.Visit
+	(*Task)(nil),          // 35: tutti.wire.Task
+	(*Meeting)(nil),       // 36: tutti.wire.Meeting
+	(*NodeList)(nil),      // 37: tutti.wire.NodeList
+	(*Place)(nil),         // 38: tutti.wire.Place
+	(Outcome)(0),          // 39: tutti.wire.Outcome
+	(*Signals)(nil),       // 40: tutti.wire.Signals
+	(*End)(nil),           // 41: tutti.wire.End
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
-	10, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
-	12, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	16, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	19, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	20, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	21, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	15, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	17, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	25, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	28, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	27, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	11, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
+	13, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
+	17, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	20, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	21, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	22, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	16, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	18, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	26, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	29, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	28, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
 	4,  // 11: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
-	5,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
-	24, // 13: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	33, // 14: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	29, // 15: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	12, // 16: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	34, // 17: tutti.wire.PrepareNodes.script:type_name -> tutti.v1.Script
+	6,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
+	5,  // 13: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
+	25, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	34, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	30, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	13, // 17: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
 	0,  // 18: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
 	1,  // 19: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	12, // 20: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	31, // 21: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	13, // 20: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	32, // 21: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
 	1,  // 22: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
 	4,  // 23: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
 	35, // 24: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	11, // 25: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	13, // 26: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	12, // 25: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	14, // 26: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
 	36, // 27: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	14, // 28: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	15, // 28: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
 	37, // 29: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
 	38, // 30: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	18, // 31: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	19, // 31: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
 	39, // 32: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	30, // 33: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	31, // 34: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	26, // 35: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	27, // 36: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	23, // 37: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	6,  // 38: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	9,  // 39: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	7,  // 40: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	12, // 41: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	14, // 42: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	31, // 33: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	32, // 34: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	27, // 35: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	28, // 36: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	24, // 37: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	7,  // 38: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	10, // 39: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	8,  // 40: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	13, // 41: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	15, // 42: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
 	40, // 43: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
 	2,  // 44: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
 	39, // 45: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	14, // 46: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	15, // 46: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
 	41, // 47: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	32, // 48: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	33, // 48: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
 	49, // [49:49] is the sub-list for method output_type
 	49, // [49:49] is the sub-list for method input_type
 	49, // [49:49] is the sub-list for extension type_name
@@ -3276,18 +3358,19 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Knock)(nil),
 		(*ToAgent_Prepare)(nil),
 		(*ToAgent_Dismiss)(nil),
+		(*ToAgent_ScriptPart)(nil),
 		(*ToAgent_TroublesSaved)(nil),
 		(*ToAgent_Visit)(nil),
 		(*ToAgent_Cue)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[23].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[24].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

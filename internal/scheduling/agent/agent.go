@@ -125,6 +125,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	switch order := msg.GetToAgent().GetBody().(type) {
 	case *wire.ToAgent_Prepare:
 		a.prepare(order.Prepare)
+	case *wire.ToAgent_ScriptPart:
+		a.takePart(order.ScriptPart)
 	case *wire.ToAgent_Dismiss:
 		a.dismiss(a.own(order.Dismiss.Nodes), nil)
 	case *wire.ToAgent_Arm:

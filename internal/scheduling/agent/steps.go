@@ -4,9 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 )
@@ -44,8 +41,8 @@ type readiness struct {
 	// order says what it is being prepared for. It is nil if that is nothing.
 	order *wire.PrepareNodes
 	task  *task
-	// script is one that was sent ahead.
-	script *tuttiv1.Script
+	// script is as much of an encoded one as has been sent ahead.
+	script []byte
 	// owed is the job that it has been used for since its last epilog, or nil.
 	owed *wire.StartShare
 	// trouble says why its stage-in failed.
@@ -65,16 +62,11 @@ func (a *Agent) setStep(nodes []*node, step wire.NodeStep) {
 // prepare takes the nodes that are idle, and those that are already in the order's berth.
 func (a *Agent) prepare(order *wire.PrepareNodes) {
 	nodes := a.own(order.Nodes)
-	a.gotScript = a.gotScript || order.Script != nil
 	a.steppedNodes = append(a.steppedNodes, nodes...)
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool {
 		return n.down || n.share != nil || n.step != idle && n.order.GetBerth() != order.Berth
 	})
-	if order.Script == nil {
-		a.proceed(order, nodes)
-	} else if len(nodes) > 0 && nodes[0].step != idle {
-		nodes[0].script = order.Script
-	}
+	a.proceed(order, nodes)
 }
 
 // proceed takes nodes as far as an order asks.
@@ -226,21 +218,6 @@ func (a *Agent) refuseUnready(s *share) bool {
 	return false
 }
 
-// withScript completes an order whose script was sent ahead. It returns nil if none of its nodes has that.
-func (a *Agent) withScript(order *wire.StartShare) *wire.StartShare {
-	if !order.ScriptAhead {
-		return order
-	}
-	for _, n := range a.own(order.Nodes) {
-		if n.script != nil && n.order != nil {
-			order = proto.CloneOf(order)
-			order.Task.Script, order.ScriptAhead = n.script, false
-			return order
-		}
-	}
-	return nil
-}
-
 // vacate follows the end of a share. One that did not run leaves prepared nodes as they are, for another to take.
 func (a *Agent) vacate(s *share, nodes []*node) {
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.step != idle && !s.state.Ran && s.late == nil })
@@ -283,7 +260,7 @@ func (a *Agent) refuseOn(nodes []*node, detail string) {
 	}
 }
 
-func (a *Agent) hasSteps() bool { return len(a.steppedNodes) > 0 || a.programsChanged }
+func (a *Agent) hasSteps() bool { return len(a.steppedNodes) > 0 || a.programsChanged || a.gotScript }
 
 // tellSteps adds to a report what has changed.
 func (a *Agent) tellSteps(report *wire.FromAgent) {
@@ -313,11 +290,11 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		step    wire.NodeStep
 		berth   uint64
 		trouble string
-		script  bool
+		script  int
 	}
-	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.step, n.order.GetBerth(), n.trouble, n.script != nil} }) {
+	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.step, n.order.GetBerth(), n.trouble, len(n.script)} }) {
 		n := alike[0]
-		steps = append(steps, &wire.NodeSteps{Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, HasScript: n.script != nil})
+		steps = append(steps, &wire.NodeSteps{Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, ScriptBytes: int64(len(n.script))})
 	}
 	return steps
 }

@@ -35,7 +35,8 @@ type Berth struct {
 	// nodes are in the order of joining, which is the order of preference. Some may have left since the last census.
 	nodes  []int32
 	rounds uint32
-	ahead  bool
+	// script is the encoded one, if that is sent ahead.
+	script []byte
 	// quickest is how soon the first prolog that this leader saw ended, or zero.
 	quickest time.Duration
 	changed  func()

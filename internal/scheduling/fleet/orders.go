@@ -25,7 +25,7 @@ func (f *Fleet) sendArm(s *share) {
 }
 
 func (f *Fleet) sendStart(s *share) {
-	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: f.lighten(f.startOrder(s))}})
+	f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Start{Start: f.lighten(s, f.startOrder(s))}})
 	f.sendSignals(s)
 	f.sendCues(s)
 }

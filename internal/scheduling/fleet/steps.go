@@ -17,8 +17,7 @@ type stepping struct {
 	berths  map[uint64]*Berth
 	berthOf map[RunID]*Berth
 	loose   []int32
-	// sending has the agents that a script is on its way to, and the berths that wait to send theirs.
-	sending map[int][]*Berth
+	sending map[*peer]*dispatch
 	// untidy has the nodes that are tidying, and tidyChanged is set if Tidying may differ.
 	untidy      map[int32]bool
 	tidyChanged bool
@@ -37,8 +36,8 @@ type readiness struct {
 	// listed is the last berth to have put it in its list, until that finds it gone.
 	listed *Berth
 	has    [2]bool
-	// scriptOf is the run whose script it has.
-	scriptOf RunID
+	// scriptBytes is how much of its berth's script it has.
+	scriptBytes int
 }
 
 // A ChoreTimer learns how long prologs and epilogs take.
@@ -51,7 +50,7 @@ type ChoreTimer interface {
 
 func newStepping(classes int) stepping {
 	return stepping{
-		berths: map[uint64]*Berth{}, berthOf: map[RunID]*Berth{}, untidy: map[int32]bool{}, sending: map[int][]*Berth{},
+		berths: map[uint64]*Berth{}, berthOf: map[RunID]*Berth{}, untidy: map[int32]bool{}, sending: map[*peer]*dispatch{},
 		programs: [2][]int32{make([]int32, classes), make([]int32, classes)},
 	}
 }
@@ -84,7 +83,7 @@ func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
 		}
 	}
 	if report.Greeting != nil || report.GotScript {
-		f.scriptArrived(p)
+		f.partArrived(p)
 	}
 	if report.Greeting != nil || report.Programs != nil {
 		f.hearPrograms(p, report.Programs)
@@ -116,9 +115,7 @@ func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
 			f.berthNode(b, n)
 		}
 	}
-	if b != nil && steps.HasScript {
-		node.scriptOf = b.run
-	}
+	node.scriptBytes = int(steps.ScriptBytes)
 }
 
 func (f *Fleet) troubleOf(n int32, steps *wire.NodeSteps) string {
@@ -134,7 +131,7 @@ func (f *Fleet) setStep(n int32, step wire.NodeStep) {
 	if step != node.step {
 		node.step, node.since, node.inProlog = step, f.env.Now(), false
 	}
-	node.scriptOf = RunID{}
+	node.scriptBytes = 0
 	f.tidyChanged = f.tidyChanged || step == tidying || f.untidy[n]
 	if delete(f.untidy, n); step == tidying {
 		f.untidy[n] = true
