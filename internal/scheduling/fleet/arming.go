@@ -5,8 +5,8 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A window is placed as if the agent's clock reading had taken no time to
