@@ -59,6 +59,12 @@ A signal for one piece forks the attempt's list into one for each piece. A piece
 Each hub hears everything, so each reaches the same verdict on an abort, with no new protocol for that. Every `srun` of such a piece joins. With a flag to ask for it, a forgotten flag
 would give two worlds and a wrong result in silence. Now a forgotten `--mpi=none` gives a wait and a message.
 
+## What the explorer found
+
+- A simulated service in an array ended with its runtime, since a task's times were set a second time. `jobspec.Times` now has that rule.
+- A change to the bridge's launch dropped the mark that a piece waits, so scripts on Slurm began at once. The first seeds with a bridge showed it.
+- The audit first let any cancel of a piece excuse a job that ended as cancelled. A planted bug, in which such a cancel stops the rest, took 861 seeds and fell to another rule. The excuse now needs all other work to be over.
+
 ## Figures
 
 Real processes of two clusters, three replicas each, on four cores of a busy machine. Each piece of a chain needs the one before, on the other cluster. The time runs from
