@@ -22,6 +22,9 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 	if lines == nil {
 		v.skip("delays by backfill, since the record does not describe the site and each job")
 	}
+	if len(h.margins) > 0 {
+		v.skip("delays by backfill where nodes are prepared, since only the passes say what was allowed for that")
+	}
 	budget, delayed := firstBudget, map[*job]bool{}
 	samples := slices.SortedStableFunc(slices.Values(h.Passes), func(a, b record.Pass) int { return cmp.Compare(a.At, b.At) })
 	checkSamples := func(until float64) {
@@ -88,7 +91,7 @@ func decidedAtOnce(t *tenant) bool {
 // block only the starts that would overlap it, wherever it lies.
 func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant) float64 {
 	now, needs := low.Start, h.needs(high)
-	if needs == nil || high.workflow && h.faults.during(now-jointAge-cleanUp, now+lag, down|cut, high.groups()) {
+	if needs == nil || h.prepares(high.groups()...) || high.workflow && h.faults.during(now-jointAge-cleanUp, now+lag, down|cut, high.groups()) {
 		return never
 	}
 	room, blocked := max(now, or(high.submit.Begin, now)), 0.0

@@ -28,6 +28,8 @@ const (
 	mute
 	// paused marks one in which their machines stood still.
 	paused
+	// unfit marks a loss of nodes that still answer, because their prolog or epilog failed.
+	unfit
 )
 
 // An outage is the time for which a fault did some harm to a group.
@@ -47,11 +49,12 @@ type faults []outage
 var sameHarm = map[string]string{"power_cut": trace.Kill, "shut_down": trace.Kill, "drift": trace.Skew}
 
 func (h *history) findOutages() (all faults) {
+	all = h.choreOutages()
 	byGroup := h.FaultsByGroup()
 	for i, f := range byGroup {
 		switch {
 		case f.NodeSick != "":
-			all = append(all, h.misfireOutages(f)...)
+			all = append(append(all, h.misfireOutages(f)...), h.healthOutages(f)...)
 		case f.NodeDown != "":
 			all = append(all, h.nodeOutages(f)...)
 		default:
@@ -91,6 +94,9 @@ func (h *history) nodeOutages(f record.Fault) (all faults) {
 // failure, which strikes the launch's attempt. The nodes are back at their next check.
 func (h *history) misfireOutages(f record.Fault) (all faults) {
 	const checkEvery = 60
+	if f.How != "" && f.How != trace.Launch {
+		return nil
+	}
 	sick := expand(f.NodeSick)
 	for _, m := range h.Misfires {
 		nodes := expand(m.Nodes)

@@ -20,6 +20,8 @@ type history struct {
 	// ends has the times at which each array's tasks were over, in order.
 	ends   map[string][]float64
 	faults faults
+	// margins bounds, by cluster, what a plan adds to a job for preparing and tidying its nodes.
+	margins map[string]float64
 	// closed is when witnessing ended. Nothing is known of later times.
 	closed float64
 }
@@ -36,6 +38,8 @@ type job struct {
 	updates []*record.Update // that may have taken effect
 	answers []*record.Query  // status queries that were answered
 	holds   []*record.Hold
+	// chores are its prologs and stage-ins.
+	chores []*record.Chore
 	// promises are in order of commit, and attempts in order of number.
 	promises []*record.Promise
 	attempts []*attempt
@@ -106,6 +110,7 @@ func newHistory(r *record.Record) *history {
 		h.job(runs[i].ID).addRun(&runs[i])
 		h.closed = max(h.closed, runs[i].Start)
 	}
+	h.noteChores()
 	for _, final := range r.Finals {
 		h.job(final.ID).final = final.State
 	}

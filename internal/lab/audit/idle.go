@@ -12,7 +12,7 @@ import (
 
 // checkIdleness looks, without the scheduler's samples, for a job that waited while its
 // reserved start was now. It plans a cluster's queue in each lull, if the cluster has one
-// kind of node, no recent fault, no upkeep and no workflow. It returns how many lulls it planned.
+// kind of node, no recent fault, no upkeep, no prologs and no workflow. It returns how many lulls it planned.
 func (h *history) checkIdleness(v *Verdict) (planned int) {
 	if !slices.ContainsFunc(slices.Collect(maps.Values(h.kinds)), func(kinds []record.Kind) bool { return len(kinds) == 1 }) {
 		return 0
@@ -20,7 +20,7 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 	lines, _ := h.newTimelines()
 	for _, cluster := range slices.Sorted(maps.Keys(lines)) {
 		line, keptUp := lines[cluster], func(u record.Upkeep) bool { return u.Cluster == cluster }
-		if len(h.kinds[cluster]) > 1 || slices.ContainsFunc(h.Upkeep, keptUp) {
+		if len(h.kinds[cluster]) > 1 || h.prepares(cluster) || slices.ContainsFunc(h.Upkeep, keptUp) {
 			continue
 		}
 		idled, bookings := map[*job]bool{}, h.bookingsOn(cluster)

@@ -8,19 +8,28 @@ import (
 	"tutti/internal/text/hostlist"
 )
 
-// A use is a run or an armed hold on named nodes.
+// A use is a run, an armed hold or a chore on named nodes.
 type use struct {
 	id, cluster, nodes string
 	attempt            uint32
-	hold               bool
-	from, until        float64
+	kind               useKind
+	// ok is set for a chore that succeeded.
+	ok          bool
+	from, until float64
 }
 
+type useKind int
+
+const (
+	prologUse useKind = iota
+	stageUse
+	holdUse
+	runUse
+	epilogUse
+)
+
 func (u *use) String() string {
-	verb := "run"
-	if u.hold {
-		verb = "held"
-	}
+	verb := [...]string{"prepared", "staged", "held", "run", "tidied"}[u.kind]
 	return fmt.Sprintf("%s by %q from %v until %v", verb, u.id, moment(u.from), moment(u.until))
 }
 
@@ -30,16 +39,23 @@ func (h *history) checkNodes(v *Verdict) {
 	uses := make([]use, 0, len(h.Runs))
 	for i := range h.Runs {
 		run := &h.Runs[i]
-		uses = append(uses, use{run.ID, run.Cluster, run.Nodes, run.Attempt, false, run.Start, or(run.Cleared, endOf(run))})
+		uses = append(uses, use{run.ID, run.Cluster, run.Nodes, run.Attempt, runUse, false, run.Start, or(run.Cleared, endOf(run))})
 	}
 	for _, hold := range h.Holds {
 		if hold.Armed != nil {
-			uses = append(uses, use{hold.ID, hold.Cluster, hold.Nodes, hold.Attempt, true, *hold.Armed, or(hold.Released, never)})
+			uses = append(uses, use{hold.ID, hold.Cluster, hold.Nodes, hold.Attempt, holdUse, false, *hold.Armed, or(hold.Released, never)})
 		}
 	}
 	v.Checked = len(uses)
 	v.Detail = fmt.Sprintf("%d runs, %d armed holds", len(h.Runs), len(uses)-len(h.Runs))
-	slices.SortStableFunc(uses, func(a, b use) int { return cmp.Compare(a.from, b.from) })
+	if chores := h.choreUses(); chores != nil {
+		v.Detail += fmt.Sprintf(", %d prologs, stage-ins and epilogs", len(chores))
+		uses, v.Checked = append(uses, chores...), v.Checked+len(chores)
+	}
+	slices.SortStableFunc(uses, func(a, b use) int {
+		return cmp.Or(cmp.Compare(a.from, b.from), cmp.Compare(a.until, b.until), cmp.Compare(a.kind, b.kind))
+	})
+	h.checkPreparations(v, uses)
 	sweep := sweep{homes: h.homes, nodes: map[[2]string]*[]*use{}}
 	for i := range uses {
 		sweep.add(v, &uses[i])
@@ -85,7 +101,7 @@ func (s *sweep) add(v *Verdict, u *use) {
 			if other.until <= u.from+blur {
 				continue
 			}
-			ownHold := other.id == u.id && other.attempt == u.attempt && (other.hold || u.hold)
+			ownHold := other.id == u.id && other.attempt == u.attempt && (other.kind == holdUse || u.kind == holdUse)
 			if !ownHold && u.from < u.until {
 				report("node %q was %v, and %v", name, other, u)
 			}

@@ -41,7 +41,7 @@ func (h *history) checkOrder(v *Verdict) {
 // A waiter is an ordinary job up to its first start.
 type waiter struct {
 	*record.Submit
-	// It was surely ready to start from ready until left. It started at start, or never.
+	// It was surely ready to start from ready until left. It had its nodes from start, or never.
 	ready, left, start float64
 }
 
@@ -56,10 +56,7 @@ func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 			v.skip("overtaking, since submit lines do not describe their jobs")
 			continue
 		}
-		w := &waiter{Submit: j.submit, ready: max(h.letIn(j), or(j.submit.Begin, -never)), start: never}
-		if len(j.attempts) > 0 {
-			w.start = j.attempts[0].firstStart
-		}
+		w := &waiter{Submit: j.submit, ready: max(h.letIn(j), or(j.submit.Begin, -never)), start: j.turn()}
 		w.left = min(w.start, j.cancelSent(), j.mayFail, h.closed)
 		shape := fmt.Sprint(w.Pieces[0])
 		if _, ok := index[shape]; !ok {

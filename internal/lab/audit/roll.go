@@ -52,10 +52,7 @@ func (r *roll) enrol(j *job) enrolled {
 	if _, known := r.queues[q]; !known {
 		r.queues[q] = len(r.queues)
 	}
-	e := enrolled{job: j, overAt: j.over(), usesFrom: never, joined: r.letIn(j), number: s.Job, priority: q.priority, queue: r.queues[q]}
-	if len(j.attempts) > 0 {
-		e.usesFrom = j.attempts[0].firstStart
-	}
+	e := enrolled{job: j, overAt: j.over(), usesFrom: j.turn(), joined: r.letIn(j), number: s.Job, priority: q.priority, queue: r.queues[q]}
 	e.left = min(j.cancelSent(), j.mayFail, r.closed, e.usesFrom)
 	if j.workflow || j.uncoupled {
 		e.usesFrom = -never
@@ -153,7 +150,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 	u, nodes := users[j.submit.User], j.nodesOn(r.cluster)
 	shortest, longest := j.limits(nil)
 	full := nodes * math.Ceil(longest)
-	inFull := j.workflow
+	inFull := j.workflow || len(j.chores) > 0 && j.turn() <= r.now+lag
 	for _, a := range j.attempts {
 		if a.firstStart > r.now+lag {
 			break

@@ -46,6 +46,9 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 	nodes := j.nodesOn(r.cluster)
 	shortest, longest := j.limits(nil)
 	spares := (1 + nodes/256) * (armAhead + window)
+	if margin := r.margins[r.cluster]; margin > 0 {
+		spares += (3*nodes + 4*float64(len(j.submit.Pieces))) * margin
+	}
 	for _, a := range j.attempts {
 		if a.firstStart <= r.now+lag && a.lastEnd >= r.now-lag {
 			if a.lastStart < r.now && a.firstEnd > r.now+lag {
@@ -54,7 +57,7 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 			return least, nodes*(max(0, a.lastStart+longest-r.now)+padding) + spares
 		}
 	}
-	if !j.workflow {
+	if !j.workflow && (len(j.chores) == 0 || j.turn() > r.now+lag) {
 		return 0, 0
 	}
 	if slices.ContainsFunc(j.holds, func(h *record.Hold) bool {

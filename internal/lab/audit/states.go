@@ -21,6 +21,9 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 			return a.completed() && a.lastEnd <= until+blur || a.lastEnd == never && until == never
 		})
 	case record.Failed:
+		if h.stageFailed(j, until) {
+			return ""
+		}
 		if j.mayFail < until || h.missedBooking(j, until) {
 			return h.guessed(j, until)
 		}

@@ -207,10 +207,7 @@ func (h *history) standing(t *timeline, j *job, now float64) (usage, bool) {
 // surelyQueued reports whether nothing but its rank kept a job from its first start
 // throughout [now - lag, now + lag].
 func (h *history) surelyQueued(t *timeline, j *job, now float64) bool {
-	left := min(j.cancelSent(), j.mayFail, h.closed)
-	if len(j.attempts) > 0 {
-		left = min(left, j.attempts[0].firstStart)
-	}
+	left := min(j.cancelSent(), j.mayFail, h.closed, j.turn())
 	return j.acknowledged() && h.letIn(j) <= now-lag && left > now+lag && len(j.priorities(-never, never)) == 1 &&
 		(!h.maybeSent(j, now) || h.neverFitted(t, j, now))
 }

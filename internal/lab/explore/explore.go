@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -100,6 +101,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.hasBookings() {
 		siteFile += bookerAccount
 	}
+	if r.hasPrologs() {
+		siteFile = strings.ReplaceAll(siteFile, "[[cluster]]\n", prologLimits)
+	}
 	r.site, err = site.Parse("site.toml", []byte(siteFile))
 	if err != nil {
 		return err
@@ -116,6 +120,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	}
 	if r.seed&serviceSeeds != 0 && r.seed&focusedSeeds == 0 {
 		r.trace = addServices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 36))})
+	}
+	if r.hasPrologs() {
+		r.trace = r.addPrologs(r.trace, dice{rand.New(rand.NewPCG(r.seed, 42))})
 	}
 	if log == nil {
 		return nil
@@ -188,6 +195,9 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	defer r.sim.Close()
 	idleRows := r.liveRows()
 	plan()
+	if r.hasPrologs() && r.roughness >= oneLoss {
+		r.planAilments(dice{rand.New(rand.NewPCG(r.seed, 43))})
+	}
 	r.sim.Start()
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.RunUntil(min(r.sim.FaultsEnd(), r.trace.Stop+overtime))
@@ -210,7 +220,7 @@ func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err erro
 	if err := r.checkEnds(played); err != nil {
 		return played, err
 	}
-	return played, errors.Join(checkLeases(played), checkRestarts(played), checkMisfires(played), charges.check(played))
+	return played, errors.Join(checkLeases(played), checkRestarts(played), checkMisfires(played), r.checkChores(played), charges.check(played))
 }
 
 // Many plays count seeds from first, on several goroutines, until ctx ends. It

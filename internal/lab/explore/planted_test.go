@@ -30,6 +30,11 @@ var bugs = []bug{
 	{"priority is reversed", "scheduling/fairshare/queue.go", "cmp.Compare(b.Priority, a.Priority)", "cmp.Compare(a.Priority, b.Priority)"},
 	{"holds outlive their link", "scheduling/uplink/uplink.go", "since.Add(core.LinkLease)", "since.Add(100*core.LinkLease)"},
 	{"drained nodes are given out", "scheduling/fleet/pool.go", ` && n.drained == ""`, ""},
+	{"prologs: a start does not wait for them", "scheduling/agent/steps.go", "if a.has(alike[0], prolog) {", "if a.has(alike[0], prolog) && order.Round > 1 {"},
+	{"prologs: a node is reused during its epilog", "scheduling/agent/steps.go", "a.setStep(alike, tidying)", "a.setStep(alike, idle)"},
+	{"prologs: a dismissed node has no epilog", "scheduling/agent/steps.go", "if job == nil || !a.has(alike[0], epilog) {", "if job == nil || end == nil || !a.has(alike[0], epilog) {"},
+	{"prologs: a node whose prolog failed stays in service", "scheduling/agent/steps.go", "a.blame(indices(nodes), PrologFailed, trouble)", ""},
+	{"prologs: a new leader forgets a hold's berths", "scheduling/child/book.go", "if row.Berth != 0 && !h.over() {", "if false {"},
 	{"a sick node stays in service", "scheduling/fleet/blame.go", "f.drainUnfit(s.agent, answer)", ""},
 	{"a sick node returns unmended", "scheduling/fleet/unfit.go", "{ return fails(answer, n) }", "{ return false }"},
 	{"power: a failure lifts the fence", "scheduling/fleet/power.go", `if words != "" {`, "if false {"},
@@ -117,6 +122,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "services: ") {
 				first, seeds = serviceSeeds, 1000
+			}
+			if strings.HasPrefix(b.name, "prologs: ") {
+				first, seeds = prologSeeds, 500
 			}
 			if strings.HasPrefix(b.name, "a sick node ") {
 				first, seeds = sickSeeds, 200

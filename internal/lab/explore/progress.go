@@ -41,6 +41,9 @@ func (r *run) drain(idleRows [][]core.Key) error {
 		if line.Kind() == trace.KindJob {
 			// A job that ends early leaves its nodes to the next, but for a move that gains too little.
 			deadline += float64(max(1, line.Tasks)) * core.HoldLength(core.DurationOf(min(line.Limit, *line.Runtime+1500))).Seconds()
+			if r.hasPrologs() {
+				deadline += float64(max(1, line.Tasks)) * 3 * prologLimit
+			}
 		}
 	}
 	// If the simulation fails, Finish says why.
@@ -48,6 +51,9 @@ func (r *run) drain(idleRows [][]core.Key) error {
 		r.releaseHeld()
 		if r.keptUp {
 			r.resumeDrained()
+		}
+		if r.hasPrologs() {
+			r.resumeUnfit()
 		}
 		r.sim.RunUntil(r.sim.Now() + lookGap)
 		err := r.checkIdle(idleRows)

@@ -51,6 +51,9 @@ type Config struct {
 	// Silent is the share of node failures in which a machine says nothing, and Forever
 	// the share from which it never returns.
 	Silent, Forever float64
+	// Prolog and Epilog are the least and most seconds that each takes, or nil. Sick is the share of nodes that are sick at a time.
+	Prolog, Epilog []float64
+	Sick           float64
 
 	// Tied, unless it is Auto, is the share of the largest cluster's work that asks for one kind of
 	// node. None of that asks for the last IdleKinds, which get small jobs at the rate of Trickle.
@@ -109,7 +112,7 @@ func (c *Config) check(s *site.Site) error {
 	if c.IdleKinds > 0 && c.Tied == Auto {
 		c.Tied = 1
 	}
-	for _, share := range []float64{math.Abs(c.Tied), c.Wide, c.Cancels, c.Begins, c.Urgent, c.Silent, c.Forever} {
+	for _, share := range []float64{math.Abs(c.Tied), c.Wide, c.Cancels, c.Begins, c.Urgent, c.Silent, c.Forever, c.Sick} {
 		if !(share >= 0 && share <= 1) {
 			return fmt.Errorf("a share must be from 0 to 1, not %v", share)
 		}
@@ -148,7 +151,7 @@ func (c *Config) check(s *site.Site) error {
 	case c.Faults > 0 && len(c.FaultKinds) == 0:
 		return errors.New("faults need at least one kind")
 	}
-	return nil
+	return c.checkPrologs()
 }
 
 // A Rate is events in each second. It is a command-line flag.

@@ -49,7 +49,7 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 		g.largest.tie(largest, c.Tied, c.IdleKinds)
 	}
 	lines := float64(c.Backlog) + float64(c.Ensembles)*float64(c.EnsembleSize) +
-		g.stop*float64(max(c.Jobs, 0)+c.Trickle+c.Workflows+c.Bookings+c.Queries+c.NodeFailures+c.Faults)
+		g.stop*float64(max(c.Jobs, 0)+c.Trickle+c.Workflows+c.Bookings+c.Queries+c.NodeFailures+c.Faults) + c.Sick*Nodes(s)*g.stop*c.Compress/meanSickness
 	if lines > MaxLines {
 		return nil, tooLong(lines)
 	}
@@ -63,7 +63,7 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 		return nil, err
 	}
 	g.nameJobs()
-	return sorted(slices.Concat(g.jobs, g.cancels(), g.queries(), g.nodeFailures(), g.faults()), g.stop), nil
+	return sorted(slices.Concat(g.jobs, g.cancels(), g.queries(), g.nodeFailures(), g.faults(), g.prologs(), g.sicknesses()), g.stop), nil
 }
 
 func tooLong(lines float64) error {

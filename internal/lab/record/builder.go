@@ -30,6 +30,7 @@ type Builder struct {
 	upkeep    []upkeep
 	queries   []observation
 	faults    []fault
+	prologs   []prologLine
 	kills     map[core.Peer][]core.Time
 	witnesses []*wire.Witness
 }
@@ -103,7 +104,8 @@ func (f *finisher) addWitnesses(r *Record) {
 	r.Promises, r.Passes, r.Halts = f.promises(seen), f.passes(seen), f.halts(seen)
 	shares := f.shares(seen)
 	r.Holds = f.holds(seen, shares)
-	r.Runs, r.Misfires = f.runs(shares, r.Holds), f.misfires(seen)
+	f.addChores(r, seen)
+	r.Runs, r.Misfires = f.runs(shares, r), f.misfires(seen)
 	traceToPromises(r)
 
 	r.Faults = nil

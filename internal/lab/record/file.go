@@ -27,6 +27,10 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "hold", r.Holds),
 		writeLines(out, "run", r.Runs),
 		writeLines(out, "run", r.Misfires),
+		writeLines(out, "prolog", r.PrologSettings),
+		writeLines(out, "prepare", r.Prepares),
+		writeLines(out, "stage", r.Stages),
+		writeLines(out, "epilog", r.Epilogs),
 		writeLines(out, "halt", r.Halts),
 		writeLines(out, "pass", r.Passes),
 		writeLines(out, "fault", r.Faults),
@@ -93,6 +97,14 @@ func (r *Record) decoder(kind string) decoder {
 		return appendTo(&r.Holds)
 	case "run":
 		return into(r.addRun)
+	case "prolog":
+		return appendTo(&r.PrologSettings)
+	case "prepare":
+		return appendTo(&r.Prepares)
+	case "stage":
+		return appendTo(&r.Stages)
+	case "epilog":
+		return appendTo(&r.Epilogs)
 	case "halt":
 		return appendTo(&r.Halts)
 	case "pass":

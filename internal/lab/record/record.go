@@ -51,10 +51,13 @@ type Record struct {
 	Runs     []Run
 	// Misfires are the run lines whose outcome is NotLaunched. Nothing ran in them.
 	Misfires []Run
-	Halts    []Halt
-	Passes   []Pass
-	Faults   []Fault
-	Finals   []Final
+	// Prepares are the prologs.
+	Prepares, Stages, Epilogs []Chore
+	PrologSettings            []PrologSetting
+	Halts                     []Halt
+	Passes                    []Pass
+	Faults                    []Fault
+	Finals                    []Final
 	// Stop is nil if the run was cut short.
 	Stop *Stop
 }
@@ -83,6 +86,8 @@ type Cluster struct {
 	Names string `json:"names"`
 	// Facility is set if the site file has any.
 	Facility string `json:"facility,omitempty"`
+	// Health is set if it has a health check.
+	Health bool `json:"health,omitempty"`
 	// Without Kinds, the nodes are taken to be alike.
 	Kinds []Kind `json:"kinds,omitempty"`
 }

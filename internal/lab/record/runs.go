@@ -92,15 +92,18 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 	return shares
 }
 
-// bound finds when each share's nodes were last and next used, by a run or an armed hold.
-func (f *finisher) bound(shares []*share, holds []Hold) {
+// bound finds when each share's nodes were last and next used, by a run, an armed hold or a chore.
+func (f *finisher) bound(shares []*share, r *Record) {
 	type use struct {
 		*share
 		from, until float64
 		hold        bool
 	}
 	var uses []*use
-	for _, h := range holds {
+	for _, c := range r.Chores() {
+		uses = append(uses, &use{&share{nodes: c.Nodes}, c.Start, *cmp.Or(c.End, new(math.Inf(1))), true})
+	}
+	for _, h := range r.Holds {
 		if h.Armed != nil {
 			uses = append(uses, &use{&share{nodes: h.Nodes}, *h.Armed, *cmp.Or(h.Released, new(math.Inf(1))), true})
 		}
@@ -108,7 +111,7 @@ func (f *finisher) bound(shares []*share, holds []Hold) {
 	for _, s := range shares {
 		uses = append(uses, &use{s, f.seconds(s.start), f.seconds(s.end), false})
 	}
-	slices.SortStableFunc(uses, func(x, y *use) int { return cmp.Compare(x.from, y.from) })
+	slices.SortStableFunc(uses, func(x, y *use) int { return cmp.Or(cmp.Compare(x.from, y.from), cmp.Compare(x.until, y.until)) })
 	last := map[string]*use{}
 	for _, u := range uses {
 		for _, node := range expand(u.nodes) {
@@ -133,8 +136,8 @@ func expand(list string) []string {
 }
 
 // runs merges the shares of each piece that started and ended together.
-func (f *finisher) runs(shares []*share, holds []Hold) (lines []Run) {
-	f.bound(shares, holds)
+func (f *finisher) runs(shares []*share, r *Record) (lines []Run) {
+	f.bound(shares, r)
 	type piece struct {
 		part
 		index int32
@@ -176,10 +179,7 @@ func (f *finisher) run(group []*share) Run {
 	first, last := group[0], group[len(group)-1]
 	r := Run{
 		ID: f.id(first.job), Attempt: first.attempt, Restarts: first.restarts, Cluster: f.cluster(first.group),
-		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(int(first.piece)), Frozen: first.frozen,
-	}
-	if j := f.numbered[first.job]; j != nil && j.line.Whole != nil {
-		r.Piece = &j.line.Part
+		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(f.pieceOf(first.job, first.piece)), Frozen: first.frozen,
 	}
 	if last.start > first.start {
 		r.LastStart = new(f.seconds(last.start))

@@ -62,6 +62,7 @@ func (s *Summary) facts() []string {
 	if a := s.Agreements; a.Promised > 0 {
 		facts = append(facts, fmt.Sprintf("Workflows promised a start: %d, with %s of new ones promised at once and %d promises withdrawn.",
 			a.Promised, percent(a.AtOnce, 1), a.Withdrawn),
+			fmt.Sprintf("Of %d whose first T has passed, %s started by then.", a.Due, percent(a.Kept, 2)),
 			fmt.Sprintf("Rounds: mean %.3f, most %d. Moves for each workflow: mean %.2f, most %d.", a.MeanRounds, a.MaxRounds, a.Moves, a.MaxMoves))
 	}
 	return facts
@@ -72,6 +73,7 @@ func (s *Summary) tables() []*table {
 	a, l := s.Agreements, s.Latency
 	all := []*table{s.clusterTable(), s.waitTable(), s.forecastTable(), spreadTable("Start times", []namedSpread{
 		{"notice, from the first promise", a.Notice}, {"notice, from the last promise", a.LastNotice},
+		{"notice, after a wait of over 10m", a.LongNotice},
 		{"error of the first promise", a.PromiseError}, {"error of the estimate", a.EstimateError},
 	})}
 	if s.Live || s.Faults > 0 {

@@ -50,7 +50,9 @@ func (s *Sim) Inject(line *trace.Line) {
 	case line.Kind() == trace.KindFault:
 		s.Strike(line, s.Pick(line.Group(s.site), line.Who)...)
 	case line.Kind() == trace.KindNodeSick:
-		s.begin(line, func() func() { return s.failNodes(&s.sicknesses, line.NodeSick) })
+		s.begin(line, func() func() {
+			return s.failNodes(s.sicknesses[slices.Index(trace.Sicknesses, line.How)], line.NodeSick)
+		})
 	case line.How != "":
 		s.Strike(line, line.Agents(s.site)...)
 	default:

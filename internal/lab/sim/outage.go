@@ -1,7 +1,8 @@
 package sim
 
 import (
-	"tutti/internal/contract/core"
+	"slices"
+
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/text/hostlist"
@@ -12,8 +13,6 @@ type outages struct {
 	// verb is for the log, and set tells an agent.
 	verb string
 	set  func(a *agent.Agent, nodes []string, failed bool)
-	// agents gives each node's agent. It is filled in at the first failure.
-	agents map[string]core.Peer
 	// failures counts the lines that keep each node failed.
 	failures map[string]int
 }
@@ -30,13 +29,8 @@ func (o *outages) on(cluster *site.Cluster, number int) (names []string) {
 
 // failNodes fails a host list, and returns what brings it back.
 func (s *Sim) failNodes(o *outages, list string) (undo func()) {
-	if o.agents == nil {
-		o.agents, o.failures = map[string]core.Peer{}, map[string]int{}
-		for _, cluster := range s.site.Clusters {
-			for _, node := range cluster.Nodes {
-				o.agents[node.Name] = core.Peer{Group: cluster.Group, Agent: node.Agent}
-			}
-		}
+	if o.failures == nil {
+		o.failures = map[string]int{}
 	}
 	names, err := hostlist.Expand(list)
 	if err != nil {
@@ -49,23 +43,11 @@ func (s *Sim) failNodes(o *outages, list string) (undo func()) {
 
 // countFailures tells each agent, in one call, of the nodes whose state changes.
 func (s *Sim) countFailures(o *outages, names []string, change int) {
-	var agents []core.Peer
-	changed := map[core.Peer][]string{}
-	for _, name := range names {
-		peer, ok := o.agents[name]
-		if !ok {
-			s.fail("a node failure: the site has no node %s", name)
-			return
-		}
+	agents, changed := s.byAgent(slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		before := o.failures[name]
 		o.failures[name] += change
-		if before == 0 || before+change == 0 {
-			if changed[peer] == nil {
-				agents = append(agents, peer)
-			}
-			changed[peer] = append(changed[peer], name)
-		}
-	}
+		return before != 0 && before+change != 0
+	}))
 	for _, peer := range agents {
 		s.backend.onAgent(peer, func(a *agent.Agent) { o.set(a, changed[peer], change > 0) })
 	}

@@ -61,6 +61,8 @@ func (s *Sim) Send(line *trace.Line) {
 		s.sendWhenNumbered(line)
 	case trace.KindCancel, trace.KindStatus, trace.KindUpdate:
 		s.sendWhenNumbered(line)
+	case trace.KindProlog:
+		s.setProlog(line)
 	case trace.KindQueue:
 		s.list(line)
 	case trace.KindUpkeep:

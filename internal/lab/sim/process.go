@@ -88,7 +88,10 @@ func (p *process) start() {
 	p.life = l
 	if p.addr.Agent != 0 {
 		l.Process = session.NewAgentHost(l, p.facility.Site, p.facility.Local(p.addr.Group), p.addr.Agent, l.newAgent)
-		for _, o := range []*outages{&p.sim.outages, &p.sim.sicknesses} {
+		for _, setting := range p.sim.prologs[p.addr.Peer] {
+			setting.apply(l.agent)
+		}
+		for _, o := range append([]*outages{&p.sim.outages}, p.sim.sicknesses...) {
 			if failed := o.on(p.sim.site.Group(p.addr.Group), p.addr.Agent); len(failed) > 0 {
 				o.set(l.agent, failed, true)
 			}

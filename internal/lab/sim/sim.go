@@ -105,9 +105,14 @@ type Sim struct {
 	unanswered map[string][]*trace.Line
 	faults     []*fault
 	// stopped is set once the trace has ended, after which no fault begins.
-	stopped             bool
-	outages, sicknesses outages
-	watchers            []func(Sighting) bool
+	stopped bool
+	outages outages
+	// sicknesses are in the order of trace.Sicknesses.
+	sicknesses []*outages
+	prologs    map[core.Peer][]prologSetting
+	// agentOf is filled in when it is first needed.
+	agentOf  map[string]core.Peer
+	watchers []func(Sighting) bool
 	// logged holds the witnesses that the log has shown. Each replica repeats them.
 	logged map[string]bool
 }
@@ -132,8 +137,8 @@ func Play(s *site.Site, t *trace.Trace, options Options) (*record.Record, error)
 func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 	sim := &Sim{
 		outages:    outages{verb: "goes down", set: (*agent.Agent).SetDown},
-		sicknesses: outages{verb: "falls sick", set: (*agent.Agent).SetSick},
-		site:       s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		sicknesses: newSicknesses(), prologs: map[core.Peer][]prologSetting{},
+		site: s, trace: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
 		builder: record.NewBuilder(s), unanswered: map[string][]*trace.Line{}, logged: map[string]bool{},
 	}
 	sim.facilities = facility.Split(s)

@@ -36,7 +36,7 @@ func newChecker(s *site.Site) *checker {
 func (c *checker) line(l *Line) error {
 	kind, count := l.kinds()
 	if count != 1 {
-		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, node_down, node_sick, fault and stop")
+		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, prolog, node_down, node_sick, fault and stop")
 	}
 	if math.IsNaN(l.At) {
 		return errors.New(`the line has no "at"`)
@@ -55,6 +55,8 @@ func (c *checker) line(l *Line) error {
 		return errors.New(`only a job has a "home"`)
 	case kind == KindUpkeep:
 		return c.upkeep(l)
+	case kind == KindProlog:
+		return c.prologs(l)
 	case kind >= KindNodeDown && l.At < 0:
 		return errors.New(`a failure, fault or stop needs an "at" of 0 or more`)
 	case kind == KindFault && (l.How != "" || l.Forever):
@@ -105,8 +107,8 @@ func (c *checker) pieces(pieces []Piece) error {
 		if p.Nodes < 1 {
 			return errors.New(`a piece needs "nodes" of 1 or more`)
 		}
-		if p.Limit < 0 || p.Limit > MaxSeconds {
-			return fmt.Errorf(`a piece's "limit" must be from 0 to %.0f s`, MaxSeconds)
+		if min(p.Limit, p.PrepareLimit) < 0 || max(p.Limit, p.PrepareLimit) > MaxSeconds {
+			return fmt.Errorf(`a piece's "limit" and "prepare_limit" must be from 0 to %.0f s`, MaxSeconds)
 		}
 	}
 	return nil

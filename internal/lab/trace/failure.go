@@ -44,19 +44,13 @@ func (l *Line) Agents(s *site.Site) (agents []core.Addr) {
 }
 
 func (c *checker) nodeFailure(l *Line) error {
-	names, err := hostlist.Expand(l.NodeDown + l.NodeSick)
-	for _, name := range names {
-		if !c.nodes[name] {
-			return fmt.Errorf("the site has no node %q", name)
-		}
-	}
-	switch {
+	switch err := c.hosts(l.NodeDown + l.NodeSick); {
 	case err != nil:
 		return err
 	case l.NodeSick != "" && l.Forever:
 		return errors.New(`a sick node needs a "for"`)
 	case l.NodeSick != "":
-		return oneOf("how", l.How, []string{Launch})
+		return oneOf("how", l.How, Sicknesses)
 	case l.Forever && (l.How == Isolate || l.How == Pause):
 		return fmt.Errorf(`a machine that is silent for ever is one that died: write "how":%q`, Die)
 	case l.Forever && l.For != 0:

@@ -26,6 +26,7 @@ const (
 	KindQueue
 	KindUpdate
 	KindUpkeep
+	KindProlog
 	KindNodeDown
 	KindNodeSick
 	KindFault
@@ -101,10 +102,11 @@ type Line struct {
 	Piece *int `json:"piece,omitempty"`
 
 	Upkeep
+	Prologs
 
 	NodeDown string `json:"node_down,omitempty"`
 	NodeSick string `json:"node_sick,omitempty"`
-	// How is Launch for sick nodes. For failed ones it is one of Silences, and strikes their agents
+	// How is one of Sicknesses for sick nodes. For failed ones it is one of Silences, and strikes their agents
 	// with all their nodes. Without it, the agents live and report the failure at once.
 	How string `json:"how,omitempty"`
 	// Forever takes the place of a node failure's For.
@@ -143,6 +145,8 @@ type Piece struct {
 	Needs      []string `json:"needs,omitempty"`
 	ReadyAfter float64  `json:"ready_after,omitempty"`
 	ReadyLimit float64  `json:"ready_limit,omitempty"`
+	// PrepareLimit gives it a simulated stage-in, which takes half as long.
+	PrepareLimit float64 `json:"prepare_limit,omitempty"`
 	// Or has pieces of which any one may run in this one's place.
 	Or []Piece `json:"or,omitempty"`
 }
@@ -194,7 +198,7 @@ func (l *Line) kinds() (kind Kind, count int) {
 	for k, has := range [...]bool{
 		KindJob: l.Pieces != nil, KindCancel: l.Cancel != "", KindStatus: l.Status != "", KindQueue: l.Queue != "",
 		KindUpdate: l.Update != "", KindUpkeep: l.Hosts() != "", KindNodeDown: l.NodeDown != "", KindNodeSick: l.NodeSick != "",
-		KindFault: l.Fault != "", KindStop: l.Stop,
+		KindProlog: l.Prolog != "", KindFault: l.Fault != "", KindStop: l.Stop,
 	} {
 		if has {
 			kind, count = Kind(k), count+1
@@ -247,7 +251,7 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 func (p Piece) Spec() *tuttiv1.Piece {
 	piece := &tuttiv1.Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, Cpus: p.CPUs, Memory: int64(p.Memory),
-		Gpus: p.GPUs, GpuType: p.GPUType, Storage: int64(p.Storage), Features: p.Features,
+		Gpus: p.GPUs, GpuType: p.GPUType, Storage: int64(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
 		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
@@ -260,7 +264,7 @@ func (p Piece) Spec() *tuttiv1.Piece {
 func PieceOf(p *tuttiv1.Piece) Piece {
 	piece := Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, CPUs: p.Cpus, Memory: Size(p.Memory),
-		GPUs: p.Gpus, GPUType: p.GpuType, Storage: Size(p.Storage), Features: p.Features,
+		GPUs: p.Gpus, GPUType: p.GpuType, Storage: Size(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
 		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {

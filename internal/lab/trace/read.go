@@ -109,7 +109,7 @@ func explain(err error) error {
 	return err
 }
 
-var lineKeys, pieceKeys = slices.Concat(keysOf[Line](), keysOf[Gates](), keysOf[Upkeep]()), keysOf[Piece]()
+var lineKeys, pieceKeys = slices.Concat(keysOf[Line](), keysOf[Gates](), keysOf[Upkeep](), keysOf[Prologs]()), keysOf[Piece]()
 
 func keysOf[T any]() (keys []string) {
 	for field := range reflect.TypeFor[T]().Fields() {

@@ -13,6 +13,14 @@ import (
 // Takes is the range from which the time of a simulated chore is drawn evenly.
 type Takes struct{ Least, Most time.Duration }
 
+// TakesOf returns the range of a trace's least and most seconds, or nil for none.
+func TakesOf(seconds []float64) *Takes {
+	if len(seconds) != 2 {
+		return nil
+	}
+	return &Takes{core.DurationOf(seconds[0]), core.DurationOf(seconds[1])}
+}
+
 // An Ailment is a way in which a simulated node is sick. It answers all the same.
 type Ailment string
 

@@ -29,6 +29,7 @@ func (n *negotiator) stepCommitted(w *workflow) {
 		n.promise(w)
 		n.wakeWaiters(w)
 	}
+	n.showProgress(w)
 	if !w.spec.FixedStart && !n.reached(w, lastMove(w.start())) {
 		n.negotiate(w)
 		return

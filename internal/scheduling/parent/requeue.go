@@ -3,6 +3,7 @@ package parent
 import (
 	"slices"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -20,6 +21,9 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		v = verdictOn(piece, runs[piece], true) // Its partner only said so sooner.
 	}
 	why := w.describe(v)
+	if r.observer != nil && w.row.State == tuttiv1.State_STATE_PROMISED {
+		r.observer.GaveUp() // It never started on every cluster.
+	}
 	r.note(w, 0, "requeued: %s", why)
 	jobspec.DateRequeue(w.row.History, runs...)
 	event := w.row.History[len(w.row.History)-1]

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +76,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 type starts struct {
 	rounds, skew, late prometheus.Histogram
 	givenUp            prometheus.Counter
+	kept, broken       atomic.Int64
 }
 
 func newStarts(registry prometheus.Registerer) *starts {
@@ -90,15 +92,22 @@ func newStarts(registry prometheus.Registerer) *starts {
 			Name: metricPrefix + "starts_given_up_total", Help: "Decided starts that were given up, to be negotiated again.",
 		}),
 	}
-	registry.MustRegister(s.rounds, s.skew, s.late, s.givenUp)
+	kept := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: metricPrefix + "promises_kept_ratio", Help: "The share of promised starts that were kept, since this process began. It is 1 before any.",
+	}, func() float64 { return 1 - float64(s.broken.Load())/float64(max(1, s.kept.Load()+s.broken.Load())) })
+	registry.MustRegister(s.rounds, s.skew, s.late, s.givenUp, kept)
 	return s
 }
 
 func (s *starts) Agreed(rounds int) { s.rounds.Observe(float64(rounds)) }
 
 func (s *starts) Started(skew, late time.Duration) {
+	s.kept.Add(1)
 	s.skew.Observe(skew.Seconds())
 	s.late.Observe(max(0, late).Seconds())
 }
 
-func (s *starts) GaveUp() { s.givenUp.Inc() }
+func (s *starts) GaveUp() {
+	s.broken.Add(1)
+	s.givenUp.Inc()
+}

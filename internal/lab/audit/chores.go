@@ -1,0 +1,230 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/lab/record"
+)
+
+// prologLimit is how long a prolog or an epilog may take, unless a site says otherwise.
+const prologLimit = 600
+
+// noteChores gives each job its prologs and stage-ins, and each cluster its margin.
+func (h *history) noteChores() {
+	h.margins = map[string]float64{}
+	for _, chores := range [][]record.Chore{h.Prepares, h.Stages, h.Epilogs} {
+		longest := map[string]float64{}
+		for _, c := range chores {
+			longest[c.Cluster] = max(longest[c.Cluster], prologLimit, or(c.End, c.Start)-c.Start)
+		}
+		for cluster, seconds := range longest {
+			h.margins[cluster] += 3 * seconds
+		}
+	}
+	for _, setting := range h.PrologSettings {
+		for _, node := range expand(setting.Prolog) {
+			h.margins[h.homes[node]] = max(h.margins[h.homes[node]], 6*prologLimit)
+		}
+	}
+	for _, s := range h.Submits {
+		for _, piece := range s.Pieces {
+			if piece.PrepareLimit > 0 {
+				h.margins[piece.Cluster] = max(h.margins[piece.Cluster], 6*prologLimit+piece.PrepareLimit)
+			}
+		}
+	}
+	for _, chores := range [][]record.Chore{h.Prepares, h.Stages} {
+		for i := range chores {
+			j := h.job(chores[i].ID)
+			j.chores = append(j.chores, &chores[i])
+		}
+	}
+}
+
+// prepares reports whether nodes are prepared on any of the clusters. A plan then allows for that, by a
+// margin that only the scheduler knows, and which h.margins bounds.
+func (h *history) prepares(clusters ...string) bool {
+	return slices.ContainsFunc(clusters, func(cluster string) bool { return h.margins[cluster] > 0 })
+}
+
+// turn returns when a job first had nodes, to be prepared or to start on, or never.
+func (j *job) turn() float64 {
+	first := never
+	if len(j.attempts) > 0 {
+		first = j.attempts[0].firstStart
+	}
+	for _, c := range j.chores {
+		first = min(first, c.Start)
+	}
+	return first
+}
+
+// choreUses returns the time for which each chore had its nodes.
+func (h *history) choreUses() (uses []use) {
+	for kind, chores := range map[useKind][]record.Chore{prologUse: h.Prepares, stageUse: h.Stages, epilogUse: h.Epilogs} {
+		for _, c := range chores {
+			uses = append(uses, use{id: c.ID, cluster: c.Cluster, nodes: c.Nodes, attempt: c.Attempt, kind: kind, from: c.Start, until: or(c.End, never), ok: c.OK})
+		}
+	}
+	slices.SortStableFunc(uses, func(a, b use) int { return cmp.Compare(a.kind, b.kind) })
+	return uses
+}
+
+// A nodeStory is what a node must have had before its next use.
+type nodeStory struct {
+	// From prologFrom on each start needs a prolog, and in epilogs each use is followed by one.
+	prologFrom float64
+	epilogs    [][2]float64
+	// prolog and stage are the latest that succeeded, with nothing else since. untidy is a use that has had no epilog.
+	prolog, stage, untidy *use
+}
+
+// checkPreparations takes uses in order of time. Each start follows a fresh prolog of its own attempt's, and any
+// stage-in, and no node goes to another job without its epilog.
+func (h *history) checkPreparations(v *Verdict, uses []use) {
+	if len(h.margins) == 0 {
+		return
+	}
+	stories := h.nodeStories()
+	for i := range uses {
+		u, blamed := &uses[i], false
+		for _, node := range expand(u.nodes) {
+			if stories[node] == nil {
+				stories[node] = &nodeStory{prologFrom: never}
+			}
+			if wrong := h.follow(stories[node], node, u); wrong != "" && !blamed {
+				v.violate("node %q was %v, %s", node, u, wrong)
+				blamed = true
+			}
+		}
+	}
+}
+
+func (h *history) nodeStories() map[string]*nodeStory {
+	stories := map[string]*nodeStory{}
+	for _, setting := range h.PrologSettings {
+		// An agent that is paused hears of it only afterwards.
+		from := setting.At
+		for _, o := range h.faults {
+			if o.harm&paused != 0 && o.from <= setting.At && setting.At <= o.back {
+				from = max(from, o.back+lag)
+			}
+		}
+		for _, node := range expand(setting.Prolog) {
+			s := cmp.Or(stories[node], &nodeStory{prologFrom: never})
+			stories[node], s.prologFrom = s, min(s.prologFrom, from)
+			if n := len(s.epilogs); n > 0 {
+				s.epilogs[n-1][1] = min(s.epilogs[n-1][1], setting.At)
+			}
+			if setting.Epilog != nil {
+				s.epilogs = append(s.epilogs, [2]float64{from, never})
+			}
+		}
+	}
+	return stories
+}
+
+// follow adds a use to a node's story, and returns what is wrong with it.
+func (h *history) follow(s *nodeStory, node string, u *use) (wrong string) {
+	own := func(other *use) bool { return other != nil && other.id == u.id && other.attempt == u.attempt }
+	switch {
+	case u.kind == holdUse:
+		return ""
+	case u.kind == epilogUse:
+		s.prolog, s.stage, s.untidy = nil, nil, nil
+		return ""
+	case u.kind == runUse && u.from > s.prologFrom+blur && !own(s.prolog):
+		wrong = "with no fresh prolog of its own"
+	case u.kind == runUse && h.stagesIn(u) && !own(s.stage):
+		wrong = "with no stage-in"
+	case s.untidy != nil && (!own(s.untidy) || u.kind == prologUse) && h.owesEpilog(s, node, u.from):
+		wrong = "with no epilog since it was " + s.untidy.String()
+	}
+	if s.untidy, s.stage = u, nil; u.kind == stageUse && u.ok {
+		s.stage = u
+	} else if s.prolog = nil; u.kind == prologUse && u.ok {
+		s.prolog = u
+	}
+	return wrong
+}
+
+// stagesIn reports whether all the pieces that a run may be of have a stage-in.
+func (h *history) stagesIn(run *use) bool {
+	j, found := h.byID[run.id], false
+	if !j.described() || j.chooses() {
+		return false
+	}
+	for _, piece := range j.submit.Pieces {
+		if piece.Cluster == run.cluster && piece.PrepareLimit == 0 {
+			return false
+		}
+		found = found || piece.Cluster == run.cluster
+	}
+	return found
+}
+
+// owesEpilog excuses a simulated node that has failed since its last use, and so has forgotten it.
+func (h *history) owesEpilog(s *nodeStory, node string, now float64) bool {
+	from := s.untidy.from
+	lost := func(o outage) bool {
+		return o.from >= from-blur && o.from <= now && o.harm&(nodeLost|unfit) == nodeLost && o.strikes(&record.Run{Cluster: s.untidy.cluster, Nodes: node})
+	}
+	return slices.ContainsFunc(s.epilogs, func(span [2]float64) bool { return span[0] < from && now < span[1] }) && !slices.ContainsFunc(h.faults, lost)
+}
+
+// choreOutages has a sickness excuse nothing until a prolog or an epilog fails for it. The node is then lost, from the prolog's beginning.
+func (h *history) choreOutages() (all faults) {
+	for _, c := range slices.Concat(h.Prepares, h.Epilogs) {
+		if !c.OK && (c.End != nil || h.Stop != nil && c.Start < h.Stop.At-cleanUp) {
+			o := outage{from: c.Start, until: or(c.End, c.Start), back: never, group: c.Cluster, harm: nodeLost | unfit}
+			o.nodes = slices.Sorted(slices.Values(expand(c.Nodes)))
+			all = append(all, o)
+		}
+	}
+	return all
+}
+
+// lostInPreparing reports whether a promise may have been lost to its own nodes or prologs: one of those failed, or
+// took longer than any before the promise was made, or its machine went silent.
+func (h *history) lostInPreparing(j *job, p *record.Promise) bool {
+	return slices.ContainsFunc(j.chores, func(c *record.Chore) bool {
+		if c.Attempt != p.Attempt {
+			return false
+		}
+		changed := slices.ContainsFunc(h.PrologSettings, func(s record.PrologSetting) bool {
+			return s.At >= 0 && s.At <= c.Start && s.Takes[1] > 0 && h.slowerThanEarlier(c, j.firstMade(p).At)
+		})
+		return !c.OK || changed || h.faults.on(&record.Run{Cluster: c.Cluster, Nodes: c.Nodes}).during(c.Start-lag, p.Start+window, silent|nodeLost, []string{c.Cluster})
+	})
+}
+
+// slowerThanEarlier reports whether a prolog took longer than twice the longest that had ended on its cluster by some time, if any had.
+func (h *history) slowerThanEarlier(c *record.Chore, by float64) bool {
+	longest := 0.0
+	for _, other := range h.Prepares {
+		if other.Cluster == c.Cluster && other.OK && *other.End < by {
+			longest = max(longest, *other.End-other.Start)
+		}
+	}
+	return longest > 0 && or(c.End, never)-c.Start > 2*longest
+}
+
+// healthOutages has a sickness take its nodes away where there is a health check to find it.
+func (h *history) healthOutages(f record.Fault) (all faults) {
+	for _, node := range expand(f.NodeSick) {
+		if h.Site != nil && slices.ContainsFunc(h.Site.Clusters, func(c record.Cluster) bool { return c.Health && c.Name == h.homes[node] }) {
+			all = append(all, outage{from: f.At, until: f.At, back: f.At + f.For + rerun, group: h.homes[node], harm: nodeLost | unfit, nodes: []string{node}})
+		}
+	}
+	return all
+}
+
+// stageFailed reports whether one of a job's stage-ins had failed by some time, on a node that was sick.
+func (h *history) stageFailed(j *job, by float64) bool {
+	return len(j.chores) > 0 && slices.ContainsFunc(h.Stages, func(c record.Chore) bool {
+		return c.ID == j.id && !c.OK && or(c.End, never) <= by+blur && slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+			return f.How == "stage" && slices.ContainsFunc(expand(f.NodeSick), func(node string) bool { return slices.Contains(expand(c.Nodes), node) })
+		})
+	})
+}
