@@ -196,7 +196,12 @@ func TestWhatMayBecomeOfAJobThatIsNotToBeRequeued(t *testing.T) {
 		"or as completed":         {"", func(d draft) { endsAs(d, record.Completed); settle(d, record.Completed) }},
 		"it ends the other way":   {"no attempt had completed", func(d draft) { endsAs(d, record.Completed); settle(d, record.Failed) }},
 		"its silence stops it":    {"silent for long", func(d draft) { d.Faults = d.Faults[:1] }},
-		"it was never held":       {"had not held it", func(d draft) { endsAs(d, record.Failed); settle(d, record.Failed); d.Halts = nil }},
+		"it is settled unheard":   {"", func(d draft) { endsAs(d, record.Failed); settle(d, record.Failed); d.Halts = nil }},
+		"before the node timeout": {"had not held it", func(d draft) {
+			endsAs(d, record.Failed)
+			update(d, 330, record.Update{Settle: record.Failed})
+			d.Halts = nil
+		}},
 	} {
 		d := struckAt300(trace.Isolate, 9000)
 		d.end("w", "a", 900, record.KilledAlone)
