@@ -1613,7 +1613,9 @@ type Ask struct {
 	// Precise asks for the estimate of a full plan, which takes longer.
 	Precise bool `protobuf:"varint,5,opt,name=precise,proto3" json:"precise,omitempty"`
 	// Unsurveyed says that the parent lacks the part's openings, whatever it has been sent.
-	Unsurveyed    bool `protobuf:"varint,7,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
+	Unsurveyed bool `protobuf:"varint,7,opt,name=unsurveyed,proto3" json:"unsurveyed,omitempty"`
+	// Unwatched says that no client waits for the answer, so it needs no forecast.
+	Unwatched     bool `protobuf:"varint,8,opt,name=unwatched,proto3" json:"unwatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1686,6 +1688,13 @@ func (x *Ask) GetPrecise() bool {
 func (x *Ask) GetUnsurveyed() bool {
 	if x != nil {
 		return x.Unsurveyed
+	}
+	return false
+}
+
+func (x *Ask) GetUnwatched() bool {
+	if x != nil {
+		return x.Unwatched
 	}
 	return false
 }
@@ -3897,7 +3906,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05about\x18\a \x03(\x04R\x05about\x12+\n" +
 	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\aB\t\n" +
 	"\a_midwayB\t\n" +
-	"\a_fenced\"\xa1\x01\n" +
+	"\a_fenced\"\xbf\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
@@ -3906,7 +3915,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\aprecise\x18\x05 \x01(\bR\aprecise\x12\x1e\n" +
 	"\n" +
 	"unsurveyed\x18\a \x01(\bR\n" +
-	"unsurveyedJ\x04\b\x06\x10\a\"\xbb\x03\n" +
+	"unsurveyed\x12\x1c\n" +
+	"\tunwatched\x18\b \x01(\bR\tunwatchedJ\x04\b\x06\x10\a\"\xbb\x03\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +

@@ -195,7 +195,7 @@ func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed map[uint64]f
 // forecastQuote adds a forecast to the quote for a waiting part, unless its start is near.
 func (c *Child) forecastQuote(q *wire.Quote, e *planner.Entry) {
 	near := q.Turn && core.Time(q.Estimate) <= c.env.Now().Add(c.site.Policy.Horizon)
-	if q.Estimate == 0 || near || e.Held {
+	if q.Estimate == 0 || near || e.Held || e.Unwatched() && e.Since <= c.forecaster.known {
 		return
 	}
 	k := c.conditions()

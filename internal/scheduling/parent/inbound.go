@@ -2,9 +2,12 @@ package parent
 
 import "tutti/internal/contract/wire"
 
-// All clusters may send a survey at once. A batch takes surveySlice of their parts. Each waits to hear
-// that its last message has been read, which bounds the rest.
-const surveySlice = 128
+// All clusters may send a survey at once. A batch takes surveySlice of their parts for each message that waits, up to mostSlices.
+// Each child waits to hear that its last has been read, which bounds the rest.
+const (
+	surveySlice = 128
+	mostSlices  = 16
+)
 
 // inbound has the surveys that have come and have not been read, oldest first. They are of
 // snapshots, and so were never in order with a child's other messages.
@@ -26,7 +29,7 @@ func (in *inbound) empty() bool { return len(in.line) == 0 }
 
 // take gives read one batch's parts.
 func (in *inbound) take(read func(*link, []*wire.Openings)) {
-	for left := surveySlice; left > 0 && !in.empty(); {
+	for left := surveySlice * min(len(in.line), mostSlices); left > 0 && !in.empty(); {
 		first := &in.line[0]
 		n := min(left, len(first.parts))
 		read(first.link, first.parts[:n])

@@ -82,7 +82,7 @@ func (n *negotiator) beginRound(w *workflow, parts []*part) {
 	if !w.decided() {
 		n.dropFallback(w)
 	}
-	r := &round{poll: n.newPoll(parts, &wire.Ask{Firm: w.rounds > 0})}
+	r := &round{poll: n.newPoll(parts, &wire.Ask{Firm: w.rounds > 0, Unwatched: !early && len(w.submitters.calls) == 0})}
 	r.heard = func(b *bid) {
 		b.part.nudged = b.quote.Turn && (!w.decided() || w.swaps(r))
 		b.part.hadTurn = b.part.hadTurn || b.quote.Turn

@@ -62,7 +62,7 @@ func (n *negotiator) askEarly(pl *poll) {
 
 func (pl *poll) sendAsk(send sender, pt *part) {
 	ask := &wire.Ask{Id: pl.id, Part: pt.known(), Firm: pl.question.Firm, Dry: pl.question.Dry, Precise: pl.question.Precise}
-	ask.Unsurveyed = !ask.Dry && pt.openings.expires != core.Never
+	ask.Unwatched, ask.Unsurveyed = pl.question.Unwatched, !ask.Dry && pt.openings.expires != core.Never
 	pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Ask{Ask: ask}})
 }
 

@@ -12,6 +12,9 @@ const (
 	// A message has up to newsSlice parts, and a batch looks at up to surveyedSlice.
 	newsSlice     = 256
 	surveyedSlice = 2048
+	// Every part that fits sees room that has come free, until those before it are aimed there. So one survey tells of it only
+	// for parts that need up to this many clusterfuls of nodes, and another follows.
+	mostSoon = 1.5
 )
 
 // told is what this session's surveys have said of the whole cluster.
@@ -24,8 +27,9 @@ type told struct {
 
 // toldOfPart is what they have said of a part, since the parent last lacked it.
 type toldOfPart struct {
-	tier    int16
-	distant bool
+	tier int16
+	// soon says that its first opening is within the horizon.
+	distant, soon bool
 	// digest is that of its openings, or zero.
 	digest uint64
 }
@@ -36,6 +40,8 @@ type telling struct {
 	// done counts the parts that have been dealt with. awaits numbers a message that the parent has yet to read, or is zero.
 	done   int
 	awaits uint64
+	// newlySoon adds up the nodes of the parts whose first openings have come within the horizon.
+	newlySoon int
 	// unsavedFrom is when the first of those that are not saved is reserved, or zero.
 	unsavedFrom int64
 }
@@ -45,7 +51,9 @@ func (p *Planner) tell(level *surveyLevel) {
 	s, m := level.running, &wire.Survey{}
 	first := s.done
 	for ; s.done < min(len(s.found), first+surveyedSlice) && len(m.Parts) < newsSlice; s.done++ {
-		if o := p.newsOf(&s.found[s.done], s.number); o != nil {
+		if f := &s.found[s.done]; s.isOneTooMany(f) {
+			level.basis, s.whole = basis{}, false
+		} else if o := p.newsOf(f, s.number); o != nil {
 			m.Parts = append(m.Parts, o)
 		}
 	}
@@ -72,6 +80,15 @@ func (p *Planner) tell(level *surveyLevel) {
 			}
 		})
 	}
+}
+
+func (s *survey) isOneTooMany(f *surveyed) bool {
+	if told := f.part.told; !f.soon || told.soon || told.digest == 0 {
+		return false
+	}
+	full := float64(s.newlySoon) > mostSoon*float64(s.size)
+	s.newlySoon += int(f.part.Nodes)
+	return full
 }
 
 // sendSurvey completes a message, and sends it unless it has no news.
@@ -119,7 +136,7 @@ func (p *Planner) newsOf(f *surveyed, survey uint64) *wire.Openings {
 	was := pt.told
 	pt.told.tier = f.tier
 	if o != nil {
-		pt.survey, pt.told.digest, pt.told.distant = survey, f.digest, o.Distant
+		pt.survey, pt.told.digest, pt.told.distant, pt.told.soon = survey, f.digest, o.Distant, f.soon
 		p.noteTake(pt, f.take)
 		p.noteQuiet(pt)
 	}

@@ -53,6 +53,7 @@ type surveyed struct {
 	// openings is nil if it did not come to the part, or skipped it.
 	openings *wire.Openings
 	digest   uint64
+	soon     bool
 	// take is the lots that it gave the part, if that gave way and has a choice of them.
 	take []int32
 }
@@ -121,7 +122,8 @@ func (s *survey) planPart(index int) {
 		}
 		f.openings = &wire.Openings{Job: w.ID, Distant: distant}
 		s.findOpenings(w.Entry, f.openings)
-		f.digest = digestOf(f.openings, w.StartFor(s.now, s.now))
+		soonest, edges := w.StartFor(s.now, s.now), f.openings.Edges
+		f.digest, f.soon = digestOf(f.openings, soonest), len(edges) > 0 && edges[0] <= soonest+int64(s.horizon)
 	})
 	s.parts++
 	if w.from == 0 && w.isCoupled() {

@@ -97,6 +97,9 @@ func (p *Planner) endLoneOffer(pt *part) {
 	p.ReplanFor(&pt.Entry)
 }
 
+// Unwatched reports whether a part is being asked about with no client waiting.
+func (e *Entry) Unwatched() bool { return e.part.ask.GetUnwatched() }
+
 // Part returns a workflow's entry, or nil if it is not in the queue.
 func (p *Planner) Part(job uint64) *Entry {
 	if pt := p.parts.byJob[job]; pt != nil {
