@@ -28,8 +28,8 @@ func TestShortWorkflowsWithLongLimitsKeepTheNodesBusy(t *testing.T) {
 	}
 	share := used / (3 * nodes * (last - first))
 	t.Logf("%.1f%% of node time was used", 100*share)
-	if share < 0.88 {
-		t.Error("want 88% or more")
+	if share < 0.95 {
+		t.Error("want 95% or more")
 	}
 }
 

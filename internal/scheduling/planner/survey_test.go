@@ -69,3 +69,40 @@ func TestAParentThatDoesNotReadIsSentOneMessageOfEachDepth(t *testing.T) {
 		t.Errorf("once it read them, it was told of %d more", told)
 	}
 }
+
+// behindAFullCluster has 100 parts wait for a job that takes every node, and has aimed them all as distant. The first 32 are exact.
+func behindAFullCluster(t *testing.T) *rig {
+	r := newRig(t, twoKinds)
+	r.surveyor.clusters = 500
+	r.ParentConnected()
+	r.submit("u", 16, 9000, 9000)
+	aims := &wire.Aims{Number: 1}
+	for job := uint64(1000); job <= 100_000; job += 1000 {
+		r.Watch(r.partOf(job, "ann", 16, time.Hour))
+		aims.Parts = append(aims.Parts, &wire.Aim{Job: job, Start: at(9100), Distant: job > 1000*leastExact})
+	}
+	r.surveyUntil(1, true)
+	r.Aims(aims)
+	r.surveyUntil(5, true)
+	return r
+}
+
+func TestDistantPartsAreToldOfOnlyNowAndThenUnlessAPartnerIsNotDistant(t *testing.T) {
+	r := behindAFullCluster(t)
+	r.Aims(&wire.Aims{Number: 2, Parts: []*wire.Aim{{Job: 50_000, Start: at(9100)}}})
+	r.Withdraw(1000)
+	if told := r.surveyUntil(10, true); told < leastExact || told > leastExact+25 {
+		t.Errorf("at once the parent was told of %d parts", told)
+	}
+	other := r.parts.byJob[51_000]
+	before := other.survey
+	if r.parts.byJob[50_000].survey <= before {
+		t.Error("the part whose partner is not distant was skipped")
+	}
+	if r.surveyUntil(19, true); other.survey != before {
+		t.Error("the others were looked at within seconds")
+	}
+	if r.surveyUntil(60, true); other.survey == before {
+		t.Error("the others were never looked at")
+	}
+}
