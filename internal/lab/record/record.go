@@ -233,7 +233,9 @@ type Run struct {
 	Outcome string   `json:"outcome"`
 
 	// Optional.
-	Piece *int `json:"piece,omitempty"`
+	// Replaces names the lost node whose place it took.
+	Replaces string `json:"replaces,omitempty"`
+	Piece    *int   `json:"piece,omitempty"`
 	// Count is how many nodes Nodes names.
 	Count int `json:"count,omitempty"`
 	// Restarts is how many earlier runs a script would have been told of.

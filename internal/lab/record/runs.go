@@ -27,6 +27,7 @@ type share struct {
 	frozen     []Freeze
 	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
 	freeFrom, freeUntil float64
+	replaces            string
 	// begun and ready are in those too, or nil.
 	begun, ready *float64
 }
@@ -49,15 +50,15 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 	type slot struct {
 		part
 		piece, agent int32
-		nodes        string
+		nodes, lost  string
 	}
 	latest := map[slot]*share{}
 	for _, w := range seen {
-		key, at := slot{part{w.Job, w.Attempt, w.Group}, w.Piece, w.Agent, w.Nodes}, core.Time(w.At)
+		key, at := slot{part{w.Job, w.Attempt, w.Group}, w.Piece, w.Agent, w.Nodes, replacedBy(w)}, core.Time(w.At)
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
-			if s := latest[key]; s == nil || s.end < at {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1), nil, nil}
+			if s := latest[key]; s == nil || s.end < at || w.Lost != "" && f.killedBetween(s, at) {
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1), w.Lost, nil, nil}
 				shares = append(shares, latest[key])
 			}
 		case wire.Witness_KIND_RUN_BEGUN:
@@ -67,6 +68,10 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		case wire.Witness_KIND_RUN_READY:
 			if s := latest[key]; s != nil {
 				s.ready = cmp.Or(s.ready, new(f.seconds(at)))
+			}
+		case wire.Witness_KIND_NODE_SHED:
+			if s := latest[key]; s != nil {
+				shares = insertShed(shares, s, w.Lost, at)
 			}
 		case wire.Witness_KIND_RUN_FROZEN:
 			if s := latest[key]; s != nil && !s.isFrozen() {
@@ -164,7 +169,7 @@ func (f *finisher) runs(shares []*share, r *Record) (lines []Run) {
 // shares, or stretching any of them over another use of its nodes.
 func (f *finisher) together(group []*share, s *share) bool {
 	first := group[0]
-	if s.frozen != nil || first.frozen != nil {
+	if s.frozen != nil || first.frozen != nil || f.standsAlone(s) || f.standsAlone(first) {
 		return false
 	}
 	if s.start.Sub(first.start) > MergeWithin || s.end.Sub(first.end).Abs() > MergeWithin || f.seconds(first.start) < s.freeFrom {
@@ -179,7 +184,7 @@ func (f *finisher) run(group []*share) Run {
 	first, last := group[0], group[len(group)-1]
 	r := Run{
 		ID: f.id(first.job), Attempt: first.attempt, Restarts: first.restarts, Cluster: f.cluster(first.group),
-		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(f.pieceOf(first.job, first.piece)), Frozen: first.frozen,
+		Nodes: first.nodes, Start: f.seconds(first.start), Piece: new(f.pieceOf(first.job, first.piece)), Frozen: first.frozen, Replaces: first.replaces,
 	}
 	if last.start > first.start {
 		r.LastStart = new(f.seconds(last.start))

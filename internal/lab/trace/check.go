@@ -104,6 +104,9 @@ func (c *checker) pieces(pieces []Piece) error {
 		if err := cmp.Or(oneOf("cluster", p.Cluster, c.clusters), c.pieces(p.Or)); err != nil {
 			return err
 		}
+		if p.OnNodeLoss != "" && nodeLossOf(p.OnNodeLoss) < 0 {
+			return oneOf("on_node_loss", p.OnNodeLoss, nodeLosses[1:])
+		}
 		if p.Nodes < 1 {
 			return errors.New(`a piece needs "nodes" of 1 or more`)
 		}

@@ -147,6 +147,8 @@ type Piece struct {
 	ReadyLimit float64  `json:"ready_limit,omitempty"`
 	// PrepareLimit gives it a simulated stage-in, which takes half as long.
 	PrepareLimit float64 `json:"prepare_limit,omitempty"`
+	// OnNodeLoss is Requeue, Replace or Continue.
+	OnNodeLoss string `json:"on_node_loss,omitempty"`
 	// Or has pieces of which any one may run in this one's place.
 	Or []Piece `json:"or,omitempty"`
 }
@@ -156,6 +158,7 @@ func (p Piece) Options() []Piece {
 	options := append([]Piece{p}, p.Or...)
 	for i := range options {
 		options[i].Or, options[i].Limit = nil, cmp.Or(options[i].Limit, p.Limit)
+		options[i].OnNodeLoss = cmp.Or(options[i].OnNodeLoss, p.OnNodeLoss)
 	}
 	return options
 }
@@ -251,7 +254,7 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 func (p Piece) Spec() *tuttiv1.Piece {
 	piece := &tuttiv1.Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, Cpus: p.CPUs, Memory: int64(p.Memory),
-		Gpus: p.GPUs, GpuType: p.GPUType, Storage: int64(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
+		Gpus: p.GPUs, GpuType: p.GPUType, OnNodeLoss: nodeLossOf(p.OnNodeLoss), Storage: int64(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
 		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
@@ -264,7 +267,7 @@ func (p Piece) Spec() *tuttiv1.Piece {
 func PieceOf(p *tuttiv1.Piece) Piece {
 	piece := Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, CPUs: p.Cpus, Memory: Size(p.Memory),
-		GPUs: p.Gpus, GPUType: p.GpuType, Storage: Size(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
+		GPUs: p.Gpus, GPUType: p.GpuType, OnNodeLoss: nodeLosses[p.OnNodeLoss], Storage: Size(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
 		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
