@@ -8,9 +8,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/gen"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/jsonl"
 )
 
@@ -33,6 +35,9 @@ func newGenCommand() *cobra.Command {
 	cmd.Flags().StringVar(&logPath, "swf", "", "convert this `FILE`, a log in the Standard Workload Format")
 	workflows := cmd.Flags().Float64("alternatives", 0, "the share of workflows in which one piece may also run on another cluster")
 	jobs := cmd.Flags().Float64("job-alternatives", 0, "the same for ordinary jobs")
+	var onLoss tuttiv1.NodeLoss
+	cmd.Flags().Var(typedFlag[tuttiv1.NodeLoss]{&onLoss, jobspec.ParseNodeLoss, nil}, "on-node-loss", "give workflows this `setting`: requeue, replace or continue")
+	widest := cmd.Flags().Int32("on-node-loss-from", 0, "only those that have so many `nodes` in all")
 	model, logFlags := workloadFlags(&config), addTraceFlags(cmd)
 	cmd.Flags().AddFlagSet(model)
 	build := func(s *site.Site) (*trace.Trace, error) {
@@ -66,6 +71,9 @@ func newGenCommand() *cobra.Command {
 			return badInput(err)
 		}
 		gen.AddAlternatives(s, t, *workflows, *jobs, config.Seed)
+		if onLoss != 0 {
+			gen.SetOnNodeLoss(t, jobspec.NodeLossWord(onLoss), *widest)
+		}
 		fmt.Fprintln(cmd.ErrOrStderr(), gen.Describe(s, t))
 		return writeOut(cmd, out, t.Write)
 	}

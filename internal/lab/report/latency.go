@@ -119,7 +119,7 @@ func (r *run) jointStarts(j *job, l *Latency, add adder) {
 		}
 		first, last, nodes := never, -never, 0
 		for _, line := range j.runs {
-			if line.Attempt == p.Attempt {
+			if line.Attempt == p.Attempt && line.Replaces == "" {
 				first, last, nodes = min(first, line.Start), max(last, line.Start), nodes+line.Count
 				if line.LastStart != nil {
 					last = max(last, *line.LastStart)
@@ -161,7 +161,7 @@ func (r *run) handovers(l *Latency, add adder) {
 			freed[node] = r.end(&r.Runs[i])
 		}
 		j := r.byID[line.ID]
-		if j == nil || j.coupled() || line.Attempt > 1 || last < max(j.eligible(), j.Replied) || last > line.Start || line.Start >= r.stop {
+		if j == nil || j.coupled() || line.Attempt > 1 || line.Replaces != "" || last < max(j.eligible(), j.Replied) || last > line.Start || line.Start >= r.stop {
 			continue
 		}
 		times := ends[line.Cluster]
