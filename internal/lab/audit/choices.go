@@ -85,7 +85,7 @@ func (j *job) longest(run *record.Run) float64 {
 
 func (a *attempt) nodesOn(cluster string) (nodes int) {
 	for _, run := range a.runs {
-		if run.Cluster == cluster {
+		if run.Cluster == cluster && run.Replaces == "" {
 			nodes += nodesOf(run)
 		}
 	}
@@ -196,7 +196,9 @@ func (h *history) ranAsOption(j *job, a *attempt, piece int) bool {
 			if run.Cluster != option.Cluster || slices.ContainsFunc(expand(run.Nodes), unsuited) {
 				return false
 			}
-			nodes += nodesOf(run)
+			if run.Replaces == "" {
+				nodes += nodesOf(run)
+			}
 		}
 		return nodes <= int(option.MaxNodes) && (a.short || nodes >= int(option.Nodes))
 	})

@@ -41,7 +41,8 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 		line := lines[low.Cluster]
 		front, _ := line.front(low.Start)
 		for _, high := range front {
-			if high == low.job || delayed[high] || high.submit.Priority < low.job.submit.Priority || !h.surelyQueued(line, high, low.Start) {
+			if high == low.job || delayed[high] || low.Replaces != "" && high.submit.Priority == low.job.submit.Priority ||
+				high.submit.Priority < low.job.submit.Priority || !h.surelyQueued(line, high, low.Start) {
 				continue
 			}
 			judged++
@@ -83,7 +84,7 @@ func (h *history) checkJointStarts(v *Verdict, lines map[string]*timeline, sampl
 
 // decidedAtOnce leaves out a workflow whose hold was placed earlier, since that is a promise.
 func decidedAtOnce(t *tenant) bool {
-	return !slices.ContainsFunc(t.job.holds, func(hold *record.Hold) bool { return hold.Attempt == t.Attempt && hold.Placed < t.Start-lag })
+	return t.Replaces != "" || !slices.ContainsFunc(t.job.holds, func(hold *record.Hold) bool { return hold.Attempt == t.Attempt && hold.Placed < t.Start-lag })
 }
 
 // reservedBy returns a time by which high's start was surely reserved just before low started, or never.
@@ -128,7 +129,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 // roomAt returns when running jobs and absent nodes, at worst, leave room for a need.
 func (h *history) roomAt(line *timeline, n need, low *tenant) float64 {
 	gone, room := h.absences(n.cluster, low.Start)
-	free := n.total - h.suitable(n, gone)
+	free := n.total - h.suitable(n, gone) - h.standingBy(line, low.Start)
 	if free < n.nodes {
 		return never
 	}

@@ -62,6 +62,8 @@ type attempt struct {
 	firstEnd, lastEnd     float64
 	// short and excess are set if some cluster started too few or too many nodes.
 	short, excess bool
+	// outlived has those of its runs that it went on without. They count toward neither firstEnd nor lastEnd.
+	outlived []*record.Run
 }
 
 func newHistory(r *record.Record) *history {
@@ -124,6 +126,9 @@ func newHistory(r *record.Record) *history {
 			j.dropVoidDecisions()
 			h.findBrokenMoves(j)
 		}
+		for _, a := range j.attempts {
+			h.findOutlived(j, a)
+		}
 		j.mayFail = h.firstLoss(j)
 	}
 	h.linkGates()
@@ -146,7 +151,9 @@ func (j *job) addRun(run *record.Run) {
 		j.attempts = append(j.attempts, a)
 	}
 	a.runs = append(a.runs, run)
-	a.firstStart, a.lastStart = min(a.firstStart, run.Start), max(a.lastStart, or(run.LastStart, run.Start))
+	if run.Replaces == "" {
+		a.firstStart, a.lastStart = min(a.firstStart, run.Start), max(a.lastStart, or(run.LastStart, run.Start))
+	}
 	a.firstEnd, a.lastEnd = min(a.firstEnd, endOf(run)), max(a.lastEnd, endOf(run))
 }
 
@@ -270,12 +277,12 @@ func (j *job) promise(attempt uint32) *record.Promise {
 
 // has reports whether any of the attempt's runs had one of the outcomes.
 func (a *attempt) has(outcomes ...string) bool {
-	return slices.ContainsFunc(a.runs, func(run *record.Run) bool { return slices.Contains(outcomes, run.Outcome) })
+	return slices.ContainsFunc(a.own(), func(run *record.Run) bool { return slices.Contains(outcomes, run.Outcome) })
 }
 
 // completed reports whether all of the job's nodes ran to completion.
 func (a *attempt) completed() bool {
-	return !a.short && !slices.ContainsFunc(a.runs, func(run *record.Run) bool { return run.Outcome != record.Completed })
+	return !a.short && !a.lacksAPiece() && !slices.ContainsFunc(a.own(), func(run *record.Run) bool { return run.Outcome != record.Completed })
 }
 
 func endOf(run *record.Run) float64 { return or(run.End, never) }

@@ -33,7 +33,7 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 			// The plan must not hang on a tie between two times.
 			j := h.firstToStart(line, queue, now, grace, 0)
 			if j != nil && !idled[j] && j == h.firstToStart(line, queue, now, grace-1, 0) && j == h.firstToStart(line, queue, now, grace+1, 0) &&
-				j == h.firstToStart(line, queue, now, grace, h.keptInDoubt(j, cluster, now)) {
+				j == h.firstToStart(line, queue, now, grace, h.keptInDoubt(j, cluster, now)+int32(h.standingBy(line, now))) {
 				idled[j] = true
 				v.blame(j, "was waiting at %v, though it fitted beside every job that ranks higher", moment(now))
 			}
@@ -156,7 +156,7 @@ func (h *history) firstToStart(line *timeline, queue []*job, now, pad float64, k
 	plan := reference.New([]int32{max(0, int32(h.size(line.cluster))-kept)})
 	for _, s := range line.runs.at(now) {
 		if t := s.item; endOf(t.Run) > now {
-			end := t.Start + t.job.longest(t.Run) + pad
+			end := t.Start + t.longest + pad
 			if t.job.workflow {
 				end += window // It keeps the time in which it might have started late.
 			}

@@ -119,6 +119,7 @@ func (h *history) checkRunsOnce(v *Verdict, j *job) {
 		h.checkAttemptsApart(v, j)
 	}
 	for i, a := range j.attempts {
+		h.checkReplacements(v, j, a)
 		if a.excess {
 			v.blame(j, "started more nodes than it asked for in attempt %d, at %v", a.number, moment(a.firstStart))
 		}

@@ -24,6 +24,7 @@ func (h *history) checkRecovery(v *Verdict) {
 			if a.has(record.NodeFailure, record.KilledAlone) {
 				v.Checked++
 				h.checkLoss(v, j, a)
+				h.checkOutliving(v, j, a)
 				h.checkRerun(v, j, a, j.attempts[i+1:])
 			}
 		}
@@ -38,7 +39,7 @@ func (h *history) checkRecovery(v *Verdict) {
 
 // firstBroken returns the first of an attempt's runs to end without completing, or nil.
 func (a *attempt) firstBroken() (first *record.Run) {
-	for _, run := range a.runs {
+	for _, run := range a.own() {
 		if run.End != nil && run.Outcome != record.Completed && (first == nil || *run.End < *first.End) {
 			first = run
 		}
@@ -66,8 +67,8 @@ func (h *history) checkPartners(v *Verdict, j *job, a *attempt) {
 		if o.harm&mute == 0 || o.back < h.waitedFor(j, o)+cleanUp || o.from < a.lastStart {
 			continue
 		}
-		for _, run := range a.runs {
-			if o.from < endOf(run)-record.MergeWithin.Seconds() && o.strikes(run) && stop(run, o.from, "had a node fall silent") {
+		for _, run := range a.own() {
+			if j.onNodeLoss(run) == "" && o.from < endOf(run)-record.MergeWithin.Seconds() && o.strikes(run) && stop(run, o.from, "had a node fall silent") {
 				return
 			}
 		}
@@ -142,8 +143,8 @@ func (h *history) checkFreezes(v *Verdict, j *job, a *attempt) {
 	}
 	for _, run := range a.runs {
 		for _, freeze := range run.Frozen {
-			if !h.faults.on(run).lasted(longOutage, freeze.From, freeze.From, down|silent, []string{run.Cluster}) {
-				v.blame(j, "was frozen at %v, though its nodes had had word within ten minutes", moment(freeze.From))
+			if !h.faults.on(run).lasted(h.frozenAfter(j, run), freeze.From, freeze.From, down|silent, []string{run.Cluster}) {
+				v.blame(j, "was frozen at %v, though its nodes had had word in time", moment(freeze.From))
 			}
 		}
 	}
@@ -210,7 +211,7 @@ func (h *history) hasRoom(j *job, n need, from, until float64) bool {
 func (h *history) checkAttemptsApart(v *Verdict, j *job) {
 	for i, a := range j.attempts {
 		for _, later := range j.attempts[i+1:] {
-			if later.firstStart < a.lastEnd-blur && slices.ContainsFunc(a.runs, func(run *record.Run) bool { return h.ranAfter(run, later.firstStart) }) {
+			if (later.firstStart < a.lastEnd-blur || a.outlived != nil) && slices.ContainsFunc(a.runs, func(run *record.Run) bool { return h.ranAfter(run, later.firstStart) }) {
 				v.blame(j, "began attempt %d at %v, while attempt %d ran until %v",
 					later.number, moment(later.firstStart), a.number, moment(a.lastEnd))
 			}

@@ -66,7 +66,7 @@ func (j *job) together(a *attempt) bool {
 func onTime(a *attempt, p *record.Promise) bool {
 	return !slices.ContainsFunc(a.runs, func(run *record.Run) bool {
 		due := p.Start - run.SiteAhead
-		return run.Start < due-window || or(run.LastStart, run.Start) > due+window
+		return run.Start < due-window || or(run.LastStart, run.Start) > due+window && run.Replaces == ""
 	})
 }
 

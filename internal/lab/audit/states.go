@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
 
 // contradiction says how the agents' record rules out that a job was in a state
@@ -75,9 +76,9 @@ func (h *history) notRunning(j *job, from, until float64) string {
 		if a.firstStart > until+lag {
 			break
 		}
-		if a.lastEnd < from-lag-blur {
+		if a.lastEnd < from-lag-blur && !h.awaitsNodes(j, a, from) {
 			why = fmt.Sprint("it had ended at ", moment(a.lastEnd))
-		} else if why = h.unheard(a, from, until); why == "" {
+		} else if why = h.unheard(j, a, from, until); why == "" {
 			break
 		}
 	}
@@ -85,16 +86,18 @@ func (h *history) notRunning(j *job, from, until float64) string {
 }
 
 // unheard says why nobody can have known that an attempt ran, at any moment of [from, until], or returns "".
-func (h *history) unheard(a *attempt, from, until float64) string {
+func (h *history) unheard(j *job, a *attempt, from, until float64) string {
 	for _, o := range h.faults {
 		if o.from >= from-lag-blur {
 			break
 		}
 		// Once the attempt is given up, it runs for as long as its other nodes do.
 		stopping := until >= o.from+h.nodeTimeout-reconnection &&
-			slices.ContainsFunc(a.runs, func(run *record.Run) bool { return !o.strikes(run) && endOf(run) >= from-lag })
+			slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+				return !o.strikes(run) && endOf(run) >= from-lag || j.onNodeLoss(run) == trace.Replace
+			})
 		if o.harm&mute != 0 && o.back > until && !stopping && slices.ContainsFunc(a.runs, func(run *record.Run) bool {
-			return run.Start <= o.from && endOf(run) >= o.from && o.strikes(run)
+			return run.Start <= o.from && endOf(run) >= o.from && o.strikes(run) && !h.dropped(j, run, until)
 		}) {
 			return fmt.Sprint("one of its nodes had been silent since ", moment(o.from))
 		}

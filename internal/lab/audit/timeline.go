@@ -111,7 +111,7 @@ func (h *history) newTimelines() (lines map[string]*timeline, starts []*tenant) 
 		for _, a := range j.attempts {
 			for _, run := range a.runs {
 				shortest, longest := j.limits(run)
-				starts = append(starts, &tenant{Run: run, job: j, shortest: shortest, longest: longest})
+				starts = append(starts, &tenant{Run: run, job: j, shortest: shortest - j.passed(run), longest: longest - j.passed(run)})
 			}
 		}
 	}
