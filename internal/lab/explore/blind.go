@@ -83,7 +83,7 @@ func (r *run) readSiteClock(played *record.Record) error {
 func checkOneClock(runs []record.Run) error {
 	for i, a := range runs {
 		for _, b := range runs[:i] {
-			if a.ID == b.ID && a.Attempt == b.Attempt && math.Abs(a.SiteAhead-b.SiteAhead) > 1 {
+			if a.ID == b.ID && a.Attempt == b.Attempt && a.Replaces+b.Replaces == "" && math.Abs(a.SiteAhead-b.SiteAhead) > 1 {
 				return fmt.Errorf("%s started by site times that were %.1f s and %.1f s out", a.ID, a.SiteAhead, b.SiteAhead)
 			}
 		}

@@ -113,7 +113,7 @@ func spares(f record.Fault, run record.Run) bool {
 func startedWhole(played *record.Record, run record.Run, job record.Submit) bool {
 	nodes := 0
 	for _, other := range played.Runs {
-		if other.ID == run.ID && other.Attempt == run.Attempt && *other.Piece == *run.Piece {
+		if other.ID == run.ID && other.Attempt == run.Attempt && *other.Piece == *run.Piece && other.Replaces == "" {
 			nodes += other.Count
 		}
 	}

@@ -81,7 +81,7 @@ func Run(seed uint64, log io.Writer) Result {
 		play = func(seed uint64, log io.Writer) (*record.Record, error) {
 			return focuses[seed%uint64(len(focuses))](r, seed, log)
 		}
-	case losesMachines(seed):
+	case losesMachines(seed) || outlivesMachines(seed):
 		play = r.playMachines
 	case hasLongQueues(seed):
 		play = r.playQueues
@@ -123,6 +123,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	}
 	if r.hasPrologs() {
 		r.trace = r.addPrologs(r.trace, dice{rand.New(rand.NewPCG(r.seed, 42))})
+	}
+	if r.seed&outlivingSeeds != 0 {
+		r.addOutliving(dice{rand.New(rand.NewPCG(r.seed, 43))})
 	}
 	if log == nil {
 		return nil

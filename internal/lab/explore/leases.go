@@ -27,6 +27,9 @@ func checkLeases(played *record.Record) error {
 	firstBad := map[attempt]record.Run{}
 	for _, run := range played.CountedRuns() {
 		key := attempt{run.ID, run.Attempt}
+		if run.Frozen != nil {
+			run.End = cmp.Or(run.Cleared, run.End) // It ended as it was frozen, but its lease only then.
+		}
 		if first, ok := firstBad[key]; !ordinary[run.ID] && run.Outcome != record.Completed && (!ok || *run.End < *first.End) {
 			firstBad[key] = run
 		}

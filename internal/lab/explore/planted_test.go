@@ -96,6 +96,10 @@ var bugs = []bug{
 	{"services: an agent that returns gets no cue", "scheduling/fleet/inventory.go", "f.sendCues(s)", ""},
 	{"services: a late loss counts", "scheduling/parent/services.go", "return jobspec.Cause(last, v.end()) == 0", "return false"},
 	{"services: a cancelled piece stops the rest", "scheduling/parent/verdict.go", " && !wasCancelled(v.run)", ""},
+	{"outliving: a recruit awaits no fence", "scheduling/fleet/recruit.go", "return s.row.Fence != 0 })", "return false })"},
+	{"outliving: a recruit takes a held node", "scheduling/planner/forruns.go", "room := lesser(p.base.Free(now, until, nil), idle)", "room := idle"},
+	{"outliving: a lost node is free", "scheduling/fleet/charge.go", "return row.FormerSeconds + row.NodeSeconds", "return row.NodeSeconds"},
+	{"outliving: a loss ends the attempt", "scheduling/fleet/outlive.go", "case f.dispensable(s):", "case false:"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
@@ -125,6 +129,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "prologs: ") {
 				first, seeds = prologSeeds, 500
+			}
+			if strings.HasPrefix(b.name, "outliving: ") {
+				first, seeds = outlivingSeeds, 1000
 			}
 			if strings.HasPrefix(b.name, "a sick node ") {
 				first, seeds = sickSeeds, 200
