@@ -16,11 +16,12 @@ func found(start, notAfter int64) (int64, bool) {
 	return start, true
 }
 
-// A search begins to leap once it has tried in vain to split mostSplits starts, and has also spent mostLooks. Each
-// further try is then a quarter as far again from the first, so its work has a bound whatever the plan.
+// A search begins to leap once it has tried in vain to split mostSplits starts, and has also spent mostLooks, at over cheapTry
+// for each. Each further try is then a quarter as far again from the first. So no search costs much more than a walk through the plan.
 const (
 	mostSplits = 128
 	mostLooks  = 16_384
+	cheapTry   = 32
 )
 
 // search returns a time such that no start from notBefore up to it fits, unless it had to leap. Unless it
@@ -44,7 +45,7 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 		if d.split.place(free) {
 			break
 		}
-		if tries > mostSplits && looks+d.looks() > mostLooks {
+		if tries > mostSplits && looks+d.looks() > max(mostLooks, cheapTry*tries) {
 			start = End(start, (start-first)/4)
 		}
 		var more int
