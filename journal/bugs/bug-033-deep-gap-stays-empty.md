@@ -18,3 +18,5 @@ Such a pass takes up to half of the leader's time while it lasts, as it does in 
 
 **What stays.** An end or a cancel may move any higher job forward, and only a new plan can say whether into the gap. Letting the pass run on would trade an idle node for the order of starts. Only a much faster plan would close it.
 `TestKnownADeepGapStaysEmptyWhileTheQueueChanges` is expected to fail.
+
+**Since then.** A pass also goes on past cancels behind its starts. It keeps only the first place in the order at which anything came or went. The known test now has its changes ahead of the job.

@@ -21,3 +21,5 @@ a booking may not start late. Giving go earlier would only move the moment. `Tes
 **Since then.** `TestKnownAWindowDropsAHoldThatAChainOfMovesWouldKeep` shows a missed layout of three holds, and is expected to fail. We tried lifting all of a cluster's holds, and not only those that overlap. The test then passes,
 but we did not keep that. It is still greedy, and each try spends as much of the bound of 4,096 as there are holds, so a large cluster would lose promises that it now keeps. All holds may also change their kinds, at waiting jobs' cost.
 A search for one chain of moves would be the next thing to try.
+
+That search is now made for the holds that are left, with a bound of its own. `TestKnownAWindowDropsAHoldThatTwoChainsOfMovesWouldKeep` has what it misses.

@@ -23,3 +23,5 @@ start may not be the earliest.
 **Since then.** A workflow of two pieces was quoted a start 81 minutes late, behind 450 holds that took two kinds by turns. Such a search is cheap, so leaps now also wait until it has spent 16,384 looks, or about a quarter of a slice.
 That part was then exact at each of nine sizes from 900 to 4,500 gaps. `TestKnownAStartBehindThousandsOfGapsOfTheWrongKindsIsNotTheEarliest` has 5,000, and is expected to fail. With no bound the stall would be back.
 Our first test, with 500 gaps, passed before the fix, probably because a leap landed in the last hold.
+
+Leaps now also wait until the tries have cost 32 looks each. A cheaper search costs about as much as a walk through the plan, which any job may take, so it is exact however many gaps there are. The known test has 40 kinds of node.

@@ -21,3 +21,5 @@ If there were more, it [holds back the jobs that could delay them](bug-671-new-l
 
 **What stays.** Only 512 new parts are saved between two surveys. A new leader takes the rest to rank behind those, which need not be so. `TestKnownANewLeaderMissesTheLastOfHundredsOfNewWorkflows` needs 800 in 0.1 s, and is expected to fail.
 It passes if unsaved parts are taken to rank first. We did not keep that: a cluster with many parts would start almost nothing until the parent was back. Saving the best rank of the unsaved parts would be the next thing to try.
+
+**Fixed.** While there are such parts, the cluster saves the highest priority among them, and a new leader takes them to rank first within it. The test is now `TestANewLeaderKeepsRoomForTheLastOfHundredsOfNewWorkflows`.

@@ -10,3 +10,9 @@
 
 **The edge is lower than it seemed.** At 100 kB a second, 1,275, 1,350, 1,425 and 1,575 workflows all choke the link, and at 200 none does. So the test with 1,500 passes by chance, and unrelated changes turn it.
 15b9b3b2 blames a rule of the planner for one such failure, but shows only that the test passes without it.
+
+**Fixed.** The planner was not to blame. A count of bytes showed 4 MB of repeats in the first half second: a segment of 200 kB takes 2 s to cross, and was sent again every 120 ms. Heartbeats queued behind those, and the session ended.
+A large segment is now repeated only once a later one is known to have arrived. Between schedulers, the bytes in flight are bounded by a window that grows only while they are acknowledged within 250 ms.
+`TestWorkflowsWithAlternativesThatAreLetInTogetherStartInOrder` has six sizes, up to 3,000 workflows.
+
+The window delayed some messages by 5 ms, which showed that a cluster's new leader was told of a change that is midway only at the next repeat. It is now told first.

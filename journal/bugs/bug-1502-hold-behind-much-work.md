@@ -19,3 +19,6 @@
 **A quote hid the move.** Behind 300 jobs that shared a kind of node with it, a hold nudged, but its quote ended at a cutoff and showed only the start that it had. The pass now plans the first 256 entries in full for a hold that asks,
 as it does for a first quote: see `TestAHoldPastTheFrontIsOfferedTheMoveThatItNudgedFor`. That quote's work rose from 8,000 units to 43,000. With no such bound, the slice ran out behind 4,000 jobs.
 A hold that is longer than those 256 together can still be missed. `TestKnownALongHoldThousandsDeepIsOfferedNoMove` is expected to fail.
+
+**Fixed.** Such a hold is now quoted from a plan in the background. We first kept a quote from the survey that nudged, but the parent asks only once the partners have nudged too, which may be minutes later.
+`TestALongHoldThousandsDeepIsOfferedAMove` has 40,000 jobs ahead.

@@ -11,3 +11,5 @@
 **Since then.** It stays, and the manual now states it: see [whole changes](../whole-changes.md).
 
 We later tried answering "now" wherever the nodes are free beside runs and holds. The test then passes. We did not keep that, since it ignores the queue: a cluster whose idle nodes are all reserved would say "now" too.
+
+**Fixed.** The pass had run out of work on its 724th quote, and put off the other 44. One that has made 128 quotes now leaves the rest for the next batch, up to four times. `TestALargeEnsembleTakesItsFirstAlternativesOnAnIdleSite` shows it.
