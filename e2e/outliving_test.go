@@ -113,9 +113,61 @@ func TestAnOwnerRestartsOnePiece(t *testing.T) {
 		t.Fatal(said)
 	}
 	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
-	starts := func(name string) int { return len(strings.Fields(string(must(os.ReadFile(filepath.Join(s.work, name)))(t)))) }
+	starts := func(name string) int {
+		return len(strings.Fields(string(must(os.ReadFile(filepath.Join(s.work, name)))(t))))
+	}
 	if old.alive() || job.Attempt != 1 || starts("pids.0") != 1 || starts("pids.1") != 2 || s.read("heard") != s.read("port") {
 		t.Errorf("its scripts were %q and %q, and its partner heard of port %s for %s: %v", s.read("pids.0"), s.read("pids.1"), s.read("heard"), s.read("port"), job)
 	}
 	s.wantCharge(job, 0, 4*(job.Ended-job.Summary.Start+1))
+}
+
+func TestAReplacementIsPreparedAfresh(t *testing.T) {
+	s := newSiteWithPrograms(t, machines("5s"), "", map[string]string{"prolog": noted("")})
+	spec := s.spec(1, time.Hour, "echo script $SLURMD_NODENAME >> log; [ $TUTTI_RESTARTS ] || exec sleep 600")
+	spec.Pieces[0].OnNodeLoss, spec.Pieces[0].Script.Prepare = tuttiv1.NodeLoss_NODE_LOSS_REPLACE, "echo staged $SLURMD_NODENAME >> log"
+	id := s.submit(spec).Id
+	lost := s.nodesNow(id)[0]
+	s.awaitLog(3)
+	s.lose(lost)
+	job := s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	heir := job.Runs[0].Nodes
+	s.wantLog("prolog "+lost, "staged "+lost, "script "+lost, "prolog "+heir, "staged "+heir, "script "+heir)
+	if job.Attempt != 1 {
+		t.Error(job)
+	}
+}
+
+func TestAJobThatRunsOnceOutlivesAllButItsScriptsNode(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	spec := s.spec(2, time.Hour, "echo $$ >> began; exec sleep 600")
+	spec.NoRequeue, spec.Pieces[0].OnNodeLoss = true, tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	nodes, began := s.nodesNow(id), s.read("began")
+	s.lose(nodes[1])
+	s.awaitEvent(id, "replaced "+nodes[1])
+	s.lose(nodes[0])
+	if job := s.finish(id, tuttiv1.State_STATE_FAILED); s.read("began") != began {
+		t.Errorf("its script began as %q: %v", s.read("began"), job)
+	}
+}
+
+func TestFenceKeepsAScriptApartFromItsReplacement(t *testing.T) {
+	s := newFenceSite(t)
+	const script = signs + "until [ -e end ]; do date +%s.%N >> ticks.${TUTTI_RESTARTS:-0}; sleep 0.1; done"
+	spec := s.spec(2, time.Hour, script, awaitFile("end"))
+	spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	m := s.machineOf(0)
+	time.Sleep(20 * time.Second)
+	heal, cut := must(s.Isolate(m.agent))(t), time.Now()
+	second := s.ticksOf(1)[0]
+	s.within("the script's second start", cut, second, 5*time.Minute)
+	check(t, heal())
+	s.deathOf(m.pids)
+	s.touch("end")
+	first := s.ticksOf(0)
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 || first[len(first)-1].After(second) {
+		t.Errorf("the first script ran until %v, and the second from %v: %v", first[len(first)-1], second, job)
+	}
 }

@@ -78,8 +78,8 @@ func (j *job) shortest(run *record.Run) float64 {
 	return shortest
 }
 
-func (j *job) longest(run *record.Run) float64 {
-	_, longest := j.limits(run)
+func (j *job) longest() float64 {
+	_, longest := j.limits(nil)
 	return longest
 }
 

@@ -96,7 +96,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 		return never
 	}
 	room, blocked := max(now, or(high.submit.Begin, now)), 0.0
-	block := func(length float64) { blocked += length + high.longest(nil) + 2*padding }
+	block := func(length float64) { blocked += length + high.longest() + 2*padding }
 	for _, n := range needs {
 		line := lines[n.cluster]
 		room = max(room, h.roomAt(line, n, low))
@@ -106,7 +106,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 		}
 		for _, other := range front {
 			if other != high && other != low.job && slices.Max(other.priorities(-never, never)) >= int64(high.submit.Priority) {
-				block(other.longest(nil))
+				block(other.longest())
 			}
 		}
 		for _, s := range line.holds.at(now) {
@@ -245,7 +245,7 @@ func (h *history) outranks(line *timeline, high, low *job, now float64) bool {
 	front, _ := line.front(now)
 	for _, other := range front {
 		if other != high && !other.workflow && other.submit.User == high.submit.User {
-			ours.most += other.nodesOn(line.cluster) * math.Ceil(other.longest(nil))
+			ours.most += other.nodesOn(line.cluster) * math.Ceil(other.longest())
 		}
 	}
 	return known && alsoKnown && (ours.most < theirs.least || ours.most == 0 && earlier)

@@ -116,7 +116,7 @@ func (h *history) rankedQueue(line *timeline, now float64) (ranked []*job) {
 	for i := nextInRank(waiting, standings); i >= 0; i = nextInRank(waiting, standings) {
 		j := waiting[i]
 		nodes, used := j.nodesOn(line.cluster), standings[j.submit.User]
-		standings[j.submit.User] = usage{used.least + nodes*math.Floor(j.longest(nil)), used.most + nodes*math.Ceil(j.longest(nil))}
+		standings[j.submit.User] = usage{used.least + nodes*math.Floor(j.longest()), used.most + nodes*math.Ceil(j.longest())}
 		ranked, waiting = append(ranked, j), slices.Delete(waiting, i, i+1)
 	}
 	return ranked
@@ -164,7 +164,7 @@ func (h *history) firstToStart(line *timeline, queue []*job, now, pad float64, k
 		}
 	}
 	for _, j := range queue {
-		nodes, length := int32(j.nodesOn(line.cluster)), nanoseconds(j.longest(nil)+pad)
+		nodes, length := int32(j.nodesOn(line.cluster)), nanoseconds(j.longest()+pad)
 		start := plan.Earliest([]reference.Need{{Nodes: nodes, Classes: []int32{0}}}, max(0, nanoseconds(or(j.submit.Begin, now)-now)), length)
 		switch start {
 		case 0:

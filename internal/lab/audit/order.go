@@ -49,7 +49,7 @@ type waiter struct {
 func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 	index := map[string]int{}
 	for _, j := range h.jobs {
-		if !j.acknowledged() || j.workflow || j.uncoupled || len(j.priorities(-never, never)) > 1 || j.longest(nil) != j.submit.Limit {
+		if !j.acknowledged() || j.workflow || j.uncoupled || len(j.priorities(-never, never)) > 1 || j.longest() != j.submit.Limit {
 			continue
 		}
 		if !j.described() || j.submit.Job == 0 {

@@ -88,13 +88,17 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		}
 	}
 	for _, s := range shares {
-		for _, kill := range f.kills[core.Peer{Group: int(s.group), Agent: int(s.agent)}] {
-			if s.start <= kill && kill < s.end && kill <= f.closed {
-				s.end, s.outcome = kill, NodeFailure
-			}
-		}
+		f.endAtKill(s)
 	}
 	return shares
+}
+
+func (f *finisher) endAtKill(s *share) {
+	for _, kill := range f.kills[core.Peer{Group: int(s.group), Agent: int(s.agent)}] {
+		if s.start <= kill && kill < s.end && kill <= f.closed {
+			s.end, s.outcome = kill, NodeFailure
+		}
+	}
 }
 
 // bound finds when each share's nodes were last and next used, by a run, an armed hold or a chore.

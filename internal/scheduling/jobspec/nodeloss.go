@@ -71,6 +71,8 @@ func CheckRestart(s *site.Site, job *tuttiv1.Job, request *tuttiv1.SignalRequest
 		why = "it has no_requeue, so its script runs at most once"
 	case slices.ContainsFunc(pieces, func(piece *tuttiv1.Piece) bool { return piece.Script.GetHetjob() }):
 		why = "a hetjob's pieces share one script"
+	case piece.World:
+		why = "the piece's ranks are in one MPI world with those of others"
 	case piece.Script == nil:
 		why = "the piece has no script"
 	case s.Cluster(piece.Cluster) == nil:

@@ -1,0 +1,69 @@
+# Outliving a lost node
+
+## The problem
+
+One lost node requeued a whole workflow. In the first workload below, twenty-hour workflows of 576 and 1,152 nodes threw away 97.6% of their work.
+The goal was to outlive 99% of losses, with nine in ten replacements running within 300 s and all within 20 minutes, and to throw away at most 2%.
+
+## Where a replacement comes from
+
+Each figure is from one run of `tutti sim`, with failures that nodes announce. They are far more frequent than real ones, to have enough to count.
+
+- **Mixed:** Harrowgate, from `gen --duration 3d --node-failures 6/h --backlog 10000`. The two workflows were added every 12 hours.
+- **Packed:** one workflow for 20 days on 768 or 950 of 1,000 nodes, with ten failures a day. One-node jobs of 12 to 24 hours fill all the rest.
+  The third runs for 60 days on 100 of 200 nodes, with two failures a day.
+
+| Workload | Policy | Losses | Outlived | Within 300 s | Slowest | Thrown away | Utilisation |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| mixed | requeue | 54 | 0 | | | 97.6% | 96.24% |
+| | next free node | 166 | 166 | 100% | 58 s | 0 | 96.54% |
+| | 1 + n/2048 idle | 156 | 156 | 100% | 1 ms | 0 | 96.46% |
+| | **1 + n/512 idle** | 140 | 140 | 100% | 1 ms | 0 | 96.65% |
+| packed, 768 | requeue | 63 | 0 | | | 98.2% | 81.85% |
+| | next free node | 143 | 0 | 64.8% | one never came | 100% | 99.90% |
+| | 1 + n/2048 idle | 173 | 173 | 100% | 112 s | 0 | 99.80% |
+| | **1 + n/512 idle** | 172 | 172 | 100% | 2 ms | 0 | 99.70% |
+| | the same, with prologs of 20 to 60 s | 172 | 172 | 100% | 60 s | 0 | 99.68% |
+| packed, 950 | next free node | 147 | 145 | 99.3% | one never came | 1.5% | 93.66% |
+| | 1 + n/2048 idle | 154 | 131 | 99.4% | one never came | 12.1% | 94.14% |
+| | **1 + n/512 idle** | 183 | 183 | 99.5% | 14.9 min | 0 | 99.72% |
+| packed, 100 | next free node | 20 | 0 | 57.9% | three never came | 100% | 99.17% |
+| | **1 + n/512 idle** | 55 | 55 | 98.2% | 6.3 min | 0 | 99.41% |
+
+Here n is the nodes of one kind that such pieces have, and utilisation is that of the largest cluster. A loss counts as outlived only if its attempt was never
+requeued, so one replacement that does not come spoils all before it. That is why the first policy looks good at 950 nodes: it was requeued early, and its wait kept nodes idle.
+
+We expected a full cluster to need spares. A mixed one does not, since backfill leaves 3% of it idle. A packed one does, and the first pool (commit 85e34dad)
+was too small: a second node failed before the pool had been refilled. It also began at 128 nodes, and now begins at 64, where the idle node is 1.6% of the piece.
+
+Three options were weighed only on paper. Spares inside each job cost as much for each job as the pool does for all. Stopping a lower job throws away another user's work.
+Taking a node from a hold breaks a promised start.
+
+## A machine that only falls silent
+
+A replacement must not run beside the old node's tasks, so it waits for the fence. The usual fence of 12 minutes misses 300 s every time, and a fence is only as short as the
+outage of the schedulers that a job can outlast. So these pieces have one of the node timeout plus 80 s, and are frozen, not killed, by an outage of over 2 minutes.
+The replacement is chosen and prepared as the node is given up, while the fence runs out.
+
+In the full simulator, a piece of 64 nodes with prologs of 20 to 60 s lost 14 machines that died, were cut off or were paused. Each was replaced within 3.4 minutes. One of 16 nodes,
+with no idle node kept for it, had 16 of 17 replaced within 300 s. On real processes, a script that was cut off started again after 202 s, in each of three runs.
+
+| Option | Why not |
+| --- | --- |
+| Keep the long fence, and start at once unless the script was there | A live task still writes to the files that its replacement does. |
+| Have the piece's other nodes vouch for one that cannot hear its scheduler | It would keep the ten minutes, but needs a second protocol of leases among nodes. It is the next thing to try. |
+| Rely on `power_off` | Few sites have one. |
+
+## One rule for the verdict
+
+A share that is outlived *leaves* its run, and its end is then no fact of the run's. `jobspec.Cause` and `jobspec.Decide` did not change. A loss that cannot be mended
+in 20 minutes is simply entered late. A script that fails near a loss has that loss as its cause, so asking to outlive nodes never turns a requeue into a failure.
+
+All of a piece restarts with its script, since its other nodes run the old script's tasks. An owner's restart is the same path with no loss.
+Changes are read with a command and never signalled, because any signal kills some script.
+
+## What testing found
+
+The simulator runs no steps, and both crashes were in what only a real script runs: every step of such a piece recursed without end, and `tutti pieces --print` panicked.
+The explorer found a lost node that was charged less for the time that *other* nodes had been frozen. Its other alarms were its judges', which knew
+nothing of a node that fails, returns and replaces another in the same attempt.
