@@ -24,7 +24,8 @@ const failoverPatience = 3 * time.Second
 // It gives up on a scheduler that is silent for the whole of patience, which is endless if it is zero. A cancel then
 // ends nothing, since the silent one's jobs may depend on the others. Any other change is made where it can be.
 // If ctx ends between the two rounds that several schedulers take, Change uses up to 3 s more to finish or take back the first.
-func (c *Client) Change(ctx context.Context, patience time.Duration, request *tuttiv1.ChangeRequest) Outcomes {
+func (c *Client) Change(ctx context.Context, patience time.Duration, request *tuttiv1.ChangeRequest) (outcomes Outcomes) {
+	defer func() { c.prolongRunning(ctx, patience, request, outcomes) }()
 	ch := change{client: c, patience: patience, portions: portionsOf(keyed(request))}
 	if len(ch.portions) < 2 {
 		ch.round(ctx, 0)

@@ -22,12 +22,19 @@ func TestParslRunsTasksThroughLeadersDeaths(t *testing.T) { driveTool(t, "drive_
 
 func TestDaskRunsTasksThroughLeadersDeaths(t *testing.T) { driveTool(t, "drive_dask.py", 2) }
 
-// driveTool runs a Python program that submits a number of jobs, two of them
-// workers, and kills ash's leader whenever the program asks.
-func driveTool(t *testing.T, driver string, submissions int) {
+func TestSubmititCheckpointsAndResumes(t *testing.T) {
+	s, python := toolOnSite(t, "drive_submitit.py")
+	check(t, python.Run())
+	for _, job := range must(s.client.Jobs(s.ctx, client.Search{}))(t) {
+		s.finish(job.Id, tuttiv1.State_STATE_COMPLETED)
+	}
+}
+
+// toolOnSite returns a new site, and a Python program that will find its commands.
+func toolOnSite(t *testing.T, driver string) (*site, *exec.Cmd) {
 	tools := os.Getenv("TUTTI_TEST_TOOLS")
 	if tools == "" {
-		t.Fatal("set TUTTI_TEST_TOOLS to a conda environment with parsl and dask-jobqueue, as .ci/run does")
+		t.Fatal("set TUTTI_TEST_TOOLS to a conda environment with parsl, dask-jobqueue and submitit, as .ci/run does")
 	}
 	s := newSite(t)
 	links, program := t.TempDir(), filepath.Join(t.TempDir(), "tutti")
@@ -39,6 +46,13 @@ func driveTool(t *testing.T, driver string, submissions int) {
 	python := exec.CommandContext(s.ctx, filepath.Join(tools, "bin", "python"), must(filepath.Abs(filepath.Join("testdata", driver)))(t))
 	python.Dir, python.Stderr = s.work, t.Output()
 	python.Env = append(s.slurmEnv(links+":"+filepath.Join(tools, "bin")), "PYTHONDONTWRITEBYTECODE=1")
+	return s, python
+}
+
+// driveTool runs a Python program that submits a number of jobs, two of them
+// workers, and kills ash's leader whenever the program asks.
+func driveTool(t *testing.T, driver string, submissions int) {
+	s, python := toolOnSite(t, driver)
 	requests, replies := bufio.NewScanner(must(python.StdoutPipe())(t)), must(python.StdinPipe())(t)
 	check(t, python.Start())
 

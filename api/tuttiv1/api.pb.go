@@ -509,7 +509,9 @@ type JobSpec struct {
 	// then saved, and the sender must take none as final once a try has had no answer.
 	FreshKey bool `protobuf:"varint,110,opt,name=fresh_key,json=freshKey,proto3" json:"fresh_key,omitempty"`
 	// KeepWaiting has a job wait on, and not be cancelled, when a dependency can never be met. It needs new ones then.
-	KeepWaiting   bool `protobuf:"varint,240,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
+	KeepWaiting bool `protobuf:"varint,240,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
+	// Grace is the time from SIGTERM to SIGKILL at its limit, a cancel or a requeue. If it is unset, that is 5 s.
+	Grace         *float64 `protobuf:"fixed64,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -689,6 +691,13 @@ func (x *JobSpec) GetKeepWaiting() bool {
 		return x.KeepWaiting
 	}
 	return false
+}
+
+func (x *JobSpec) GetGrace() float64 {
+	if x != nil && x.Grace != nil {
+		return *x.Grace
+	}
+	return 0
 }
 
 // StaleTry is the detail of an error for a try that may be older than a refusal of its key.
@@ -3495,7 +3504,8 @@ type UpdateRequest struct {
 	Priority *int32 `protobuf:"varint,3,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// Key makes a retry safe: one user's equal requests with one key take effect once.
 	Key string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	// Limit replaces the time limit of a job that has neither started nor been promised a start.
+	// Limit replaces the time limit of a job that has neither started nor been promised a start. An admin
+	// may also lengthen that of one that is running. The answer then comes once all of its nodes have it.
 	Limit *float64 `protobuf:"fixed64,60,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// AsOwner makes an admin's hold one that the job's owner may release.
 	AsOwner bool `protobuf:"varint,100,opt,name=as_owner,json=asOwner,proto3" json:"as_owner,omitempty"`
@@ -3508,7 +3518,9 @@ type UpdateRequest struct {
 	// Rerun goes with a release. Without it, a no_requeue job that may have completed stays held.
 	Rerun bool `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	// After replaces all the dependencies of a job or task that has not started, or of an array that still waits.
-	After         *Dependencies `protobuf:"bytes,240,opt,name=after,proto3" json:"after,omitempty"`
+	After *Dependencies `protobuf:"bytes,240,opt,name=after,proto3" json:"after,omitempty"`
+	// Requeue stops a running job, or an array's running tasks, to run again. It goes with no other change but a hold.
+	Requeue       bool `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3611,6 +3623,13 @@ func (x *UpdateRequest) GetAfter() *Dependencies {
 		return x.After
 	}
 	return nil
+}
+
+func (x *UpdateRequest) GetRequeue() bool {
+	if x != nil {
+		return x.Requeue
+	}
+	return false
 }
 
 type UpdateResponse struct {
@@ -6009,7 +6028,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xe7\x04\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x8d\x05\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6035,9 +6054,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"for_parent\x18d \x01(\bR\tforParent\x12\x1a\n" +
 	"\brefusals\x18e \x01(\rR\brefusals\x12\x1b\n" +
 	"\tfresh_key\x18n \x01(\bR\bfreshKey\x12\"\n" +
-	"\fkeep_waiting\x18\xf0\x01 \x01(\bR\vkeepWaitingB\n" +
+	"\fkeep_waiting\x18\xf0\x01 \x01(\bR\vkeepWaiting\x12\x1a\n" +
+	"\x05grace\x18\x98\x02 \x01(\x01H\x01R\x05grace\x88\x01\x01B\n" +
 	"\n" +
-	"\b_runtime\"&\n" +
+	"\b_runtimeB\b\n" +
+	"\x06_grace\"&\n" +
 	"\bStaleTry\x12\x1a\n" +
 	"\brefusals\x18\x01 \x01(\rR\brefusals\"=\n" +
 	"\x05Array\x12\x18\n" +
@@ -6287,7 +6308,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05piece\x18\xc8\x01 \x01(\x05H\x00R\x05piece\x88\x01\x01B\b\n" +
 	"\x06_piece\"5\n" +
 	"\x0eCancelResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xcc\x02\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xe7\x02\n" +
 	"\rUpdateRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\x04held\x18\x02 \x01(\bH\x00R\x04held\x88\x01\x01\x12\x1f\n" +
@@ -6298,7 +6319,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06settle\x18n \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
 	"\tfree_turn\x18o \x01(\bR\bfreeTurn\x12\x14\n" +
 	"\x05rerun\x18p \x01(\bR\x05rerun\x12-\n" +
-	"\x05after\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05afterB\a\n" +
+	"\x05after\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05after\x12\x19\n" +
+	"\arequeue\x18\x98\x02 \x01(\bR\arequeueB\a\n" +
 	"\x05_heldB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"5\n" +

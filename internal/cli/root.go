@@ -29,6 +29,7 @@ var verbs = []verb{
 	{"hold", newHoldCommand},
 	{"release", newReleaseCommand},
 	{"settle", newSettleCommand},
+	{"requeue", newRequeueCommand},
 	{"limit", newLimitCommand},
 	{"after", newAfterCommand},
 	{"priority", newPriorityCommand},

@@ -30,7 +30,7 @@ type specFlags struct {
 	// piece is the only piece of an ordinary job.
 	piece                   tuttiv1.Piece
 	nodes                   jobfile.Nodes
-	runtime                 float64
+	runtime, grace          float64
 	pieces, env, after      []string
 	command, output, folder string
 	cleanEnv                bool
@@ -80,6 +80,7 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.BoolVar(&f.job.Held, "hold", false, "do not start until 'tutti release'")
 	set.BoolVar(&f.job.NoRequeue, "no-requeue", false, "run at most once, even if a node is lost")
 	set.Var(typedFlag[*tuttiv1.Warning]{&f.warning, jobspec.ParseWarning, nil}, "signal", "send a `signal` before the limit: B:USR1@300 to the script, USR1@300 to its steps")
+	set.Var(typedFlag[float64]{&f.grace, seconds, nil}, "grace", "the `duration` from SIGTERM to SIGKILL when the job is stopped (default 5s)")
 	set.StringVar(&f.job.Comment, "comment", "", "your own `note` on the job")
 	set.StringVarP(&f.job.Account, "account", "A", "", "the `account` to charge")
 	set.StringVar(&f.job.Key, "key", "", "your submissions with the same `key` make one job")
@@ -221,6 +222,9 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 	spec.Held = spec.Held && !f.set.Changed("hold")
 	if f.set.Changed("runtime") {
 		spec.Runtime = &f.runtime
+	}
+	if f.set.Changed("grace") {
+		spec.Grace = &f.grace
 	}
 	proto.Merge(spec, &f.job)
 }

@@ -59,10 +59,11 @@ func asHoldVerb(held bool, cmd *cobra.Command) *cobra.Command {
 func newLimitCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "limit --to DURATION ID...",
-		Short: "Change queued jobs' time limits",
+		Short: "Change jobs' time limits",
 		Long: `Change the time limit of jobs that have not started, or of workflows that have not
 been promised a start. They keep their places in the queue, and a shorter limit fits
-more gaps. For an array, the tasks that have not started get the new limit.`,
+more gaps. For an array, the tasks that have not started get the new limit.
+An admin may also give a running job more time, where that breaks no promise.`,
 		Example: `  tutti limit --to 90m 17000 18001_4`,
 	}
 	var limit time.Duration

@@ -27,8 +27,10 @@ const (
 	MaxClockError = 500 * time.Millisecond
 	// LeaseStep is a piece's first lease, and the most that two leases differ by.
 	LeaseStep = 20 * time.Second
-	// KillGrace is the time between SIGTERM and SIGKILL.
+	// KillGrace is the usual time between SIGTERM and SIGKILL.
 	KillGrace = 5 * time.Second
+	// LongestGrace is the most that a site may allow. A share that is in touch has that long until its fence.
+	LongestGrace = 10 * time.Minute
 	// TentativeLife is how long a hold lasts without a commit.
 	TentativeLife = 8 * time.Second
 	// LinkLease is how long committed holds outlive their parent-child session.

@@ -886,7 +886,9 @@ type ChildHold struct {
 	Berth  uint64 `protobuf:"fixed64,180,opt,name=berth,proto3" json:"berth,omitempty"`
 	Spared bool   `protobuf:"varint,181,opt,name=spared,proto3" json:"spared,omitempty"`
 	// Fatal is as in a Report.
-	Fatal         bool `protobuf:"varint,182,opt,name=fatal,proto3" json:"fatal,omitempty"`
+	Fatal bool `protobuf:"varint,182,opt,name=fatal,proto3" json:"fatal,omitempty"`
+	// Room is as in a Report.
+	Room          *wire.Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1054,13 @@ func (x *ChildHold) GetFatal() bool {
 		return x.Fatal
 	}
 	return false
+}
+
+func (x *ChildHold) GetRoom() *wire.Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
 }
 
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
@@ -1301,7 +1310,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xff\a\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xa6\b\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1322,7 +1331,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x12\x15\n" +
 	"\x05berth\x18\xb4\x01 \x01(\x06R\x05berth\x12\x17\n" +
 	"\x06spared\x18\xb5\x01 \x01(\bR\x06spared\x12\x15\n" +
-	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x1a\xc3\x01\n" +
+	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x12%\n" +
+	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x1a\xc3\x01\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -1378,6 +1388,7 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*wire.Part)(nil),          // 19: tutti.wire.Part
 	(*wire.Task)(nil),          // 20: tutti.wire.Task
 	(*wire.Hope)(nil),          // 21: tutti.wire.Hope
+	(*wire.Room)(nil),          // 22: tutti.wire.Room
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
@@ -1402,11 +1413,12 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	0,  // 19: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
 	11, // 20: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
 	21, // 21: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	22, // 22: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

@@ -162,7 +162,9 @@ type FleetRun struct {
 	// Lags adds up the lags of the other shares' nodes, in node-seconds.
 	Lags float64 `protobuf:"fixed64,226,opt,name=lags,proto3" json:"lags,omitempty"`
 	// Places has the latest word of the job's pieces.
-	Places        []*wire.Place `protobuf:"bytes,227,rep,name=places,proto3" json:"places,omitempty"`
+	Places []*wire.Place `protobuf:"bytes,227,rep,name=places,proto3" json:"places,omitempty"`
+	// Prolonged says that the task's limit has grown since the start.
+	Prolonged     bool `protobuf:"varint,280,opt,name=prolonged,proto3" json:"prolonged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *FleetRun) GetPlaces() []*wire.Place {
 		return x.Places
 	}
 	return nil
+}
+
+func (x *FleetRun) GetProlonged() bool {
+	if x != nil {
+		return x.Prolonged
+	}
+	return false
 }
 
 // FleetLosses sums up the shares that a run has lost.
@@ -1402,7 +1411,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xf9\v\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x98\f\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1458,7 +1467,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05spare\x18\xe0\x01 \x01(\x05R\x05spare\x12&\n" +
 	"\x0eformer_seconds\x18\xe1\x01 \x01(\x01R\rformerSeconds\x12\x13\n" +
 	"\x04lags\x18\xe2\x01 \x01(\x01R\x04lags\x12*\n" +
-	"\x06places\x18\xe3\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\"{\n" +
+	"\x06places\x18\xe3\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12\x1d\n" +
+	"\tprolonged\x18\x98\x02 \x01(\bR\tprolonged\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +

@@ -76,7 +76,7 @@ func (x Chore_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Chore_Kind.Descriptor instead.
 func (Chore_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{3, 0}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4, 0}
 }
 
 // Ticket is what may keep a job out of the queue. It is saved in the job's own
@@ -105,6 +105,7 @@ type Ticket struct {
 	// Asked takes the place of its spec's dependencies, once they have been changed.
 	Asked         *tuttiv1.Dependencies `protobuf:"bytes,240,opt,name=asked,proto3" json:"asked,omitempty"`
 	KeepWaiting   bool                  `protobuf:"varint,241,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
+	Recall        *Recall               `protobuf:"bytes,280,opt,name=recall,proto3" json:"recall,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +224,75 @@ func (x *Ticket) GetKeepWaiting() bool {
 	return false
 }
 
+func (x *Ticket) GetRecall() *Recall {
+	if x != nil {
+		return x.Recall
+	}
+	return nil
+}
+
+// Recall says that a job is to run again, however an attempt or any before it has ended.
+type Recall struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	By      string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
+	// Hold is put on the job as it is requeued, unless it is released first.
+	Hold          tuttiv1.Cause `protobuf:"varint,3,opt,name=hold,proto3,enum=tutti.v1.Cause" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recall) Reset() {
+	*x = Recall{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recall) ProtoMessage() {}
+
+func (x *Recall) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recall.ProtoReflect.Descriptor instead.
+func (*Recall) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Recall) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Recall) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *Recall) GetHold() tuttiv1.Cause {
+	if x != nil {
+		return x.Hold
+	}
+	return tuttiv1.Cause(0)
+}
+
 // RestoreFence keeps a backup's scripts from starting, while a machine that is not heard may be running them.
 type RestoreFence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -236,7 +306,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +318,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[1]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +331,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RestoreFence) GetLast() uint64 {
@@ -300,7 +370,7 @@ type LobbyArray struct {
 
 func (x *LobbyArray) Reset() {
 	*x = LobbyArray{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +382,7 @@ func (x *LobbyArray) String() string {
 func (*LobbyArray) ProtoMessage() {}
 
 func (x *LobbyArray) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[2]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +395,7 @@ func (x *LobbyArray) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LobbyArray.ProtoReflect.Descriptor instead.
 func (*LobbyArray) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LobbyArray) GetId() uint64 {
@@ -406,7 +476,7 @@ type Chore struct {
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +488,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[3]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +501,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Chore) GetKind() Chore_Kind {
@@ -475,13 +545,14 @@ type Change struct {
 	Settle        tuttiv1.State `protobuf:"varint,10,opt,name=settle,proto3,enum=tutti.v1.State" json:"settle,omitempty"`
 	FreeTurn      bool          `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
 	Rerun         bool          `protobuf:"varint,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Requeue       bool          `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -493,7 +564,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[4]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -506,7 +577,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Change) GetBy() string {
@@ -565,6 +636,13 @@ func (x *Change) GetRerun() bool {
 	return false
 }
 
+func (x *Change) GetRequeue() bool {
+	if x != nil {
+		return x.Requeue
+	}
+	return false
+}
+
 // Sweep is a change to many jobs that has been taken, and is not complete.
 type Sweep struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -580,7 +658,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +670,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[5]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +683,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sweep) GetUser() string {
@@ -647,7 +725,7 @@ type Swept struct {
 
 func (x *Swept) Reset() {
 	*x = Swept{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +737,7 @@ func (x *Swept) String() string {
 func (*Swept) ProtoMessage() {}
 
 func (x *Swept) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[6]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +750,7 @@ func (x *Swept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swept.ProtoReflect.Descriptor instead.
 func (*Swept) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Swept) GetCount() int32 {
@@ -704,7 +782,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +794,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_lobby_proto_msgTypes[7]
+	mi := &file_tutti_rows_lobby_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +807,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{7}
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Tally) GetCounts() []int32 {
@@ -765,7 +843,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\x9e\x03\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xcb\x03\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -778,7 +856,12 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\adoubted\x18I \x01(\rR\adoubted\x12+\n" +
 	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\x12-\n" +
 	"\x05asked\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05asked\x12\"\n" +
-	"\fkeep_waiting\x18\xf1\x01 \x01(\bR\vkeepWaiting\"6\n" +
+	"\fkeep_waiting\x18\xf1\x01 \x01(\bR\vkeepWaiting\x12+\n" +
+	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\"W\n" +
+	"\x06Recall\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
+	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\"6\n" +
 	"\fRestoreFence\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x03R\x04span\"\x96\x02\n" +
@@ -803,7 +886,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\x90\x02\n" +
+	"\vKIND_CANCEL\x10\x04\"\xab\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
@@ -813,7 +896,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06settle\x18\n" +
 	" \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
 	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\x12\x14\n" +
-	"\x05rerun\x18\f \x01(\bR\x05rerunB\a\n" +
+	"\x05rerun\x18\f \x01(\bR\x05rerun\x12\x19\n" +
+	"\arequeue\x18\x98\x02 \x01(\bR\arequeueB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"~\n" +
@@ -844,42 +928,45 @@ func file_tutti_rows_lobby_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_lobby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tutti_rows_lobby_proto_goTypes = []any{
 	(Chore_Kind)(0),               // 0: tutti.rows.Chore.Kind
 	(*Ticket)(nil),                // 1: tutti.rows.Ticket
-	(*RestoreFence)(nil),          // 2: tutti.rows.RestoreFence
-	(*LobbyArray)(nil),            // 3: tutti.rows.LobbyArray
-	(*Chore)(nil),                 // 4: tutti.rows.Chore
-	(*Change)(nil),                // 5: tutti.rows.Change
-	(*Sweep)(nil),                 // 6: tutti.rows.Sweep
-	(*Swept)(nil),                 // 7: tutti.rows.Swept
-	(*Tally)(nil),                 // 8: tutti.rows.Tally
-	(tuttiv1.Cause)(0),            // 9: tutti.v1.Cause
-	(*tuttiv1.Dependency)(nil),    // 10: tutti.v1.Dependency
-	(*tuttiv1.Dependencies)(nil),  // 11: tutti.v1.Dependencies
-	(tuttiv1.State)(0),            // 12: tutti.v1.State
-	(*tuttiv1.ChangeRequest)(nil), // 13: tutti.v1.ChangeRequest
+	(*Recall)(nil),                // 2: tutti.rows.Recall
+	(*RestoreFence)(nil),          // 3: tutti.rows.RestoreFence
+	(*LobbyArray)(nil),            // 4: tutti.rows.LobbyArray
+	(*Chore)(nil),                 // 5: tutti.rows.Chore
+	(*Change)(nil),                // 6: tutti.rows.Change
+	(*Sweep)(nil),                 // 7: tutti.rows.Sweep
+	(*Swept)(nil),                 // 8: tutti.rows.Swept
+	(*Tally)(nil),                 // 9: tutti.rows.Tally
+	(tuttiv1.Cause)(0),            // 10: tutti.v1.Cause
+	(*tuttiv1.Dependency)(nil),    // 11: tutti.v1.Dependency
+	(*tuttiv1.Dependencies)(nil),  // 12: tutti.v1.Dependencies
+	(tuttiv1.State)(0),            // 13: tutti.v1.State
+	(*tuttiv1.ChangeRequest)(nil), // 14: tutti.v1.ChangeRequest
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	9,  // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	10, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	9,  // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	9,  // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
-	11, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
-	10, // 5: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
-	8,  // 6: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
-	4,  // 7: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
-	0,  // 8: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
-	5,  // 9: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	9,  // 10: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	12, // 11: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	13, // 12: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	11, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	10, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	10, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
+	12, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
+	2,  // 5: tutti.rows.Ticket.recall:type_name -> tutti.rows.Recall
+	10, // 6: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
+	11, // 7: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	9,  // 8: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
+	5,  // 9: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
+	0,  // 10: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
+	6,  // 11: tutti.rows.Chore.change:type_name -> tutti.rows.Change
+	10, // 12: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	13, // 13: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	14, // 14: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_lobby_proto_init() }
@@ -887,14 +974,14 @@ func file_tutti_rows_lobby_proto_init() {
 	if File_tutti_rows_lobby_proto != nil {
 		return
 	}
-	file_tutti_rows_lobby_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tutti_rows_lobby_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_lobby_proto_rawDesc), len(file_tutti_rows_lobby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -863,7 +863,7 @@ type ParentProgress_Culprit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Piece int32                  `protobuf:"varint,1,opt,name=piece,proto3" json:"piece,omitempty"`
 	// State is FAILED, TIMEOUT or CANCELLED if the piece ended by its own
-	// doing, and WAITING if it was lost.
+	// doing, and WAITING if it was lost. It is PENDING, with a piece of -1, for a recall.
 	State         tuttiv1.State `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

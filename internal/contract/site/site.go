@@ -42,6 +42,8 @@ type Policy struct {
 	HalfLife time.Duration
 	// MaxLimit is the longest time limit that a job may ask for.
 	MaxLimit time.Duration
+	// MaxGrace is the same for its grace.
+	MaxGrace time.Duration
 	// NodeTimeout is how long a node may be silent before its job is given up.
 	NodeTimeout time.Duration
 

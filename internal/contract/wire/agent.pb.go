@@ -190,7 +190,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -215,6 +215,7 @@ type ToAgent struct {
 	//	*ToAgent_TroublesSaved
 	//	*ToAgent_Visit
 	//	*ToAgent_Cue
+	//	*ToAgent_Prolong
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -410,6 +411,15 @@ func (x *ToAgent) GetCue() *CueShare {
 	return nil
 }
 
+func (x *ToAgent) GetProlong() *ProlongShare {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_Prolong); ok {
+			return x.Prolong
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -482,6 +492,10 @@ type ToAgent_Cue struct {
 	Cue *CueShare `protobuf:"bytes,200,opt,name=cue,proto3,oneof"`
 }
 
+type ToAgent_Prolong struct {
+	Prolong *ProlongShare `protobuf:"bytes,280,opt,name=prolong,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -515,6 +529,8 @@ func (*ToAgent_TroublesSaved) isToAgent_Body() {}
 func (*ToAgent_Visit) isToAgent_Body() {}
 
 func (*ToAgent_Cue) isToAgent_Body() {}
+
+func (*ToAgent_Prolong) isToAgent_Body() {}
 
 // PrepareNodes takes idle nodes into a berth, which is those that are made ready for one piece, with its
 // spares. They run their prolog. The agent always answers with the nodes' steps.
@@ -1676,6 +1692,59 @@ func (x *ExtendShare) GetLease() int64 {
 	return 0
 }
 
+// ProlongShare lengthens the limit of a share that has not reached it.
+type ProlongShare struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Limit         int64                  `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProlongShare) Reset() {
+	*x = ProlongShare{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProlongShare) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProlongShare) ProtoMessage() {}
+
+func (x *ProlongShare) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProlongShare.ProtoReflect.Descriptor instead.
+func (*ProlongShare) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ProlongShare) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *ProlongShare) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // RenewFences lets shares go on, and thaws those that are frozen. It has no answer.
 type RenewFences struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1686,7 +1755,7 @@ type RenewFences struct {
 
 func (x *RenewFences) Reset() {
 	*x = RenewFences{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1767,7 @@ func (x *RenewFences) String() string {
 func (*RenewFences) ProtoMessage() {}
 
 func (x *RenewFences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1780,7 @@ func (x *RenewFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
 func (*RenewFences) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RenewFences) GetRenewals() []*Renewal {
@@ -1735,7 +1804,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1816,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1829,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Renewal) GetShare() uint64 {
@@ -1798,7 +1867,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1879,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1892,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -1857,7 +1926,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1938,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1951,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -1901,7 +1970,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1982,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1995,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -1955,7 +2024,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2036,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2049,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -2080,7 +2149,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2092,7 +2161,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2105,7 +2174,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Trouble) GetNodes() []int32 {
@@ -2138,7 +2207,7 @@ type TroublesSaved struct {
 
 func (x *TroublesSaved) Reset() {
 	*x = TroublesSaved{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2219,7 @@ func (x *TroublesSaved) String() string {
 func (*TroublesSaved) ProtoMessage() {}
 
 func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2232,7 @@ func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
 func (*TroublesSaved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TroublesSaved) GetNumbers() []uint64 {
@@ -2184,7 +2253,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2265,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2278,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -2236,7 +2305,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2248,7 +2317,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2261,7 +2330,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -2307,7 +2376,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2388,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2401,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -2374,7 +2443,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2386,7 +2455,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2399,7 +2468,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -2430,7 +2499,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2511,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2524,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -2497,7 +2566,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2578,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2591,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -2626,14 +2695,17 @@ type ShareState struct {
 	// Ready says that a task with a readiness has been ready.
 	Ready bool `protobuf:"varint,201,opt,name=ready,proto3" json:"ready,omitempty"`
 	// LastWords is the end of what its ready command last wrote, if it was stopped before that had passed.
-	LastWords     string `protobuf:"bytes,202,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
+	LastWords string `protobuf:"bytes,202,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
+	Wish      Wish   `protobuf:"varint,280,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
+	// Limit is enforced in place of its task's, if it is longer.
+	Limit         int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2717,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2730,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -2913,6 +2985,20 @@ func (x *ShareState) GetLastWords() string {
 	return ""
 }
 
+func (x *ShareState) GetWish() Wish {
+	if x != nil {
+		return x.Wish
+	}
+	return Wish_WISH_UNSPECIFIED
+}
+
+func (x *ShareState) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // Shed is a node that has left its share. The times are as in a ShareState.
 type Shed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2925,7 +3011,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3023,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3036,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -2979,7 +3065,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xec\x06\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xa3\a\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -2999,7 +3085,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"scriptPart\x12C\n" +
 	"\x0etroubles_saved\x18\xfa\x01 \x01(\v2\x19.tutti.wire.TroublesSavedH\x00R\rtroublesSaved\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
-	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cueB\x06\n" +
+	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cue\x125\n" +
+	"\aprolong\x18\x98\x02 \x01(\v2\x18.tutti.wire.ProlongShareH\x00R\aprolongB\x06\n" +
 	"\x04body\"\x9b\x01\n" +
 	"\fPrepareNodes\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
@@ -3100,7 +3187,10 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aversion\x18\xde\x01 \x01(\rR\aversion\"9\n" +
 	"\vExtendShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\x03R\x05lease\">\n" +
+	"\x05lease\x18\x02 \x01(\x03R\x05lease\":\n" +
+	"\fProlongShare\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\x03R\x05limit\">\n" +
 	"\vRenewFences\x12/\n" +
 	"\brenewals\x18\x01 \x03(\v2\x13.tutti.wire.RenewalR\brenewals\"Q\n" +
 	"\aRenewal\x12\x14\n" +
@@ -3160,7 +3250,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
 	"\x05place\x18\x04 \x01(\x06R\x05place\x12\x1b\n" +
-	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\xd5\b\n" +
+	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\x93\t\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3201,7 +3291,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05begun\x18\xc8\x01 \x01(\bR\x05begun\x12\x15\n" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1e\n" +
 	"\n" +
-	"last_words\x18\xca\x01 \x01(\tR\tlastWords\"U\n" +
+	"last_words\x18\xca\x01 \x01(\tR\tlastWords\x12%\n" +
+	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +
+	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -3234,7 +3326,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),         // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
@@ -3254,86 +3346,90 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Endpoint)(nil),      // 15: tutti.wire.Endpoint
 	(*Roster)(nil),        // 16: tutti.wire.Roster
 	(*ExtendShare)(nil),   // 17: tutti.wire.ExtendShare
-	(*RenewFences)(nil),   // 18: tutti.wire.RenewFences
-	(*Renewal)(nil),       // 19: tutti.wire.Renewal
-	(*KillShare)(nil),     // 20: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 21: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 22: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 23: tutti.wire.FromAgent
-	(*Trouble)(nil),       // 24: tutti.wire.Trouble
-	(*TroublesSaved)(nil), // 25: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),  // 26: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 27: tutti.wire.Checked
-	(*Knock)(nil),         // 28: tutti.wire.Knock
-	(*SignalShare)(nil),   // 29: tutti.wire.SignalShare
-	(*CueShare)(nil),      // 30: tutti.wire.CueShare
-	(*Greeting)(nil),      // 31: tutti.wire.Greeting
-	(*ShareState)(nil),    // 32: tutti.wire.ShareState
-	(*Shed)(nil),          // 33: tutti.wire.Shed
-	(*Visit)(nil),         // 34: tutti.wire.Visit
-	(*Task)(nil),          // 35: tutti.wire.Task
-	(*Meeting)(nil),       // 36: tutti.wire.Meeting
-	(*NodeList)(nil),      // 37: tutti.wire.NodeList
-	(*Place)(nil),         // 38: tutti.wire.Place
-	(Outcome)(0),          // 39: tutti.wire.Outcome
-	(*Signals)(nil),       // 40: tutti.wire.Signals
-	(*End)(nil),           // 41: tutti.wire.End
+	(*ProlongShare)(nil),  // 18: tutti.wire.ProlongShare
+	(*RenewFences)(nil),   // 19: tutti.wire.RenewFences
+	(*Renewal)(nil),       // 20: tutti.wire.Renewal
+	(*KillShare)(nil),     // 21: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 22: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 23: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 24: tutti.wire.FromAgent
+	(*Trouble)(nil),       // 25: tutti.wire.Trouble
+	(*TroublesSaved)(nil), // 26: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),  // 27: tutti.wire.CheckMachine
+	(*Checked)(nil),       // 28: tutti.wire.Checked
+	(*Knock)(nil),         // 29: tutti.wire.Knock
+	(*SignalShare)(nil),   // 30: tutti.wire.SignalShare
+	(*CueShare)(nil),      // 31: tutti.wire.CueShare
+	(*Greeting)(nil),      // 32: tutti.wire.Greeting
+	(*ShareState)(nil),    // 33: tutti.wire.ShareState
+	(*Shed)(nil),          // 34: tutti.wire.Shed
+	(*Visit)(nil),         // 35: tutti.wire.Visit
+	(*Task)(nil),          // 36: tutti.wire.Task
+	(*Meeting)(nil),       // 37: tutti.wire.Meeting
+	(*NodeList)(nil),      // 38: tutti.wire.NodeList
+	(*Place)(nil),         // 39: tutti.wire.Place
+	(Outcome)(0),          // 40: tutti.wire.Outcome
+	(*Signals)(nil),       // 41: tutti.wire.Signals
+	(*End)(nil),           // 42: tutti.wire.End
+	(Wish)(0),             // 43: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	11, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
 	13, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
 	17, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	20, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	21, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	22, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	21, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	22, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	23, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
 	16, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	18, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	26, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	29, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	28, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	19, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	27, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	30, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	29, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
 	4,  // 11: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
 	6,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	5,  // 13: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	25, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	34, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	30, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	13, // 17: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 18: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	1,  // 19: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	13, // 20: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	32, // 21: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 22: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 23: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	35, // 24: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	12, // 25: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	14, // 26: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	36, // 27: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	15, // 28: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	37, // 29: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	38, // 30: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	19, // 31: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	39, // 32: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	31, // 33: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	32, // 34: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	27, // 35: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	28, // 36: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	24, // 37: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	7,  // 38: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	10, // 39: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	8,  // 40: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	13, // 41: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	15, // 42: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	40, // 43: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 44: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	39, // 45: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	15, // 46: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	41, // 47: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	33, // 48: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	26, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	35, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	31, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	18, // 17: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	13, // 18: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 19: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	1,  // 20: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	13, // 21: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	33, // 22: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 23: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 24: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	36, // 25: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	12, // 26: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	14, // 27: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	37, // 28: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	15, // 29: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	38, // 30: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	39, // 31: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	20, // 32: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	40, // 33: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	32, // 34: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	33, // 35: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	28, // 36: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	29, // 37: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	25, // 38: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	7,  // 39: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	10, // 40: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	8,  // 41: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	13, // 42: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	15, // 43: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	41, // 44: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 45: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	40, // 46: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	15, // 47: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	42, // 48: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	34, // 49: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	43, // 50: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -3362,15 +3458,16 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_TroublesSaved)(nil),
 		(*ToAgent_Visit)(nil),
 		(*ToAgent_Cue)(nil),
+		(*ToAgent_Prolong)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[24].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

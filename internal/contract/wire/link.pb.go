@@ -112,6 +112,7 @@ type ToChild struct {
 	//	*ToChild_Places
 	//	*ToChild_Visit
 	//	*ToChild_Cues
+	//	*ToChild_Prolong
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -379,6 +380,15 @@ func (x *ToChild) GetCues() *Cues {
 	return nil
 }
 
+func (x *ToChild) GetProlong() *Prolong {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Prolong); ok {
+			return x.Prolong
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -483,6 +493,10 @@ type ToChild_Cues struct {
 	Cues *Cues `protobuf:"bytes,200,opt,name=cues,proto3,oneof"`
 }
 
+type ToChild_Prolong struct {
+	Prolong *Prolong `protobuf:"bytes,280,opt,name=prolong,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -532,6 +546,8 @@ func (*ToChild_Places) isToChild_Body() {}
 func (*ToChild_Visit) isToChild_Body() {}
 
 func (*ToChild_Cues) isToChild_Body() {}
+
+func (*ToChild_Prolong) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -827,7 +843,9 @@ type Part struct {
 	// NoRequeue says that no attempt follows one that has run.
 	NoRequeue bool `protobuf:"varint,110,opt,name=no_requeue,json=noRequeue,proto3" json:"no_requeue,omitempty"`
 	// Had is the nodes of each class that a booking's lost hold took. Only the child sets it, in the part that it saves.
-	Had           []int32 `protobuf:"varint,111,rep,packed,name=had,proto3" json:"had,omitempty"`
+	Had []int32 `protobuf:"varint,111,rep,packed,name=had,proto3" json:"had,omitempty"`
+	// Grace is the job's, or zero.
+	Grace         int64 `protobuf:"varint,280,opt,name=grace,proto3" json:"grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -979,6 +997,13 @@ func (x *Part) GetHad() []int32 {
 		return x.Had
 	}
 	return nil
+}
+
+func (x *Part) GetGrace() int64 {
+	if x != nil {
+		return x.Grace
+	}
+	return 0
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -3442,7 +3467,9 @@ type Report struct {
 	// Fatal says that the reason is the job's own fault, so that no other attempt should follow.
 	Fatal bool `protobuf:"varint,180,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	// Progress is a word or two for users, on how far the part has come before go. Nothing is decided by it.
-	Progress      string `protobuf:"bytes,181,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress string `protobuf:"bytes,181,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Room answers the last Prolong.
+	Room          *Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3561,6 +3588,13 @@ func (x *Report) GetProgress() string {
 	return ""
 }
 
+func (x *Report) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
 // Places tells an attempt's scripts where its pieces are, once all have started and after each change. It leaves
 // out those of which the parent has no word. Each session repeats it.
 type Places struct {
@@ -3623,6 +3657,138 @@ func (x *Places) GetPlaces() []*Place {
 	return nil
 }
 
+// Prolong says how long a running attempt may go on. It replaces any earlier one, and is answered with a report.
+type Prolong struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Room          *Room                  `protobuf:"bytes,3,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prolong) Reset() {
+	*x = Prolong{}
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prolong) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prolong) ProtoMessage() {}
+
+func (x *Prolong) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
+func (*Prolong) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *Prolong) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Prolong) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Prolong) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+// Room is the limit of all of an attempt's pieces, and a longer one for which their nodes are kept until the parent has decided.
+type Room struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Limit  int64                  `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
+	Wanted int64                  `protobuf:"varint,2,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	// Id is that of the question, or zero if nothing is wanted.
+	Id uint64 `protobuf:"fixed64,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Refusal says why a child has not kept what was wanted.
+	Refusal       string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Room) Reset() {
+	*x = Room{}
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Room) ProtoMessage() {}
+
+func (x *Room) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Room.ProtoReflect.Descriptor instead.
+func (*Room) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *Room) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *Room) GetWanted() int64 {
+	if x != nil {
+		return x.Wanted
+	}
+	return 0
+}
+
+func (x *Room) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Room) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // End says that nothing of a job or array runs, or ever will. Its state is
 // unspecified if the id was never given out.
 type JobNews_End struct {
@@ -3637,7 +3803,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3649,7 +3815,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3704,7 +3870,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3882,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3786,7 +3952,7 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\x90\t\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xc2\t\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -3813,7 +3979,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\arecount\x18\xac\x02 \x01(\v2\x13.tutti.wire.RecountH\x00R\arecount\x12-\n" +
 	"\x06places\x18\xdc\x01 \x01(\v2\x12.tutti.wire.PlacesH\x00R\x06places\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12'\n" +
-	"\x04cues\x18\xc8\x01 \x01(\v2\x10.tutti.wire.CuesH\x00R\x04cuesB\x06\n" +
+	"\x04cues\x18\xc8\x01 \x01(\v2\x10.tutti.wire.CuesH\x00R\x04cues\x120\n" +
+	"\aprolong\x18\x98\x02 \x01(\v2\x13.tutti.wire.ProlongH\x00R\aprolongB\x06\n" +
 	"\x04body\"\xba\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -3830,7 +3997,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xbb\x03\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xd2\x03\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -3850,7 +4017,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06booked\x18Z \x01(\bR\x06booked\x12\x1d\n" +
 	"\n" +
 	"no_requeue\x18n \x01(\bR\tnoRequeue\x12\x10\n" +
-	"\x03had\x18o \x03(\x05R\x03had\"-\n" +
+	"\x03had\x18o \x03(\x05R\x03had\x12\x15\n" +
+	"\x05grace\x18\x98\x02 \x01(\x03R\x05grace\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"x\n" +
@@ -4038,7 +4206,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
 	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd9\x02\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x80\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -4051,11 +4219,21 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\alasting\x182 \x01(\bR\alasting\x12\x15\n" +
 	"\x05start\x18\xac\x02 \x01(\x03R\x05start\x12\x15\n" +
 	"\x05fatal\x18\xb4\x01 \x01(\bR\x05fatal\x12\x1b\n" +
-	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\"_\n" +
+	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\x12%\n" +
+	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\"_\n" +
 	"\x06Places\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
-	"\x06places\x18\x03 \x03(\v2\x11.tutti.wire.PlaceR\x06places*f\n" +
+	"\x06places\x18\x03 \x03(\v2\x11.tutti.wire.PlaceR\x06places\"[\n" +
+	"\aProlong\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
+	"\x04room\x18\x03 \x01(\v2\x10.tutti.wire.RoomR\x04room\"^\n" +
+	"\x04Room\x12\x14\n" +
+	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x16\n" +
+	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +
@@ -4076,7 +4254,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),            // 0: tutti.wire.Phase
 	(*ToChild)(nil),       // 1: tutti.wire.ToChild
@@ -4119,17 +4297,19 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Recount)(nil),       // 38: tutti.wire.Recount
 	(*Report)(nil),        // 39: tutti.wire.Report
 	(*Places)(nil),        // 40: tutti.wire.Places
-	(*JobNews_End)(nil),   // 41: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 42: tutti.wire.JobNews.Probe
-	(*Visit)(nil),         // 43: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil), // 44: tutti.v1.Piece
-	(*Task)(nil),          // 45: tutti.wire.Task
-	(*Meeting)(nil),       // 46: tutti.wire.Meeting
-	(*Signals)(nil),       // 47: tutti.wire.Signals
-	(Outcome)(0),          // 48: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 49: tutti.wire.RunStatus
-	(*Place)(nil),         // 50: tutti.wire.Place
-	(tuttiv1.State)(0),    // 51: tutti.v1.State
+	(*Prolong)(nil),       // 41: tutti.wire.Prolong
+	(*Room)(nil),          // 42: tutti.wire.Room
+	(*JobNews_End)(nil),   // 43: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil), // 44: tutti.wire.JobNews.Probe
+	(*Visit)(nil),         // 45: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil), // 46: tutti.v1.Piece
+	(*Task)(nil),          // 47: tutti.wire.Task
+	(*Meeting)(nil),       // 48: tutti.wire.Meeting
+	(*Signals)(nil),       // 49: tutti.wire.Signals
+	(Outcome)(0),          // 50: tutti.wire.Outcome
+	(*RunStatus)(nil),     // 51: tutti.wire.RunStatus
+	(*Place)(nil),         // 52: tutti.wire.Place
+	(tuttiv1.State)(0),    // 53: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -4155,48 +4335,51 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	36, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
 	38, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
 	40, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	43, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	45, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
 	32, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
-	37, // 25: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 26: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 27: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 28: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	39, // 29: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 30: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 31: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 32: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 33: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	44, // 34: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 35: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 36: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 37: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	41, // 38: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	42, // 39: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 40: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 41: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 42: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 43: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 44: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	45, // 45: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 46: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	45, // 47: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 48: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	46, // 49: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	47, // 50: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	47, // 51: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	48, // 52: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 53: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	39, // 54: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 55: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	49, // 56: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	50, // 57: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	51, // 58: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	41, // 59: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	41, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
+	37, // 26: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 27: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 28: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 29: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	39, // 30: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 31: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 32: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 33: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 34: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	46, // 35: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 36: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 37: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 38: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	43, // 39: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	44, // 40: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	4,  // 41: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 42: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 43: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 44: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 45: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	47, // 46: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 47: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	47, // 48: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 49: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	48, // 50: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	49, // 51: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	49, // 52: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	50, // 53: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 54: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	39, // 55: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 56: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	51, // 57: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	42, // 58: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	52, // 59: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	42, // 60: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	53, // 61: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	43, // 62: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -4233,6 +4416,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Places)(nil),
 		(*ToChild_Visit)(nil),
 		(*ToChild_Cues)(nil),
+		(*ToChild_Prolong)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -4252,7 +4436,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

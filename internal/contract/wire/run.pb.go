@@ -36,6 +36,8 @@ const (
 	Outcome_OUTCOME_KILLED_ALONE Outcome = 6
 	// Disarmed, or its start deadline passed.
 	Outcome_OUTCOME_NOT_STARTED Outcome = 7
+	// It was told to stop, so that its job can run again.
+	Outcome_OUTCOME_REQUEUED Outcome = 8
 )
 
 // Enum value maps for Outcome.
@@ -49,6 +51,7 @@ var (
 		5: "OUTCOME_NODE_FAILURE",
 		6: "OUTCOME_KILLED_ALONE",
 		7: "OUTCOME_NOT_STARTED",
+		8: "OUTCOME_REQUEUED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":  0,
@@ -59,6 +62,7 @@ var (
 		"OUTCOME_NODE_FAILURE": 5,
 		"OUTCOME_KILLED_ALONE": 6,
 		"OUTCOME_NOT_STARTED":  7,
+		"OUTCOME_REQUEUED":     8,
 	}
 )
 
@@ -142,6 +146,56 @@ func (Basis) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_wire_run_proto_rawDescGZIP(), []int{1}
 }
 
+// Wish is what a job's own processes have asked to become of it, however its attempt ends.
+type Wish int32
+
+const (
+	Wish_WISH_UNSPECIFIED  Wish = 0
+	Wish_WISH_REQUEUE      Wish = 1
+	Wish_WISH_REQUEUE_HELD Wish = 2
+)
+
+// Enum value maps for Wish.
+var (
+	Wish_name = map[int32]string{
+		0: "WISH_UNSPECIFIED",
+		1: "WISH_REQUEUE",
+		2: "WISH_REQUEUE_HELD",
+	}
+	Wish_value = map[string]int32{
+		"WISH_UNSPECIFIED":  0,
+		"WISH_REQUEUE":      1,
+		"WISH_REQUEUE_HELD": 2,
+	}
+)
+
+func (x Wish) Enum() *Wish {
+	p := new(Wish)
+	*p = x
+	return p
+}
+
+func (x Wish) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Wish) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_wire_run_proto_enumTypes[2].Descriptor()
+}
+
+func (Wish) Type() protoreflect.EnumType {
+	return &file_tutti_wire_run_proto_enumTypes[2]
+}
+
+func (x Wish) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Wish.Descriptor instead.
+func (Wish) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_wire_run_proto_rawDescGZIP(), []int{2}
+}
+
 // Task is what one piece does on its nodes.
 type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -194,7 +248,9 @@ type Task struct {
 	// Restarts counts the times that the piece's script has been started again in this attempt.
 	Restarts uint32 `protobuf:"varint,221,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	// Abroad says that its workflow is on more than one site, or not on its own.
-	Abroad        bool `protobuf:"varint,300,opt,name=abroad,proto3" json:"abroad,omitempty"`
+	Abroad bool `protobuf:"varint,300,opt,name=abroad,proto3" json:"abroad,omitempty"`
+	// Grace is the job's, if it has asked for one.
+	Grace         *int64 `protobuf:"varint,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +493,13 @@ func (x *Task) GetAbroad() bool {
 		return x.Abroad
 	}
 	return false
+}
+
+func (x *Task) GetGrace() int64 {
+	if x != nil && x.Grace != nil {
+		return *x.Grace
+	}
+	return 0
 }
 
 // Readiness is the terms on which a piece becomes ready. Both times count from when its script begins.
@@ -856,7 +919,11 @@ type RunStatus struct {
 	// LastWords is as in the state of the share with the script.
 	LastWords string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
 	// Changes is set once the piece has outlived a node, or been restarted. Nodes, lead and port are then the present ones.
-	Changes       *Changes `protobuf:"bytes,220,opt,name=changes,proto3" json:"changes,omitempty"`
+	Changes *Changes `protobuf:"bytes,220,opt,name=changes,proto3" json:"changes,omitempty"`
+	// Wish is the most that any of its shares has asked for.
+	Wish Wish `protobuf:"varint,280,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
+	// Limit is set once a longer one is enforced on all of its nodes.
+	Limit         int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1238,20 @@ func (x *RunStatus) GetChanges() *Changes {
 	return nil
 }
 
+func (x *RunStatus) GetWish() Wish {
+	if x != nil {
+		return x.Wish
+	}
+	return Wish_WISH_UNSPECIFIED
+}
+
+func (x *RunStatus) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1390,7 +1471,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x8e\a\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xb4\a\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1425,8 +1506,10 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\fon_node_loss\x18\xdc\x01 \x01(\x0e2\x12.tutti.v1.NodeLossR\n" +
 	"onNodeLoss\x12\x1b\n" +
 	"\brestarts\x18\xdd\x01 \x01(\rR\brestarts\x12\x17\n" +
-	"\x06abroad\x18\xac\x02 \x01(\bR\x06abroadB\x06\n" +
-	"\x04_gid\"7\n" +
+	"\x06abroad\x18\xac\x02 \x01(\bR\x06abroad\x12\x1a\n" +
+	"\x05grace\x18\x98\x02 \x01(\x03H\x01R\x05grace\x88\x01\x01B\x06\n" +
+	"\x04_gidB\b\n" +
+	"\x06_grace\"7\n" +
 	"\tReadiness\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x03R\x05after\"\xc9\x01\n" +
@@ -1453,7 +1536,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xce\t\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x8c\n" +
+	"\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1496,7 +1580,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\tdismissed\x18\xca\x01 \x01(\x0e2\x13.tutti.wire.OutcomeR\tdismissed\x12\x1e\n" +
 	"\n" +
 	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12.\n" +
-	"\achanges\x18\xdc\x01 \x01(\v2\x13.tutti.wire.ChangesR\achangesB\x0f\n" +
+	"\achanges\x18\xdc\x01 \x01(\v2\x13.tutti.wire.ChangesR\achanges\x12%\n" +
+	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +
+	"\x05limit\x18\x99\x02 \x01(\x03R\x05limitB\x0f\n" +
 	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
@@ -1511,7 +1597,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06awaits\x18\x05 \x01(\tR\x06awaits\x12#\n" +
 	"\x04loss\x18\x06 \x01(\v2\x0f.tutti.wire.EndR\x04loss\x12\x1d\n" +
 	"\n" +
-	"felt_until\x18\a \x01(\x03R\tfeltUntil*\xc6\x01\n" +
+	"felt_until\x18\a \x01(\x03R\tfeltUntil*\xdc\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +
@@ -1520,11 +1606,16 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x11OUTCOME_CANCELLED\x10\x04\x12\x18\n" +
 	"\x14OUTCOME_NODE_FAILURE\x10\x05\x12\x18\n" +
 	"\x14OUTCOME_KILLED_ALONE\x10\x06\x12\x17\n" +
-	"\x13OUTCOME_NOT_STARTED\x10\a*I\n" +
+	"\x13OUTCOME_NOT_STARTED\x10\a\x12\x14\n" +
+	"\x10OUTCOME_REQUEUED\x10\b*I\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rBASIS_SILENCE\x10\x01\x12\x16\n" +
-	"\x12BASIS_TWO_READINGS\x10\x02B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x12BASIS_TWO_READINGS\x10\x02*E\n" +
+	"\x04Wish\x12\x14\n" +
+	"\x10WISH_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fWISH_REQUEUE\x10\x01\x12\x15\n" +
+	"\x11WISH_REQUEUE_HELD\x10\x02B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_run_proto_rawDescOnce sync.Once
@@ -1538,52 +1629,54 @@ func file_tutti_wire_run_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_run_proto_rawDescData
 }
 
-var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_tutti_wire_run_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_tutti_wire_run_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_wire_run_proto_goTypes = []any{
 	(Outcome)(0),            // 0: tutti.wire.Outcome
 	(Basis)(0),              // 1: tutti.wire.Basis
-	(*Task)(nil),            // 2: tutti.wire.Task
-	(*Readiness)(nil),       // 3: tutti.wire.Readiness
-	(*Signals)(nil),         // 4: tutti.wire.Signals
-	(*Meeting)(nil),         // 5: tutti.wire.Meeting
-	(*NodeList)(nil),        // 6: tutti.wire.NodeList
-	(*End)(nil),             // 7: tutti.wire.End
-	(*RunStatus)(nil),       // 8: tutti.wire.RunStatus
-	(*Silence)(nil),         // 9: tutti.wire.Silence
-	(*Changes)(nil),         // 10: tutti.wire.Changes
-	(*Signals_Streak)(nil),  // 11: tutti.wire.Signals.Streak
-	(*tuttiv1.Script)(nil),  // 12: tutti.v1.Script
-	(*tuttiv1.Array)(nil),   // 13: tutti.v1.Array
-	(*tuttiv1.Warning)(nil), // 14: tutti.v1.Warning
-	(tuttiv1.NodeLoss)(0),   // 15: tutti.v1.NodeLoss
-	(*tuttiv1.Signal)(nil),  // 16: tutti.v1.Signal
-	(*tuttiv1.Event)(nil),   // 17: tutti.v1.Event
+	(Wish)(0),               // 2: tutti.wire.Wish
+	(*Task)(nil),            // 3: tutti.wire.Task
+	(*Readiness)(nil),       // 4: tutti.wire.Readiness
+	(*Signals)(nil),         // 5: tutti.wire.Signals
+	(*Meeting)(nil),         // 6: tutti.wire.Meeting
+	(*NodeList)(nil),        // 7: tutti.wire.NodeList
+	(*End)(nil),             // 8: tutti.wire.End
+	(*RunStatus)(nil),       // 9: tutti.wire.RunStatus
+	(*Silence)(nil),         // 10: tutti.wire.Silence
+	(*Changes)(nil),         // 11: tutti.wire.Changes
+	(*Signals_Streak)(nil),  // 12: tutti.wire.Signals.Streak
+	(*tuttiv1.Script)(nil),  // 13: tutti.v1.Script
+	(*tuttiv1.Array)(nil),   // 14: tutti.v1.Array
+	(*tuttiv1.Warning)(nil), // 15: tutti.v1.Warning
+	(tuttiv1.NodeLoss)(0),   // 16: tutti.v1.NodeLoss
+	(*tuttiv1.Signal)(nil),  // 17: tutti.v1.Signal
+	(*tuttiv1.Event)(nil),   // 18: tutti.v1.Event
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
-	12, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
-	13, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
-	14, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
-	3,  // 3: tutti.wire.Task.readiness:type_name -> tutti.wire.Readiness
-	15, // 4: tutti.wire.Task.on_node_loss:type_name -> tutti.v1.NodeLoss
-	16, // 5: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	11, // 6: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
-	6,  // 7: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	13, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
+	14, // 1: tutti.wire.Task.array:type_name -> tutti.v1.Array
+	15, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
+	4,  // 3: tutti.wire.Task.readiness:type_name -> tutti.wire.Readiness
+	16, // 4: tutti.wire.Task.on_node_loss:type_name -> tutti.v1.NodeLoss
+	17, // 5: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	12, // 6: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	7,  // 7: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
 	0,  // 8: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
 	0,  // 9: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	9,  // 10: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	7,  // 11: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	10, // 10: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	8,  // 11: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
 	1,  // 12: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
 	0,  // 13: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
-	10, // 14: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
-	17, // 15: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
-	7,  // 16: tutti.wire.Changes.loss:type_name -> tutti.wire.End
-	16, // 17: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 14: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
+	2,  // 15: tutti.wire.RunStatus.wish:type_name -> tutti.wire.Wish
+	18, // 16: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
+	8,  // 17: tutti.wire.Changes.loss:type_name -> tutti.wire.End
+	17, // 18: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }
@@ -1598,7 +1691,7 @@ func file_tutti_wire_run_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_run_proto_rawDesc), len(file_tutti_wire_run_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -19,7 +19,7 @@ import (
 // Beside these, the job and each piece may have a name and a limit.
 var jobKeys = []string{
 	"begin", "fixed_start", "book", "user", "priority", "key", "runtime", "exit_code",
-	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "piece",
+	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "grace", "piece",
 }
 
 var pieceKeys = []string{
@@ -68,6 +68,9 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 	// TOML reads an array's task, 17000_1, as the number 170001. A mark of thousands follows at most three digits.
 	if id := top.Spelling("after"); strings.Index(id, "_") > 3 {
 		top.Fail("after", "after: %q is not a job id; give the task's own, which tutti queue shows", id)
+	}
+	if top.Has("grace") {
+		spec.Grace = new(top.Duration("grace").Seconds())
 	}
 	if top.Has("runtime") {
 		spec.Runtime = new(top.Duration("runtime").Seconds())

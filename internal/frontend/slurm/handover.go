@@ -25,7 +25,9 @@ func (c *command) handOver() error {
 
 func (c *command) isAbout(id string) bool {
 	switch c.name {
-	case "scancel", "scontrol", "squeue", "sacct":
+	case "scontrol":
+		return namesJob(c.args, id) && !slices.ContainsFunc(c.args, isRequeue) // Slurm would run only its own job again.
+	case "scancel", "squeue", "sacct":
 		return namesJob(c.args, id)
 	case "sbatch":
 		return slices.ContainsFunc(c.args, regexp.MustCompile(`after[a-z]*(:[\d_+]+)*:`+regexp.QuoteMeta(id)+`($|[:,?+])`).MatchString)

@@ -15,7 +15,7 @@ import (
 	"tutti/internal/text/term"
 )
 
-const scontrolUses = "hold JOBS | release JOBS | update JobId=JOBS TimeLimit=TIME | show {job [JOB] | partition [NAME] | hostnames [LIST] | hostlist NAMES | config}"
+const scontrolUses = "hold JOBS | release JOBS | requeue JOBS | requeuehold JOBS | update JobId=JOBS TimeLimit=TIME | show {job [JOB] | partition [NAME] | hostnames [LIST] | hostlist NAMES | config}"
 
 func (c *command) scontrol(ctx context.Context) error {
 	var s selection
@@ -41,6 +41,8 @@ func (c *command) scontrol(ctx context.Context) error {
 		return c.update(ctx, &s, func(ids []uint64) error {
 			return c.change(ctx, &tuttiv1.ChangeRequest{Ids: ids, Held: new(verb != "release"), AsOwner: verb == "uhold"}, updateError)
 		})
+	case "requeue", "requeuehold":
+		return c.requeue(ctx, &s, operands, verb == "requeuehold")
 	case "update":
 		return c.updateJobs(ctx, &s, args[1:])
 	case "show job", "show jobs", "show jobid":

@@ -135,6 +135,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.start(order.Start)
 	case *wire.ToAgent_Extend:
 		a.extend(order.Extend)
+	case *wire.ToAgent_Prolong:
+		a.prolong(order.Prolong)
 	case *wire.ToAgent_Renew:
 		for _, renewal := range order.Renew.Renewals {
 			a.renew(renewal)

@@ -65,6 +65,9 @@ func (s *share) work() (span int64, exitCode int32, detail string) {
 	case task.ExitCode == 0:
 		return task.Runtime, 1, jobspec.NotReadyAtExit
 	}
+	if task.GetRuntime() == task.GetLimit() {
+		return limitOf(s.order, s.state), task.GetExitCode(), ""
+	}
 	return task.GetRuntime(), task.GetExitCode(), ""
 }
 

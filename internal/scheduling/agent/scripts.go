@@ -19,6 +19,7 @@ type Scripts interface {
 	Release(share uint64)
 	Start(order *wire.StartShare)
 	Extend(order *wire.ExtendShare)
+	Prolong(order *wire.ProlongShare)
 	Renew(renewal *wire.Renewal)
 	Kill(order *wire.KillShare)
 	// Introduce tells a script where its other nodes take commands.
@@ -68,6 +69,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	}
 	s.state.Lease, s.state.Output, s.state.Error, s.state.Endpoint = news.Lease, news.Output, news.Error, news.Endpoint
 	s.state.Told, s.state.Exit, s.state.Misfired = news.Told, news.Exit, news.Misfired
+	s.state.Wish, s.state.Limit = news.Wish, news.Limit
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}

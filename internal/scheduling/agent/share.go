@@ -24,6 +24,7 @@ type share struct {
 	// fence is that of a share without a script, and thawed when it last went on.
 	fence   Fence
 	thawed  core.Time
+	killAt  core.Time // when the grace of such a share ends, once it has been stopped
 	changed bool
 	waited  core.Time // how long it ran before its cue
 	hosts   string    // nodes as a host list, once a witness has needed it
@@ -56,6 +57,8 @@ func (a *Agent) wakeAt(s *share, at core.Time) {
 func (a *Agent) wake(s *share) {
 	now := a.env.Now()
 	switch {
+	case s.state.Stopped != 0:
+		a.end(s, s.killAt, s.state.Outcome)
 	case s.state.Ran && s.readyAt() != core.Never:
 		a.setReady(s, s.readyAt())
 		a.awaitEnd(s)
@@ -71,7 +74,11 @@ func (a *Agent) wake(s *share) {
 		if outcome == wire.Outcome_OUTCOME_FAILED {
 			_, _, s.state.Detail = s.work()
 		}
-		a.end(s, at, outcome)
+		if outcome == Verdict(exitCode) {
+			a.end(s, at, outcome)
+		} else {
+			a.windDown(s, at, outcome)
+		}
 	case s.order == nil:
 		a.refuse(s, "no order to start came in time")
 	case now > core.Time(s.order.Window.Closes):
@@ -86,6 +93,9 @@ func (a *Agent) wake(s *share) {
 }
 
 func (a *Agent) awaitEnd(s *share) {
+	if s.state.Stopped != 0 {
+		return
+	}
 	at, _, _ := s.fate()
 	if s.freezesFirst() {
 		at = s.fence.At
@@ -100,9 +110,16 @@ func (a *Agent) stop(s *share, order *wire.KillShare, detail string) {
 	case s.scripted:
 		s.state.Detail = detail
 		a.scripts.Kill(order)
+	case s.state.Stopped != 0:
+		if detail != "" || order.AtOnce {
+			a.end(s, a.env.Now(), s.state.Outcome)
+		}
 	case s.state.Ran:
-		s.state.Detail, s.state.Killed = detail, detail == ""
-		a.end(s, a.env.Now(), order.Outcome)
+		if s.state.Detail, s.state.Killed = detail, detail == ""; s.state.Killed && !order.AtOnce {
+			a.windDown(s, a.env.Now(), order.Outcome)
+		} else {
+			a.end(s, a.env.Now(), order.Outcome)
+		}
 	default:
 		a.refuse(s, detail)
 	}

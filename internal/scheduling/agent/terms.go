@@ -43,7 +43,22 @@ func Limit(order *wire.StartShare, started core.Time, state *wire.ShareState, fe
 	if order.Setting == nil || jobspec.RunsScript(order.Task) {
 		overtime = min(overtime, time.Duration(state.FrozenFor))
 	}
-	return started.Add(time.Duration(order.Task.GetLimit()) + overtime)
+	return started.Add(time.Duration(limitOf(order, state)) + overtime)
+}
+
+func limitOf(order *wire.StartShare, state *wire.ShareState) int64 {
+	return max(order.Task.GetLimit(), state.Limit)
+}
+
+// KillTime returns when the grace ends of a share that was stopped at a time, with the outcome in its state. None
+// reaches past the fence, from which the job's next attempt may be running, and only the usual one past a lease.
+func KillTime(order *wire.StartShare, state *wire.ShareState, fence Fence, stopped core.Time) core.Time {
+	end := min(stopped.Add(jobspec.Grace(order.Task, state.Outcome, state.Killed)), fence.At)
+	if order.Lease == 0 {
+		return end
+	}
+	leased := core.Time(order.Window.Opens + state.Lease + min(int64(fence.Overtime), state.FrozenFor))
+	return min(end, max(stopped, leased).Add(core.KillGrace))
 }
 
 // Cutoff returns when a share that has not ended must be stopped, and why. No limit ends a frozen one,
@@ -51,7 +66,7 @@ func Limit(order *wire.StartShare, started core.Time, state *wire.ShareState, fe
 func Cutoff(order *wire.StartShare, started core.Time, state *wire.ShareState, fence Fence) (core.Time, wire.Outcome) {
 	opens, lease := core.Time(order.Window.Opens), core.Time(state.Lease)
 	switch {
-	case order.Lease != 0 && lease < started+core.Time(order.Task.GetLimit())-opens:
+	case order.Lease != 0 && lease < started+core.Time(limitOf(order, state))-opens:
 		return opens + lease, wire.Outcome_OUTCOME_KILLED_ALONE
 	case state.FrozenAt != 0:
 		return core.Never, wire.Outcome_OUTCOME_TIMEOUT

@@ -94,6 +94,7 @@ type account interface {
 
 func (p *piece) noteEnd(a account, offset time.Duration) {
 	share, findings := a.GetShare(), a.GetFindings()
+	p.row.Status.Wish = max(p.row.Status.Wish, min(share.GetWish(), wire.Wish_WISH_REQUEUE_HELD))
 	if share.GetPhase() != wire.ShareState_PHASE_ENDED || p.row.Ending != nil {
 		return
 	}
@@ -102,7 +103,7 @@ func (p *piece) noteEnd(a account, offset time.Duration) {
 		ScriptEnded: max(p.siteTime(share.Ended, offset), p.row.Status.Started), ScriptUnstarted: !share.Ran, CostsTry: share.CostsTry,
 		Stopped: p.siteTime(cmp.Or(share.Stopped, share.Ended), offset), Released: share.Killed && share.Outcome == p.kill(),
 	}
-	if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_NOT_STARTED {
+	if ending.Outcome < wire.Outcome_OUTCOME_COMPLETED || ending.Outcome > wire.Outcome_OUTCOME_REQUEUED {
 		ending.Outcome = wire.Outcome_OUTCOME_FAILED
 	}
 	ending.HeldUp, ending.WholePieces = share.HeldUp, slices.Clone(share.WholePieces[:min(len(share.WholePieces), jobspec.MaxPieces)])

@@ -31,7 +31,7 @@ func (p *piece) surelyStopped() core.Time {
 	h, status := p.hold, p.row.Status
 	lease := max(time.Duration(status.Lease), core.LeaseStep) + core.LeaseStep
 	frozen := max(core.Time(status.Ended), p.heard).Add(pilot.FenceTime)
-	life := min(h.limit(), lease)
+	life := min(h.limit()+tailOf(h.row.Part)-tail, lease)
 	return min(h.start().Add(life+life/driftDivisor), frozen).Add(tail)
 }
 

@@ -78,7 +78,7 @@ func (h *hold) limit() time.Duration { return time.Duration(h.row.Part.Limit) }
 // so a piece that has none is left to Slurm's own judgement of its nodes.
 func (h *hold) nodeTimeout() time.Duration {
 	if h.row.Part.NoRequeue {
-		return max(h.site.Policy.NodeTimeout, h.limit()+tail)
+		return max(h.site.Policy.NodeTimeout, h.limit()+tailOf(h.row.Part))
 	}
 	return h.site.Policy.NodeTimeout
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // The pilot enforces its piece's limit, and Slurm's end for the job is kept just behind that. Slurm tells a script
@@ -15,7 +17,13 @@ import (
 const roundingTime = 20 * time.Second
 
 // lastEnd is the first whole second at which the limit and the grace of every piece are surely over.
-func (h *hold) lastEnd() core.Time { return ceil(h.start().Add(h.limit() + tail)) }
+func (h *hold) lastEnd() core.Time { return ceil(h.start().Add(h.limit() + tailOf(h.row.Part))) }
+
+// tailOf returns how long after its limit a part may still be running.
+func tailOf(part *wire.Part) time.Duration { return tail + jobspec.ExtraGrace(part.Grace) }
+
+// Prolong is never sent, since Slurm may have planned on the end that it was given.
+func (b *book) Prolong(*wire.Prolong) {}
 
 // limitUpTo returns the longest limit of Slurm's that does not take a running job past some end, or else the shortest.
 func (j *Job) limitUpTo(end core.Time) time.Duration {

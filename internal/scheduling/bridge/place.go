@@ -59,7 +59,7 @@ func (h *hold) number(r *reservation) {
 func (b *book) reserve(m *wire.Hold) *reservation {
 	spec, start := m.Part, core.Time(m.Start)
 	left, lead := start.Sub(b.env.Now()), b.view.lead(spec)
-	s := span{floor(start.Add(-lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tail))}
+	s := span{floor(start.Add(-lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tailOf(spec)))}
 	switch {
 	case m.FallsBack && left >= leastLeadTime:
 		return b.reserveOn(b.board(spec.Job), spec, s)

@@ -318,5 +318,5 @@ func (v *view) ageBonus(age time.Duration) int64 {
 // length is how long a part's reservation lasts. Its pilot may start as late as T,
 // and Slurm starts no job whose limit reaches into the next reservation.
 func (v *view) length(spec *wire.Part) time.Duration {
-	return v.lead(spec) + wholeMinutes(time.Duration(spec.Limit)) + tail
+	return v.lead(spec) + wholeMinutes(time.Duration(spec.Limit)) + tailOf(spec)
 }

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"maps"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -28,6 +29,8 @@ type book struct {
 	occupancy *occupancy
 	preparer  *preparer
 	link      *uplink.Link
+	// whyNotLonger is the child's.
+	whyNotLonger func(*occupant, time.Duration) string
 
 	holds map[uplink.Attempt]*hold
 	// fallbacks has the holds that keep one, by job.

@@ -109,7 +109,7 @@ func (h *hold) anyRun(test func(*wire.RunStatus) bool) bool {
 func (h *hold) describe() *wire.Report {
 	row := h.Row
 	r := &wire.Report{
-		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Fatal: row.Fatal, Progress: h.progress(), Start: row.Committed.GetStart(),
+		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Room: row.Room, Fatal: row.Fatal, Progress: h.progress(), Start: row.Committed.GetStart(),
 		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(), Lasting: row.Tentative != nil,
 	}
 	switch {

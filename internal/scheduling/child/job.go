@@ -45,6 +45,7 @@ func newJob(cluster *site.Cluster, row *rows.ChildJob) *job {
 	j := &job{row: row, spec: spec}
 	j.ID, j.Priority, j.Submitted = row.Id, int64(spec.Priority), core.Time(row.Submitted)
 	j.Describe(cluster, spec.Pieces, max(core.TimeOf(spec.Begin), core.Time(row.Fence)), j.limit(), j.limit()+core.KillGrace)
+	j.AllowGrace(jobspec.GraceOf(spec))
 	return j
 }
 
@@ -119,6 +120,7 @@ func (c *Child) followJob(j *job, run *fleet.Run) {
 }
 
 func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
+	c.lobby.Heed(j.ID, status.Wish)
 	row := j.row
 	if status.Ended == 0 {
 		c.lobby.Changed(row.Ticket)
@@ -181,7 +183,11 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 		row.History = append(row.History, eventsOf(status)...)
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
 	}
-	c.note(j, "requeued: "+lossOf(status))
+	if lobby.Recalled(row.Ticket, row.Attempt) {
+		c.note(j, "requeued: "+lobby.WhyRecalled(row.Ticket))
+	} else {
+		c.note(j, "requeued: "+lossOf(status))
+	}
 	jobspec.DateRequeue(row.History, status)
 	if !row.Restored {
 		j.noteLate(j.ending(status))

@@ -43,7 +43,7 @@ func (c host) Live(id uint64) (lobby.Job, bool) {
 func (j *job) forLobby() lobby.Job {
 	row := j.row
 	return lobby.Job{
-		User: j.spec.User, Priority: j.spec.Priority, Ticket: row.Ticket, State: row.State, Begun: row.Until != 0,
+		User: j.spec.User, Priority: j.spec.Priority, Ticket: row.Ticket, State: row.State, Attempt: row.Attempt, Begun: row.Until != 0,
 		Placed: row.Until != 0, Fenced: row.Fence != 0, Limit: j.spec.Limit, NoRequeue: j.spec.NoRequeue, Scripted: row.HasScript,
 		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
 	}
@@ -105,6 +105,8 @@ func (c *Child) change(j *job, edit func(*job)) {
 func (c host) Note(id uint64, text string) { c.note(c.jobs.get(id), text) }
 
 func (c host) Cancel(id uint64, reason string) { c.cancelJob(c.jobs.get(id), reason) }
+
+func (c host) Recall(id uint64) { c.fleet.Kill(c.jobs.get(id).runID(), wire.Outcome_OUTCOME_REQUEUED) }
 
 func (c host) Tell(_ int, news *wire.JobNews) {
 	if c.link.Up() {

@@ -18,7 +18,9 @@ import (
 
 // keepPlace follows a change to a hold's runs.
 func (b *book) keepPlace(h *hold) {
-	if h.anyRun(func(s *wire.RunStatus) bool { return h.mayRetry(s.GetOutcome()) }) {
+	if h.anyRun(func(s *wire.RunStatus) bool {
+		return h.mayRetry(s.GetOutcome()) || s.GetWish() != wire.Wish_WISH_UNSPECIFIED
+	}) {
 		b.settlePlace(h, wire.Outcome_OUTCOME_NODE_FAILURE)
 	}
 	b.presume(h)

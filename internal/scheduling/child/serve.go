@@ -29,9 +29,7 @@ func (c *Child) Serve(call *core.Call) {
 	case *tuttiv1.ChangeRequest:
 		err = c.lobby.Change(call, request)
 	case *tuttiv1.UpdateRequest:
-		err = c.lobby.Update(call, request, func() {
-			c.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
-		})
+		err = c.serveUpdate(call, request)
 	case *tuttiv1.SignalRequest:
 		err = c.serveSignal(call, request)
 	case *wire.Visit:

@@ -27,7 +27,7 @@ func (c *Child) runOf(j *job) *fleet.Run {
 	if j == nil || j.row.State != tuttiv1.State_STATE_RUNNING {
 		return nil
 	}
-	return c.occupancy.runs[j.runID()].run
+	return c.fleet.Run(j.runID())
 }
 
 // silenceOf says why the state of a job, which may be nil, is unknown. If it is known, that is nil.

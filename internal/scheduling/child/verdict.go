@@ -18,7 +18,7 @@ func (j *job) attempt(late *rows.ChildLateEnd) jobspec.Attempt {
 	return jobspec.Attempt{
 		Number: late.Attempt, Outcome: late.Run.Outcome, Loss: lossOf(late.Run), Runs: runs, Work: runs,
 		Followed: !jobspec.RanLast(late.Attempt, late.FalseStarts, j.row.Attempt, j.row.FalseStarts),
-		Waived:   lobby.Waived(j.row.Ticket, late.Attempt),
+		Waived:   lobby.Waived(j.row.Ticket, late.Attempt), Recalled: lobby.Recalled(j.row.Ticket, late.Attempt),
 	}
 }
 

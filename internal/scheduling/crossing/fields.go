@@ -9,8 +9,8 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners cues places visit:stays rank:stays job_news:stays standby:stays recount:stays`,
-	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue
+		signal partners cues places visit:stays rank:stays prolong:stays job_news:stays standby:stays recount:stays`,
+	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
 		account:stays priority:stays submitted:stays booked:stays had:stays`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
@@ -39,7 +39,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Release":      `job:job attempt outcome fallback hopeless script_ended:stays`,
 	"tutti.wire.Forget":       `job:job attempt charged_until:stays`,
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
-	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue
+	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
 		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays comment:stays features:stays
 		prepare_limit:stays on_node_loss:stays restarts:stays`,
 	"tutti.wire.Signals.Streak": `signal times`,
@@ -56,17 +56,17 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant:stays`,
-	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time fatal progress`,
+	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal progress`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus told costs_try untold frozen:span out_of_memory
-		silence unheard fence:time basis exited_with_zero waiting ready dismissed last_words
+		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words
 		whole_pieces:stays lasted:stays cpus:stays if_alive:stays changes:stays`,
 	"tutti.wire.Silence": `nodes since:time awaited`,
 
 	// What users ask for. A JobSpec is never sent.
 	"tutti.v1.JobSpec": `key:stays name:stays user:stays account:stays priority:stays limit:stays begin:stays fixed_start:stays pieces:stays
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
-		fresh_key:stays keep_waiting:stays book:barred`,
+		fresh_key:stays grace:stays keep_waiting:stays book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features tasks cpus_per_task max_nodes limit alternative name
 		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss:stays
 		prepare_limit:barred account:barred partition:barred qos:barred`,

@@ -41,7 +41,7 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 	s.row.Grace = int64(core.KillGrace)
 	if end.Stopped != 0 {
 		grace := max(0, end.Ended-end.Stopped)
-		s.row.Grace = min(grace, s.row.Grace)
+		s.row.Grace = min(grace, s.row.Grace+int64(r.extraGrace()))
 		lasted = max(0, lasted-time.Duration(grace-s.row.Grace))
 	} else if s.row.GivenUp != 0 {
 		s.row.Grace = 0 // It outlasted the script for its silence, and no grace is known of.

@@ -49,7 +49,7 @@ func LongestUnheard(nodeTimeout time.Duration) time.Duration {
 // surelyEnded returns when a share that hears no more will have ended, unless it is frozen first.
 func (f *Fleet) surelyEnded(s *share) core.Time {
 	r := s.run
-	life := core.StartDeadline + time.Duration(r.row.Task.Limit)
+	life := core.StartDeadline + time.Duration(r.row.Task.Limit) + r.extraGrace()
 	if s.row.Recruit != nil {
 		life += core.StartDeadline // Its limit counts from the run's last start, and then from its own.
 	}
@@ -93,7 +93,7 @@ func slackFor(d time.Duration) time.Duration { return time.Second + d/100 }
 // renewable reports whether the share should go on, and may need a renewal for that.
 func (s *share) renewable() bool {
 	r := s.run
-	outlastsFirst := core.StartDeadline+time.Duration(r.row.Task.Limit)+core.KillGrace >= time.Duration(r.row.FirstFence)
+	outlastsFirst := core.StartDeadline+time.Duration(r.row.Task.Limit)+core.KillGrace+r.extraGrace() >= time.Duration(r.row.FirstFence)
 	return r.row.Fence != 0 && (outlastsFirst || s.headStart() > 0) && r.Status.Started != 0 && !r.decided() && !s.row.Kept
 }
 

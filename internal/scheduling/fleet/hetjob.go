@@ -64,7 +64,7 @@ func (r *Run) patienceEnds() core.Time {
 	if !r.servesHetjob() {
 		return 0
 	}
-	return core.Time(r.row.Stop.GetAt()).Add(scriptPatience)
+	return core.Time(r.row.Stop.GetAt()).Add(scriptPatience + r.extraGrace())
 }
 
 // chargeable returns how much of a share's time counts. A step's tasks may outlast their script by a grace.

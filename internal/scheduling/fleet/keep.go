@@ -63,15 +63,15 @@ func (r *Run) keptUntil() core.Time {
 // countedUntil is the run's limit and a script's grace, up to which the plan has counted on it.
 func (r *Run) countedUntil() core.Time {
 	limit := core.Time(r.row.Start + r.row.Task.Limit)
-	if r.row.Scripted {
-		return limit.Add(core.KillGrace)
+	if r.row.Scripted || r.row.Task.Grace != nil {
+		return limit.Add(core.KillGrace + r.extraGrace())
 	}
 	return limit
 }
 
 // keptForRest has the nodes of a run come free together, if all are in touch.
 func (r *Run) keptForRest() core.Time {
-	status, patience := r.Status, restPatience
+	status, patience := r.Status, restPatience+r.extraGrace()
 	switch {
 	case status.Started == 0 || r.size() == len(r.kept):
 		return 0
@@ -94,7 +94,7 @@ func (r *Run) keptForRequeue() core.Time {
 	case r.Status.Silence != nil:
 		return r.countedUntil()
 	}
-	return min(r.countedUntil(), r.decidedAt.Add(stopPatience))
+	return min(r.countedUntil(), r.decidedAt.Add(stopPatience+r.extraGrace()))
 }
 
 // YieldsInDoubt reports whether a run gives up nodes while silent ones may yet have its job requeued.
@@ -117,7 +117,7 @@ func (r *Run) keptForScript() core.Time {
 	case !lead.runsScript():
 		return 0
 	case lead.row.Stopped && lead.agent.state != present:
-		return min(r.decidedAt.Add(stopPatience), r.lastsUntil()) // Its watchdog needs no more orders.
+		return min(r.decidedAt.Add(stopPatience+r.extraGrace()), r.lastsUntil()) // Its watchdog needs no more orders.
 	case lead == r.lostLead:
 		return min(core.Time(lead.row.Fence), r.lastsUntil())
 	}
@@ -130,7 +130,7 @@ func (r *Run) lastsUntil() core.Time { return r.lastsWith(time.Duration(r.lease)
 
 func (r *Run) lastsWith(lease time.Duration) core.Time {
 	row := r.row
-	end := core.Time(max(row.Start, r.Status.Started, row.ScriptStarted) + row.Task.Limit + row.Overtime)
+	end := core.Time(max(row.Start, r.Status.Started, row.ScriptStarted) + row.Task.Limit + row.Overtime).Add(r.extraGrace())
 	if start := core.Time(row.Start); r.leased() && lease < end.Sub(start) {
 		end = min(end, start.Add(lease+slackFor(lease)))
 	}

@@ -39,7 +39,7 @@ const (
 // its nodes outlasts only the silences after which those are not given up.
 func (f *Fleet) fenceFor(task *wire.Task) time.Duration {
 	if jobspec.Outlives(task.OnNodeLoss) {
-		return max(f.nodeTimeout, oldestRenewal) + renewalGap
+		return min(f.fence(), max(f.nodeTimeout, oldestRenewal)+renewalGap+jobspec.ExtraGrace(task.GetGrace()))
 	}
 	return f.fence()
 }

@@ -37,6 +37,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	}
 	f.hearLaunch(r, state)
 	f.hearReadiness(s, state)
+	f.hearLimit(s, state)
 	switch {
 	case state.Phase == wire.ShareState_PHASE_UNSPECIFIED && s.row.Recruit != nil:
 	case state.Phase == wire.ShareState_PHASE_UNSPECIFIED:
@@ -65,8 +66,11 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	}
 }
 
-// hearLaunch takes what a script's agent says of how it was started.
+// hearLaunch takes what a script's agent says of how it was started, and of what it has asked for.
 func (f *Fleet) hearLaunch(r *Run, state *wire.ShareState) {
+	if state.Wish > r.Status.Wish {
+		f.revise(r).Wish = state.Wish
+	}
 	if state.Output != "" && state.Output != r.Status.Output {
 		status := f.revise(r)
 		status.Output, status.Error = state.Output, state.Error
@@ -117,6 +121,7 @@ func (f *Fleet) progress(r *Run) {
 			f.noteStart(r)
 		}
 		f.noteLease(r)
+		f.noteLimit(r)
 	}
 	if r.Status.Ended == 0 && !r.mending() && (r.size() == 0 || r.outlasted(f.env.Now())) {
 		f.presume(r)

@@ -19,7 +19,7 @@ func (f *Fleet) addScript(order *wire.StartShare, s *share) {
 	if !s.row.Lead {
 		task := r.row.Task
 		order.Task = &wire.Task{Piece: r.ID.Piece, User: task.User, Limit: task.Limit, Runtime: task.Runtime, FalseStarts: task.FalseStarts, Gid: task.Gid}
-		order.Task.Warning = r.script.Warning
+		order.Task.Warning, order.Task.Grace, order.Task.NoRequeue = r.script.Warning, task.Grace, task.NoRequeue
 		return
 	}
 	order.Task = proto.CloneOf(r.row.Task)

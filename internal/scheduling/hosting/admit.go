@@ -34,7 +34,7 @@ func (l *link) grant(homeUser string) (user, account string, _ error) {
 }
 
 func (l *link) specOf(part *wire.Part) *tuttiv1.JobSpec {
-	return &tuttiv1.JobSpec{Limit: time.Duration(part.Limit).Seconds(), Begin: core.Time(part.Begin).Seconds(), Pieces: part.Pieces}
+	return &tuttiv1.JobSpec{Limit: time.Duration(part.Limit).Seconds(), Begin: core.Time(part.Begin).Seconds(), Pieces: part.Pieces, Grace: new(time.Duration(part.Grace).Seconds())}
 }
 
 // vet builds a part anew from what a home has sent, as far as that needs no guest.
@@ -154,7 +154,7 @@ func (l *link) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		switch {
 		case len(task.World) > jobspec.MaxPieces, task.Script != nil && slices.ContainsFunc(task.World, outside), task.World != nil && l.cluster.Slurm != nil:
 			return false
-		case task.Piece <= last, task.Piece >= jobspec.MaxPieces, task.Limit <= 0, task.Limit > limit, !sized, len(task.Where) > jobspec.MaxPath,
+		case task.Piece <= last, task.Piece >= jobspec.MaxPieces, task.Limit <= 0, task.Limit > limit, task.GetGrace() < 0, task.GetGrace() > part.Grace, !sized, len(task.Where) > jobspec.MaxPath,
 			jobspec.CheckWords(task.Names...) != nil, strings.ContainsFunc(task.Where, unicode.IsControl), jobspec.CheckGuest(l.site, l.cluster, spec) != nil:
 			return false
 		}

@@ -87,6 +87,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		checkWord("the account", spec.Account),
 		checkText("the comment", spec.Comment, MaxComment),
 		checkNumbers(spec, s.Policy.MaxLimit),
+		checkGrace(spec, s.Policy.MaxGrace),
 		checkAfter(spec.After),
 		checkCounterparts(spec),
 	)

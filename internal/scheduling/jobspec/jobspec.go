@@ -28,6 +28,9 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 		Comment: spec.Comment, Features: spec.Pieces[piece].Features, Abroad: slices.ContainsFunc(spec.Pieces, Remote),
 		PrepareLimit: int64(core.DurationOf(spec.Pieces[piece].PrepareLimit)),
 	}
+	if spec.Grace != nil {
+		task.Grace = new(int64(GraceOf(spec)))
+	}
 	if task.Script != nil {
 		// The indices may be long, and only a script's environment shows them.
 		task.Array, task.Gid = spec.Array, task.Script.Gid

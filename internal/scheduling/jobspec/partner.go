@@ -42,7 +42,8 @@ func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec) error {
 	if n := len(spec.Pieces); n == 0 || n > MaxPieces {
 		return fmt.Errorf("a part needs from 1 to %d pieces, not %d", MaxPieces, n)
 	}
-	err := cmp.Or(checkText("the name", spec.Name, MaxName), checkNumbers(spec, s.Policy.MaxLimit), checkSize("the job", proto.Size(spec), MaxSize))
+	err := cmp.Or(checkText("the name", spec.Name, MaxName), checkNumbers(spec, s.Policy.MaxLimit), checkGrace(spec, s.Policy.MaxGrace),
+		checkSize("the job", proto.Size(spec), MaxSize))
 	for _, piece := range spec.Pieces {
 		err = cmp.Or(err, checkOptions(piece, s.Policy.MaxLimit), CheckWords(piece.Name, piece.GpuType), CheckWords(piece.Features...))
 	}

@@ -18,6 +18,9 @@ func MayUpdate(owner, user string, admin bool, request *tuttiv1.UpdateRequest) e
 	if request.Priority != nil && !admin {
 		return denied(onlyAdmins)
 	}
+	if request.Requeue {
+		return mayChange("requeue", owner, user, admin)
+	}
 	if request.Limit != nil || request.After != nil {
 		return mayChange("change", owner, user, admin)
 	}

@@ -11,6 +11,8 @@ import (
 //     completes, or is held.
 //  2. A job that may not runs at most once, and gets no verdict on a guess. It is held until its machines
 //     are heard, or a person settles it.
+//
+// A job of the first kind that is asked to run again, by a person or by itself, does so however its attempt ends.
 
 // An Attempt is what is known of one that has ended. Later word may correct it.
 type Attempt struct {
@@ -26,6 +28,8 @@ type Attempt struct {
 	Followed bool
 	// Waived says that the job was held for it, and a person has since asked for another run.
 	Waived bool
+	// Recalled says that a person asked for another run while this or a later one was under way.
+	Recalled bool
 }
 
 // A Fate is what becomes of a job that has no attempt under way.
@@ -74,6 +78,8 @@ func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
 		a.Results = a.Work
 	}
 	switch {
+	case a.Recalled || !noRequeue && WishOf(a.Runs...) != wire.Wish_WISH_UNSPECIFIED:
+		return RunsAgain, ""
 	case !Lost(a.Outcome) && !a.Followed:
 		return Stands, ""
 	case a.Outcome == wire.Outcome_OUTCOME_COMPLETED:
@@ -96,6 +102,14 @@ func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
 		return InDoubt, "it is not known whether it began: " + a.Loss
 	}
 	return Fails, a.Loss + NotRequeued
+}
+
+// WishOf returns the most that the processes of an attempt's pieces have asked for.
+func WishOf(runs ...*wire.RunStatus) (wish wire.Wish) {
+	for _, run := range runs {
+		wish = max(wish, run.GetWish())
+	}
+	return wish
 }
 
 // ExitedWithZero reports whether a piece's work did so by itself, even if the piece counts as lost.

@@ -17,7 +17,7 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 	if err := jobspec.CheckLimit(*request.Limit, l.site.Policy.MaxLimit); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
-	placed, why := 0, "is starting, running or finished, so it is too late to change its limit"
+	placed, why := 0, "is starting, running or finished, so it is "+jobspec.TooLateForLimit+"; an admin may lengthen that of a running job"
 	for _, id := range ids {
 		job, _ := l.host.Live(id)
 		if job.Placed {

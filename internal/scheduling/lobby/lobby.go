@@ -69,6 +69,8 @@ type Host interface {
 	Note(id uint64, text string)
 	// Cancel ends an unfinished job.
 	Cancel(id uint64, reason string)
+	// Recall stops an attempt that has begun, once its ticket says that it is [Recalled].
+	Recall(id uint64)
 	// Settle ends one of which nobody knows how it ended. If it has begun, what is left of it is stopped.
 	Settle(id uint64, state tuttiv1.State, reason string)
 	// Resume follows the end of a sweep, when jobs may have ceased to stay.
@@ -87,6 +89,8 @@ type Job struct {
 	// Ticket may be nil. It is replaced, never changed.
 	Ticket *rows.Ticket
 	State  tuttiv1.State
+	// Attempt is the one that is under way, or else the next.
+	Attempt uint32
 	// NoRequeue is its spec's.
 	NoRequeue bool
 	// Scripted is set if it has a script of its own.

@@ -80,4 +80,6 @@ func Restore(key core.Key, value []byte) (_ []byte, keep bool, _ error) {
 }
 
 // holdOn returns the hold that a job has, or will have once its attempt is over.
-func holdOn(t *rows.Ticket) tuttiv1.Cause { return cmp.Or(t.GetHold(), t.GetRestored()) }
+func holdOn(t *rows.Ticket) tuttiv1.Cause {
+	return cmp.Or(t.GetHold(), t.GetRestored(), t.GetRecall().GetHold())
+}

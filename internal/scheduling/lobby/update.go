@@ -10,7 +10,6 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/text/units"
 )
 
 // Update changes a job or an array's tasks and then calls done, or changes nothing and says why.
@@ -36,8 +35,13 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 	}
 	change := &rows.Change{By: by.user, Admin: by.admin, Hold: holdOf(request, by.user == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
 	change.Settle, change.FreeTurn, change.Rerun = request.Settle, request.FreeTurn, request.Rerun
-	err := cmp.Or(l.MayUpdate(request), jobspec.MayUpdate(owner, by.user, by.admin, request), l.checkAfter(request),
-		l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids), l.checkRerun(change, request.Id, ids))
+	err := cmp.Or(l.MayUpdate(request), jobspec.MayUpdate(owner, by.user, by.admin, request))
+	if change.Requeue = request.Requeue; change.Requeue {
+		err = cmp.Or(err, l.vetRequeue(change, request, ids))
+	} else {
+		err = cmp.Or(err, l.checkAfter(request),
+			l.checkSettle(change, request.Id, ids), l.checkLimit(request, ids), l.checkHold(change, request.Id, ids), l.checkRerun(change, request.Id, ids))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -71,6 +75,12 @@ func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
 // change applies to an unfinished job what of c is news to it. Its array then needs filling.
 func (l *Lobby) change(id uint64, c *rows.Change) {
 	job, _ := l.host.Live(id)
+	if c.Requeue {
+		if job.mayBeRecalled() {
+			l.recall(id, job, c.By, c.GetHold())
+		}
+		return
+	}
 	was := holdOn(job.Ticket)
 	switch {
 	case c.Hold == nil || was == *c.Hold || was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && !c.Admin:
@@ -81,7 +91,7 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	}
 	l.takeWord(id, c)
 	if c.Limit != nil && !job.Placed && job.Limit != *c.Limit {
-		l.host.Note(id, fmt.Sprintf("limit set to %s by %s", units.FormatDuration(core.DurationOf(*c.Limit)), c.By))
+		l.host.Note(id, jobspec.LimitNote(*c.Limit, c.By))
 		l.host.SetLimit(id, *c.Limit)
 	}
 	if c.Priority != nil && job.Priority != *c.Priority {
@@ -131,6 +141,9 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	job, _ := l.host.Live(id)
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
 	t.Hold = hold
+	if t.Recall.GetHold() != 0 {
+		t.Recall = &rows.Recall{Attempt: t.Recall.Attempt, By: t.Recall.By}
+	}
 	if hold == 0 {
 		t.Tries, t.TriesBefore, t.LastTry, t.Restored = 0, 0, "", 0
 		l.host.Note(id, "released by "+by)

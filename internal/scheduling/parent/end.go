@@ -100,7 +100,10 @@ func (r *runner) stepStopping(w *workflow) {
 	if runs := w.runs(); w.row.State == tuttiv1.State_STATE_PROMISED && !slices.ContainsFunc(runs, notStarted) {
 		r.markStarted(w, runs)
 	}
+	r.lobby.Heed(w.id, jobspec.WishOf(w.runs()...))
 	switch v, bad := r.judge(w); {
+	case w.recalled():
+		r.requeue(w, v)
 	case !bad:
 		r.finish(w, tuttiv1.State_STATE_COMPLETED, w.describeCompletion(), 0)
 	case !v.lost():
@@ -189,6 +192,8 @@ func outcomeFor(state tuttiv1.State) wire.Outcome {
 		return wire.Outcome_OUTCOME_TIMEOUT
 	case tuttiv1.State_STATE_CANCELLED:
 		return wire.Outcome_OUTCOME_CANCELLED
+	case tuttiv1.State_STATE_PENDING:
+		return wire.Outcome_OUTCOME_REQUEUED
 	}
 	return wire.Outcome_OUTCOME_KILLED_ALONE
 }

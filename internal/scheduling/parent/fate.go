@@ -15,7 +15,7 @@ func (r *runner) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
 		Number: loss.Attempt, Outcome: wire.Outcome_OUTCOME_COMPLETED, Runs: loss.Runs, Work: r.workOf(w, loss.Runs),
 		Results:  r.resultsOf(w, loss.Runs),
 		Followed: loss.Superseded || len(loss.Followers) > 0 || r.fencedLoss(w.id).GetAttempt() > loss.Attempt,
-		Waived:   lobby.Waived(w.row.Ticket, loss.Attempt),
+		Waived:   lobby.Waived(w.row.Ticket, loss.Attempt), Recalled: lobby.Recalled(w.row.Ticket, loss.Attempt),
 	}
 	if v, bad := r.judgeLoss(w, loss); bad {
 		a.Outcome, a.Loss = v.outcome, w.describe(v)

@@ -15,7 +15,7 @@ import (
 // any piece is known to hold. So wherever a cut falls, the pieces die within
 // that time of each other.
 func (r *runner) extendLeases(w *workflow, runs []*wire.RunStatus) {
-	whole := core.StartWindow + w.limit() + core.KillGrace
+	whole := core.StartWindow + w.limit() + core.KillGrace + jobspec.ExtraGrace(jobspec.GraceOf(w.spec))
 	shortest := whole
 	for _, run := range runs {
 		shortest = min(shortest, leaseOf(run, whole))

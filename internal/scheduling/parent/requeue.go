@@ -5,8 +5,10 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // requeue begins the next attempt, once all of one that was lost has ended.
@@ -21,6 +23,9 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		v = verdictOn(piece, runs[piece], true) // Its partner only said so sooner.
 	}
 	why := w.describe(v)
+	if w.recalled() {
+		why = lobby.WhyRecalled(w.row.Ticket)
+	}
 	if r.observer != nil && w.row.State == tuttiv1.State_STATE_PROMISED {
 		r.observer.GaveUp() // It never started on every cluster.
 	}
@@ -46,4 +51,17 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		r.lobby.LostTry(w.id, why, jobspec.RanFor(runs[piece]))
 	}
 	r.dropHeardLosses(w.id)
+}
+
+// Recall implements lobby.Host.
+func (p host) Recall(id uint64) { p.wake(p.live[id]) }
+
+func (w *workflow) recalled() bool { return lobby.Recalled(w.row.Ticket, w.row.Attempt) }
+
+// stopToRequeue begins to end an attempt in which no piece is at fault.
+func (r *runner) stopToRequeue(w *workflow) {
+	w.row.Stage = rows.ParentProgress_STAGE_STOPPING
+	w.row.Culprit = &rows.ParentProgress_Culprit{Piece: -1, State: tuttiv1.State_STATE_PENDING}
+	r.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping, to be requeued: "+lobby.WhyRecalled(w.row.Ticket))
+	r.stepStopping(w)
 }

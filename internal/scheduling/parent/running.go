@@ -24,7 +24,10 @@ func (r *runner) stepRunning(w *workflow) {
 	}
 	r.followChanges(w, runs)
 	r.tellOfPartners(w)
+	r.lobby.Heed(w.id, jobspec.WishOf(runs...))
 	switch v, bad := r.judge(w); {
+	case w.recalled():
+		r.stopToRequeue(w)
 	case bad && r.mayBeCleared(w, v):
 	case bad && (v.lost() || !slices.ContainsFunc(runs, mayYetStart) || r.reached(w, w.start().Add(core.StartWindow))):
 		r.stop(w, v)
@@ -39,6 +42,7 @@ func (r *runner) stepRunning(w *workflow) {
 		r.passOnStart(w, runs)
 		r.sendPlaces(w, runs)
 		r.sendCues(w, runs)
+		r.sendRoom(w)
 		r.extendLeases(w, runs)
 	}
 }

@@ -60,9 +60,13 @@ func (p *Parent) Serve(call *core.Call) {
 // update is never parked like a query: served again without a key, it could be refused
 // after it had taken effect. The client repeats it instead, and knows that it may have.
 func (p *Parent) update(call *core.Call, request *tuttiv1.UpdateRequest) error {
-	return p.lobby.Update(call, request, func() {
+	reply := func() {
 		p.replyWithSummary(call, request.Id, func(s *tuttiv1.Summary) proto.Message { return &tuttiv1.UpdateResponse{Job: s} })
-	})
+	}
+	if w := p.live[request.Id]; w != nil && w.begun() && !w.spec.Book && jobspec.Prolongs(call, request, w.spec.Limit) {
+		return p.prolong(w, call, *request.Limit, reply)
+	}
+	return p.lobby.Update(call, request, reply)
 }
 
 func (p *Parent) mayUpdate(request *tuttiv1.UpdateRequest) error {

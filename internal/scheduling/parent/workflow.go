@@ -53,6 +53,9 @@ type workflow struct {
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
+	// wanted is set while its clusters are asked for more time, and nextRoom is when they may be told again.
+	wanted   *wire.Room
+	nextRoom core.Time
 	// hope is from the quotes of the attempt's first start, or nil.
 	hope *wire.Hope
 	// hopedFor is the start that its parts' openings last gave for that.
@@ -133,6 +136,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 				Slack:      int64(slack),
 				FixedStart: spec.FixedStart,
 				NoRequeue:  spec.NoRequeue,
+				Grace:      int64(jobspec.GraceOf(spec)),
 			}})
 		}
 		parts[i].pieces = append(parts[i].pieces, index)

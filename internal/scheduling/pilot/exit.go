@@ -18,6 +18,8 @@ func exitCode(state *wire.ShareState, findings *wire.Findings, reported bool) in
 	switch code := state.ExitCode; {
 	case !reported && (findings.GetBasis() == wire.Basis_BASIS_TWO_READINGS || findings.GetExitedWithZero()):
 		return ExitUnclear
+	case state.Wish != wire.Wish_WISH_UNSPECIFIED:
+		return ExitLost
 	case state.Outcome == wire.Outcome_OUTCOME_TIMEOUT:
 		return exitTimeout
 	case state.Outcome != wire.Outcome_OUTCOME_COMPLETED && state.Outcome != wire.Outcome_OUTCOME_FAILED:

@@ -92,7 +92,7 @@ func (e agentEnv) Send(_ core.Peer, msg *wire.Message) {
 	p, report := e.pilot, msg.GetFromAgent()
 	p.next.Incarnation = cmp.Or(report.GetGreeting().GetIncarnation(), p.next.Incarnation)
 	for _, state := range report.Shares {
-		if state.Phase != p.next.Share.GetPhase() || state.Lease != p.next.Share.GetLease() || state.Ready != p.next.Share.GetReady() {
+		if state.Phase != p.next.Share.GetPhase() || state.Lease != p.next.Share.GetLease() || state.Ready != p.next.Share.GetReady() || state.Wish != p.next.Share.GetWish() {
 			p.due = 0
 		}
 		state.Detail = cmp.Or(p.failure, state.Detail)

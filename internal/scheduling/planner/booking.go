@@ -32,6 +32,16 @@ func (p *Planner) dropBooking(pt *part) {
 	p.host.DeleteBooking(pt.ID)
 }
 
+// MayProlong is like MayStay, and also stops short of any booking that has no hold just now.
+func (p *Planner) MayProlong(take []int32, from, latest int64) int64 {
+	for _, pt := range p.parts.bookings {
+		if pt.hold == nil && from < pt.NotBefore+pt.Length {
+			latest = min(latest, max(from, pt.NotBefore))
+		}
+	}
+	return p.MayStay(take, from, latest)
+}
+
 // RestoreBooking queues a part that an earlier leader saved, unless its hold has done that.
 func (p *Planner) RestoreBooking(spec *wire.Part) { p.partFor(spec) }
 

@@ -20,6 +20,8 @@ import (
 type Margins struct {
 	// Prolog is the part of the lead that is not the stage-in.
 	Lead, Prolog, Tail time.Duration
+	// Grace is the part of the tail that is the job's own.
+	Grace time.Duration
 }
 
 // Margins returns those that the entry is planned with.
@@ -44,6 +46,14 @@ func stageIn(pieces []*tuttiv1.Piece) *Margins {
 	return &Margins{Lead: core.DurationOf(longest) + time.Second}
 }
 
+// AllowGrace follows Describe, for a job that may have asked for more than the usual one.
+func (e *Entry) AllowGrace(grace time.Duration) {
+	if m := e.Margins(); grace > core.KillGrace {
+		m.Grace = grace - core.KillGrace
+		e.margins = &m
+	}
+}
+
 // SetMargins gives each class's prolog and tail, for the entries that are described from now on.
 func (q *Queue) SetMargins(byClass []Margins) { q.margins = byClass }
 
@@ -54,6 +64,8 @@ func (q *Queue) MarginsFor(e *Entry) (m Margins) {
 			m.Prolog, m.Tail = max(m.Prolog, q.margins[class].Prolog), max(m.Tail, q.margins[class].Tail)
 		}
 	}
+	m.Grace = e.Margins().Grace
+	m.Tail += m.Grace
 	m.Lead = m.Prolog + e.Margins().Lead - e.Margins().Prolog
 	return m
 }

@@ -130,6 +130,7 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 	pt := &part{spec: spec}
 	pt.part, pt.ID, pt.Priority, pt.Submitted = pt, spec.Job, spec.Priority, core.Time(spec.Submitted)
 	pt.Describe(p.cluster, spec.Pieces, core.Time(spec.Begin-pt.Lead()), limit, time.Duration(spec.Slack)+core.HoldLength(limit))
+	pt.AllowGrace(time.Duration(spec.Grace))
 	p.Own(&pt.Entry, spec.Account, spec.User)
 	pt.asHeld = p.needsAsHeld(pt)
 	var fraction float64

@@ -36,6 +36,7 @@ type Book interface {
 	Partners(m *wire.Partners)
 	Places(m *wire.Places)
 	Cues(m *wire.Cues)
+	Prolong(m *wire.Prolong)
 	Visit(m *wire.Visit)
 	// Inventory describes every hold, in a fixed order.
 	Inventory() []*wire.Report
@@ -96,6 +97,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		l.book.Partners(body.Partners)
 	case *wire.ToChild_Places:
 		l.book.Places(body.Places)
+	case *wire.ToChild_Prolong:
+		l.book.Prolong(body.Prolong)
 	case *wire.ToChild_Cues:
 		l.book.Cues(body.Cues)
 	}

@@ -148,7 +148,9 @@ func (d *driver) run(signals <-chan os.Signal) {
 		case <-finished:
 			return
 		case <-giveUp:
-			return
+			if !InGrace() {
+				return
+			}
 		case <-limit:
 			d.fail(errors.New("the step reached its time limit"), 1)
 			d.stop()

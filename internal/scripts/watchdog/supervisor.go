@@ -90,6 +90,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 	exits := make(chan exit)
 	go reapAll(exits)
 	var kill, tidy <-chan time.Time
+	spared := false
 	// Many programs give up their own cleaning at a second SIGTERM, so there is one.
 	stop := func(signalled bool) {
 		if kill == nil {
@@ -127,6 +128,10 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 		case <-tidy:
 			stop(false)
 		case <-kill:
+			if !spared && step.InGrace() {
+				spared, kill = true, time.After(core.LongestGrace)
+				continue
+			}
 			s.tree.kill()
 			kill = time.After(killRetry)
 		}

@@ -86,6 +86,9 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 	if _, err := openSocket(step.Entrance(filepath.Base(spec.Scratch)), func(conn *net.UnixConn) { w.admit(conn, mark(spec)) }); err != nil {
 		return err
 	}
+	if _, err := openSocket(step.Wishes(filepath.Base(spec.Scratch)), w.hearWish); err != nil {
+		return err
+	}
 	if err := syscall.SetNonblock(inherited, true); err != nil {
 		return os.NewSyscallError("fcntl", err)
 	}
@@ -98,6 +101,8 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 		return err
 	}
 	w.wait.asked = make(chan struct{}, 1)
+	prolonged := make(chan struct{}, 1)
+	go w.followLimit(prolonged)
 	go func() {
 		for {
 			next, err := readRequest(requests)
@@ -106,6 +111,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 			}
 			nudge(w.signaller.asked)
 			nudge(w.wait.asked)
+			nudge(prolonged)
 			w.events <- func() { w.grant(next) }
 		}
 	}()
@@ -127,9 +133,9 @@ func (w *watchdog) run() {
 		case event := <-w.events:
 			event()
 		case <-abandoned:
-			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), "")
+			w.hurry("")
 		case <-told:
-			w.stop(wire.Outcome_OUTCOME_NODE_FAILURE, Now(), shutDown)
+			w.hurry(shutDown)
 		case <-time.After(min(due.Sub(Now()), longestNap)):
 		}
 	}
@@ -233,6 +239,9 @@ func (w *watchdog) grant(next request) {
 		w.state.Killed = w.state.Killed || w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
 		w.stop(next.Kill, Now(), "")
 	}
+	if next.Kill == wire.Outcome_OUTCOME_NODE_FAILURE {
+		w.killAt = min(w.killAt, Now().Add(core.KillGrace))
+	}
 	w.enforce() // A lease that has run out stays so.
 	w.renew(next.Fence)
 	if next.Lease > w.state.Lease && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
@@ -244,9 +253,8 @@ func (w *watchdog) grant(next request) {
 // stop settles the verdict, unless that is done, and begins the grace as of the given time.
 func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED {
-		// No grace reaches past the fence, from which the job's next attempt may be running.
-		w.verdict, w.killAt, w.state.Detail = verdict, min(at.Add(core.KillGrace), w.fence.At), detail
-		w.state.Outcome, w.state.Stopped = verdict, int64(Now())
+		w.verdict, w.state.Outcome, w.state.Stopped, w.state.Detail = verdict, verdict, int64(Now()), detail
+		w.killAt = agent.KillTime(w.order, w.state, w.fence.Fence, at)
 		w.allocator.refuse() // This comes first, so that a task that we end is never thought to have ended by itself.
 		w.witness.refuse()
 		w.state.OutOfMemory, w.state.LastWords = w.state.Ran && w.outOfMemory(), w.lastWords()

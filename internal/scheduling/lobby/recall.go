@@ -1,0 +1,70 @@
+package lobby
+
+import (
+	"cmp"
+
+	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// A recall is saved before the attempt is told to stop. So it decides the job's fate, whichever end is heard of first.
+
+// Recalled reports whether a job is to run again, however one of its attempts has ended.
+func Recalled(t *rows.Ticket, attempt uint32) bool { return attempt <= t.GetRecall().GetAttempt() }
+
+// WhyRecalled is the reason for the requeue of such an attempt.
+func WhyRecalled(t *rows.Ticket) string { return t.Recall.By + " asked for that" }
+
+// Heed takes what a job's own processes have asked for in its present attempt.
+func (l *Lobby) Heed(id uint64, wish wire.Wish) {
+	if wish == wire.Wish_WISH_UNSPECIFIED {
+		return
+	}
+	// Word of a wish is repeated, and must not undo a release.
+	if job, ok := l.changeable(id); ok && !job.NoRequeue && !Recalled(job.Ticket, job.Attempt) {
+		var hold tuttiv1.Cause
+		if wish == wire.Wish_WISH_REQUEUE_HELD {
+			hold = tuttiv1.Cause_CAUSE_HELD
+		}
+		l.recall(id, job, "the job", hold)
+	}
+}
+
+func (l *Lobby) recall(id uint64, job Job, by string, hold tuttiv1.Cause) {
+	t := revised(job.Ticket)
+	if was := t.Recall.GetHold(); was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || hold == 0 {
+		hold = was
+	}
+	t.Recall = &rows.Recall{Attempt: job.Attempt, By: by, Hold: hold}
+	l.host.SetTicket(id, t)
+	l.host.Recall(id)
+}
+
+func (job Job) mayBeRecalled() bool { return job.Begun && job.Started != 0 && !job.NoRequeue }
+
+// vetRequeue is vetUpdate for a request that is the caller's to make. It is refused unless some job can be requeued.
+func (l *Lobby) vetRequeue(c *rows.Change, request *tuttiv1.UpdateRequest, ids []uint64) error {
+	named := request.Id
+	if !proto.Equal(request, &tuttiv1.UpdateRequest{Id: named, Key: request.Key, Requeue: true, Held: request.Held, AsOwner: request.AsOwner}) || releases(c) {
+		return connect.NewError(connect.CodeInvalidArgument, "a requeue goes with no other change but a hold")
+	}
+	if len(ids) == 0 {
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d has finished, and stays so: to run it again, submit it again", named)
+	}
+	var refusal error
+	for _, id := range ids {
+		switch job, _ := l.host.Live(id); {
+		case job.mayBeRecalled():
+			return nil
+		case job.NoRequeue:
+			refusal = connect.Errorf(connect.CodeFailedPrecondition, "job %d has no_requeue, and runs at most once: cancel it, and submit it again", named)
+		case job.Begun:
+			refusal = connect.Errorf(connect.CodeUnavailable, "it is not yet known whether job %d has started, so it was not requeued", id)
+		}
+	}
+	return cmp.Or(refusal, error(connect.Errorf(connect.CodeFailedPrecondition, "job %d is not running, so there is nothing to requeue", named)))
+}

@@ -1,0 +1,63 @@
+package step
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/wire"
+)
+
+// A wish is one byte. Its answer is a line, which is empty unless it is refused.
+
+const wishPatience = 8 * time.Second
+
+// ErrNoWatchdog is the error of a wish that nobody has answered.
+var ErrNoWatchdog = errors.New("this process cannot reach its job's watchdog")
+
+// Wishes returns the address at which the watchdog with this mark takes them.
+func Wishes(mark string) *net.UnixAddr { return Allocator("wishes of " + mark) }
+
+// Wish tells this process's watchdog what is to become of its job.
+func Wish(wish wire.Wish) error {
+	mark := os.Getenv(MarkName)
+	conn, err := dialWatchdog(mark, Wishes(mark))
+	if err != nil {
+		return ErrNoWatchdog
+	}
+	defer conn.Close()
+	_ = conn.SetDeadline(time.Now().Add(wishPatience)) // If either of these fails, so does the read.
+	_, _ = conn.Write([]byte{byte(wish)})
+	answer, _ := io.ReadAll(conn)
+	switch refusal, whole := strings.CutSuffix(string(answer), "\n"); {
+	case !whole:
+		return ErrNoWatchdog
+	case refusal != "":
+		return errors.New(refusal)
+	}
+	return nil
+}
+
+// ServeWish is the watchdog's side of that.
+func ServeWish(conn *net.UnixConn, take func(wire.Wish) (refusal string)) {
+	asked := []byte{0}
+	if _, err := conn.Read(asked); err == nil && wire.Wish_name[int32(asked[0])] != "" {
+		_, _ = io.WriteString(conn, take(wire.Wish(asked[0]))+"\n") // The caller may have been killed.
+	}
+}
+
+// InGrace reports whether this process's job is being stopped. Its watchdog then says when the grace is over.
+func InGrace() bool {
+	mark := os.Getenv(MarkName)
+	if mark == "" || !Stopping(mark) {
+		return false
+	}
+	conn, err := dialWatchdog(mark, Wishes(mark)) // One that is gone seems to be stopping too.
+	if err == nil {
+		conn.Close()
+	}
+	return err == nil
+}
