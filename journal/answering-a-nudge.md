@@ -48,5 +48,5 @@ That showed one fault: a pass that quotes reset the caution that a pass which st
 | after any change, with both | 2 | 22 |
 | **the same within 60 ms, with the 10 ms only after a workflow's end** | 7 | 7 |
 
-The runs are chaotic, so a difference of five means little. We took 60 ms because a busy site never settles, and every wait there would run to its end. There is none behind over 256 entries, or while the parent is slow.
+The runs are chaotic, so a difference of five means little. We took 60 ms because a busy site never settles, and every wait there would run to its end. There is none behind over 256 entries, while the parent is slow, or for a new job, whose submitter should hear that it runs.
 What stays is a change on another cluster a moment before a start, which no cluster can know of.

@@ -39,7 +39,7 @@ Only the first row was measured in the simulator. The rest are single runs of re
 | Distant parts, and only changed openings are sent | 16 clusters fall silent 8 to 16 s after the last submission. The two were not measured apart. |
 | A child sends a message only when the parent has read its last | It bounds the parent's backlog, which had been read 131,072 parts at a time. |
 | Aims to a cluster are sent once in 0.5 ms for each cluster of the site | One survey used to wake 70 clusters for each 128 parts. |
-| A changed aim is saved when it has settled, or after 2 s | Each message of aims had cost a write to disk. It counts for nothing before then. |
+| An aim that is put off, or is distant, is saved when it has settled, or after 2 s | Each message of aims had cost a write to disk. We first delayed earlier starts too, which a new leader must not lack. |
 | A part's tier is in its queue item | A survey of the first 256 used to copy and sort the places of all waiting parts. |
 | The parent reads more parts in a batch while more messages wait, and a survey tells of freed room only for 1.5 clusterfuls of parts | 90% of freed nodes were busy after 4.6 s and 16 core-seconds. It had been 6.5 s and 24, or not within 13 s. |
 

@@ -23,13 +23,17 @@ type freshening struct {
 	survey uint64
 	// unsettled is set from when aims have come until they have settled.
 	unsettled bool
+	// arrivals counts the changes since the last survey of the front that were only new jobs. Those free no room.
+	arrivals uint64
 }
 
 // freshenIfDue comes before a pass that is due.
 func (p *Planner) freshenIfDue(now core.Time) {
 	f, front := &p.pace.fresh, &p.surveyor.levels[0]
-	prompt := front.paidUntil <= now.Add(burstGap) && (front.running == nil || now.Sub(front.at) < freshPatience)
-	if f.until == 0 && front.basis.changes != p.basis().changes && prompt && p.Tree.Len() <= frontDepth {
+	if f.until != 0 || p.Waiting() == 0 || p.basis().changes == front.basis.changes+f.arrivals {
+		return
+	}
+	if prompt := front.running == nil || now.Sub(front.at) < freshPatience; prompt && front.paidUntil <= now.Add(burstGap) && p.Tree.Len() <= frontDepth {
 		f.until, f.survey, f.unsettled = now.Add(freshPatience), p.surveyor.begun+1, false
 	}
 }

@@ -82,6 +82,7 @@ func (s *survey) run() {
 func (s *survey) list() (all bool) {
 	var ahead float64
 	movers, last := len(s.movers), 0
+	s.found = make([]surveyed, 0, min(s.waiting, lookAhead*s.depth))
 	for len(s.found) < s.waiting || movers > 0 {
 		tier := tierAt(uint64(ahead / float64(s.size)))
 		item := s.walk.Next()

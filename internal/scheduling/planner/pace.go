@@ -273,6 +273,7 @@ func (p *Planner) Arrive(e *Entry, replan func()) {
 	before := p.version
 	p.Add(e)
 	replan()
+	p.pace.fresh.arrivals += p.version - before
 	p.spareLongPass(e, before)
 }
 

@@ -93,16 +93,16 @@ func (p *Planner) saveUnsaved(from int64, unranked *int64) {
 	}
 }
 
-// saveAim follows a change to a part's joint start, which it had from former on. A later one is saved once it counts, since
-// many may come before that.
+// saveAim follows a change to a part's joint start, which it had from former on. One that is put off, or is distant, is saved only once it
+// counts, since many may come before that.
 func (p *Planner) saveAim(pt *part, former int64) {
 	switch u := &p.parts.unsaved; {
 	case !pt.saved && pt.hold == nil:
 		p.saveUnsaved(min(u.from, pt.reservedFrom()), u.unranked) // A deep survey may be minutes away.
-	case !pt.saved, pt.reaimed:
-	case former == 0:
+	case !pt.saved:
+	case former == 0, pt.From < former && !pt.aimedFar:
 		p.savePart(pt)
-	default:
+	case !pt.reaimed:
 		if pt.reaimed, u.reaimed = true, append(u.reaimed, pt); !u.saving.Pending() {
 			p.timers.Set(&u.saving, p.env.Now().Add(core.AimPatience), p.saveAims)
 		}

@@ -98,6 +98,9 @@ func (p *Planner) surveyIfDue(now core.Time) {
 		case level.running != nil:
 		case due <= now:
 			level.begin(p.basis(), now, gap, i == 0)
+			if i == 0 {
+				p.pace.fresh.arrivals = 0
+			}
 			p.survey(now, level, depth.entries, refreshAt <= now)
 		default:
 			next = min(next, due)
