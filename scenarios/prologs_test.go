@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -16,7 +17,9 @@ func prolog(nodes string, least, most float64) *trace.Line {
 	return &trace.Line{Prologs: trace.Prologs{Prolog: nodes, Takes: []float64{least, most}}}
 }
 
-func ailing(nodes, how string) *trace.Line { return &trace.Line{NodeSick: nodes, How: how, For: 10 * hour} }
+func ailing(nodes, how string) *trace.Line {
+	return &trace.Line{NodeSick: nodes, How: how, For: 10 * hour}
+}
 
 // withPrologs returns a stage whose clusters a and b have prologs of so many seconds.
 func withPrologs(t *testing.T, nodes int, seconds float64, full bool) *stage {
@@ -178,6 +181,41 @@ func TestPartnersNodesDoOtherWorkDuringAStageIn(t *testing.T) {
 	r.wantStart("meanwhile", 2, 3)
 	r.wantStart("w", 1+10*minute, 2+10*minute)
 	r.wantNoFalseStart("w")
+}
+
+func TestBusyPartnerHasItsTurnHoweverShortItsOwnLead(t *testing.T) {
+	for _, seconds := range []float64{0, 10} {
+		t.Run(fmt.Sprint(seconds), func(t *testing.T) {
+			s := withPrologs(t, 64, seconds, false)
+			taught := s.teach(seconds)
+			for i := range 100 {
+				s.send(taught, job(fmt.Sprint("busy", i), "bob", 10*minute, on("b", 30)))
+			}
+			s.send(taught+1, job("w", "ann", minute, staging(on("a", 1), 40*minute), on("b", 1)))
+			s.RunUntil(taught + minute)
+			if got := s.get("w").Summary; got.State != tuttiv1.State_STATE_PROMISED {
+				t.Errorf("it is shown as %v", got)
+			}
+			s.finish(20 * hour).wantNoFalseStart("w")
+		})
+	}
+}
+
+func TestOrdinaryJobWithAChoiceStartsAfterItsProlog(t *testing.T) {
+	s := withPrologs(t, 8, 20, false)
+	piece := on("a", 2)
+	piece.MaxNodes = 4
+	s.send(1, job("j", "ann", minute, piece))
+	s.finish(hour).wantStart("j", 21, 22)
+}
+
+func TestKnownOutageThatEndsWithinABookingsLeadFailsIt(t *testing.T) {
+	s := bookingStage(t, sim.Options{Full: true})
+	s.send(1, booking("w", "bea", 200, 10, staging(on("a", 2), 100), on("b", 2)))
+	s.send(60, fault(trace.Isolate, parent, trace.AllReplicas, 50))
+	s.RunUntil(205)
+	state := s.get("w").Summary.State
+	knownbug.Expect(t, "an outage within a booking's lead", errorIf(state != tuttiv1.State_STATE_RUNNING, "it is %v", state))
 }
 
 func TestFailedStageInStartsNoPieceAndSaysWhy(t *testing.T) {

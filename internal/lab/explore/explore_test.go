@@ -155,6 +155,16 @@ func TestFixedSeedsThatOutlastAFenceKeepEveryPromise(t *testing.T) {
 	}
 }
 
+func TestFixedSeedsWithPrologsKeepEveryPromise(t *testing.T) {
+	for first, count := range map[uint64]uint64{1: 40, gatedSeeds: 10, upkeepSeeds: 10, choiceSeeds: 16, sickSeeds: 20} {
+		Many(t.Context(), prologSeeds+first, count, runtime.GOMAXPROCS(0), func(result Result) {
+			if result.Err != nil {
+				t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			}
+		})
+	}
+}
+
 func TestFixedSeedsWithLongQueuesKeepEveryPromise(t *testing.T) {
 	Many(t.Context(), queueSeeds, queueCount, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {

@@ -50,6 +50,9 @@ func (a *Agent) SetProlog(nodeNames []string, prologTakes, epilogTakes *Takes) {
 			outdated = append(outdated, n)
 		}
 		n.takes[prolog], n.takes[epilog], a.programsChanged = prologTakes, epilogTakes, true
+		if s := n.share; s != nil && s.order != nil && !s.state.Ran {
+			a.owe(s.order, []*node{n})
+		}
 	}
 	a.refuseOn(outdated, "its nodes now need a prolog")
 	a.dismiss(outdated, nil)

@@ -200,8 +200,8 @@ func (n *negotiator) noteQuotes(w *workflow, r *round, o outlook) (passOver bool
 		return false
 	}
 	if w.ordinary() {
-		// Holds that its quote did not know of have taken the room. A later start would be a promise.
-		passOver = o.firm && o.start > now.Add(core.StartWindow)
+		// Holds that its quote did not know of have taken the room. A start that is later than its lead needs would be a promise.
+		passOver = o.firm && o.start > now.Add(core.StartWindow+time.Duration(r.bids[0].quote.GetOverhead()))
 		if passOver {
 			w.pausedUntil = now.Add(clockPeriod)
 		}

@@ -18,7 +18,9 @@ const quoteLife = time.Minute
 
 // openings are when a part could start, as in wire.Openings.
 type openings struct {
-	edges []int64
+	// overhead bounds the part's lead, by its last quote.
+	overhead time.Duration
+	edges    []int64
 	// From expires on, the edges say nothing. It is zero if they are not known.
 	expires    core.Time
 	slipsUntil int64
@@ -62,7 +64,7 @@ func (n *negotiator) surveyed(l *link, parts []*wire.Openings) {
 		if !w.committed() || pt.candidate.GetJob() == o.Job {
 			n.order.stale = n.order.stale || !pt.ranked()
 			if !o.Unreached {
-				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil, distant: o.Distant}
+				pt.openings = openings{edges: o.Edges, expires: core.Never, slipsUntil: o.SlipsUntil, distant: o.Distant, overhead: pt.openings.overhead}
 			}
 			pt.openings.tier, told = o.Tier, append(told, w)
 		}
@@ -81,6 +83,7 @@ func (pt *part) runsOn() bool {
 // aimByQuotes has a round's quotes stand for the openings that no survey has given yet.
 func (n *negotiator) aimByQuotes(w *workflow, bids []bid) {
 	for _, b := range bids {
+		b.part.openings.overhead = b.part.link.holdLength(time.Duration(b.quote.Overhead))
 		if o := &b.part.openings; o.expires != core.Never && !b.quote.Surveyed {
 			o.edges, o.expires = nil, max(core.Time(b.quote.Estimate), n.env.Now()).Add(quoteLife)
 			if b.quote.Estimate != 0 {
@@ -107,14 +110,17 @@ func (n *negotiator) aim(w *workflow) {
 	if !known || w.ordinary() || w.committed() || !w.eligible() || n.live[w.id] != w {
 		return
 	}
-	a := aim{start: start, tier: n.tierOf(w), reach: n.reachOf(w), distant: start != core.Never}
+	a := aim{start: start, tier: n.tierOf(w), distant: start != core.Never}
+	reach, longest := n.reachOf(w), time.Duration(0)
 	for _, pt := range w.parts {
 		a.slipsUntil, a.distant = max(a.slipsUntil, pt.openings.slipsUntil), a.distant && pt.openings.distant
+		longest = max(longest, pt.openings.overhead)
 	}
 	if start == core.Never {
 		n.inStep(w) // If a clock is to blame, no survey will tell of its return.
 	}
 	for _, pt := range w.parts {
+		a.reach = max(reach, n.reachPast(longest-pt.openings.overhead))
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, n.env.Now()) {
 			aims := &pt.link.aims
 			pt.aim, aims.pressing = a, aims.pressing || !a.distant || a.tier != pt.aim.tier

@@ -1,6 +1,10 @@
 package parent
 
-import "time"
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+)
 
 // Alone, each piece of a workflow starts in the first gap that comes up. Together they need gaps at
 // one moment, and while they wait for a joint start later arrivals keep pushing it back. To make up for
@@ -34,6 +38,15 @@ func (n *negotiator) reachOf(w *workflow) time.Duration {
 		return 0
 	}
 	return time.Duration(reachPerPart*len(w.parts)) * n.site.Policy.Horizon
+}
+
+// reachPast returns the reach of a part whose overhead is so much less than a partner's. The joint start
+// comes no nearer than that until it is promised, so the part might otherwise never have its turn.
+func (n *negotiator) reachPast(gap time.Duration) time.Duration {
+	if near := n.site.Policy.Horizon / core.NearDivisor; gap > near/2 {
+		return gap + near
+	}
+	return 0
 }
 
 // noteTurn follows a nudge, which may complete what a workflow needs for a reach.

@@ -311,5 +311,5 @@ func (p *pass) horizonOf(pt *part) int64 {
 // turnHasCome says whether a part with the given earliest start may have a hold.
 func (p *pass) turnHasCome(pt *part, at int64) bool {
 	return at >= 0 && at <= p.lastOffered(pt) && (pt.NotBefore <= p.beginBy || pt.spec.Booked) &&
-		(at <= p.horizonOf(pt) || p.inFront(pt)) && !p.awaitsAbsent(pt, at)
+		p.isNear(pt, at) && !p.awaitsAbsent(pt, at)
 }

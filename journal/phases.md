@@ -1,0 +1,59 @@
+# Prologs end before T
+
+**Problem.** Nodes need 10 to 140 s of preparing, and some fail at it or hang. T must mean that every piece is ready. [The docs](../docs/leads.md) say what was built.
+
+## The design
+
+- **A lead only lengthens an entry.** A part has its nodes from T less its lead, and its times are shifted where they cross the link. Passes, quotes and moves are unchanged, and the parent learns only whether a part is ready.
+- **A berth is not saved.** Agents know which nodes it has, and tell a new leader. A failover at any moment costs no second prolog. The learned times are saved.
+- **A new site guesses the limit,** and T moves once all are ready. A guess that is too long costs nothing but a fixed start, and one that is too short loses the start.
+- **The lead is twice the longest prolog,** so that a second round can replace nodes that failed.
+- **Spares are soft.** Counting them in a part's needs would have touched every quote, and would refuse a piece as wide as its cluster. A berth that lacks nodes has the first pick instead.
+
+## Measurements
+
+All are simulated, with `tutti gen --prolog 10,140 --sick 0.01 --ensembles 0` and 4 failures in 1,000 node-days. *Kept* is the share that started by their first T + 5 s. The *ratio* of mean waits and the *cost* in points of
+utilisation are against `--uncoupled`. *Notice* is the median after a long wait, and *error* the median from the first T to the start. Runs of one policy differ by about 0.05 in ratio and 0.4 in cost, so only the error tells policies apart.
+
+3,000 nodes for 16 hours with a health check, on three seeds, with about 1,300 promises each:
+
+| When a narrow part has its turn | Lead | Kept | Ratio | Cost | Notice, s | Error, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| as without prologs | 2× | 1, .9977, 1 | .97, 1.05, 1.05 | 1.1, 0.8, 1.1 | 295, 273, 303 | 616, 583, 748 |
+| as without prologs | 1.1× | 1, .9954, .9992 | .96, 1.03, 1.02 | 1.0, 0.8, 1.2 | | 427, 502, 428 |
+| within 120 s | 1.1× | .9993, .9985, 1 | .97, .99, .95 | 0.7, 0.9, 1.3 | 239, 235, 187 | 140, 134, 112 |
+| **within 60 s** | **2×** | .9993, .9992, 1 | .92, 1.03, 1.02 | 1.1, 0.3, 1.3 | 207, 201, 196 | 231, 255, 233 |
+
+A lead of 1.1× missed starts that the audit found no excuse for, on two seeds. So it was not taken, although its first T is the best.
+
+Spares, on the first of those seeds. μ is 1% of the piece. The last figure counts every appointment that was broken for a node, moved ones too.
+
+| Spares | Health check | Kept | Ratio | Cost | Broken |
+| --- | --- | --- | --- | --- | --- |
+| none | yes | 1 | .96 | 0.2 | 2 |
+| μ | yes | .9993 | .93 | 0.5 | 3 |
+| **μ + 4√μ + 1** | yes | .9993 | .92 | 1.1 | 1 |
+| none | no | .9986 | .93 | 0.7 | 18 |
+| μ | no | 1 | .94 | 0.4 | 4 |
+| **μ + 4√μ + 1** | no | 1 | .92 | 0.7 | 5 |
+
+A health check finds most sick nodes before a job does, and the second round covers the rest. Without one, some spares are needed. These runs do not show that more than μ are. The larger count stays because it is too few
+only once in 20,000 times by arithmetic, and one seed cannot see that. It is the first thing to try lowering.
+
+25,000 nodes with a health check:
+
+| Turn | Hours | Promises | Kept | Ratio | Cost | Notice, s | Error, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| as without prologs | 3 | 1,114 | 1 | 1.02 | 0.0 | 306 | 2,100 |
+| **within 60 s** | 3 | 1,276 | 1 | .99 | 0.7 | 183 | 541 |
+
+The error that is left comes from workflows with [a reach](reach.md), whose first T is hours late. Without reaches, at 3,000 nodes, the error fell from 501 s to 333 s and the ratio rose from 0.99 to 1.10.
+
+## What went wrong
+
+- The learned times were first saved in a table that the lobby also used, and so were lost at a failover.
+- Waiting for half of the spares before moving T made starts wait for a second round. It is a third.
+- The rule of 60 s could starve a part whose partner has a longer lead, since the joint start never comes that near. Such a part has a reach for the difference.
+- An ordinary job with a choice never started on nodes with a prolog: the parent took its lead for a promise, and asked again every 20 ms. The explorer found it once both kinds of seed were combined.
+- Unequal leads can run two clusters' prologs one after the other, which costs one prolog on a new site.
+- [An outage within a booking's lead](bugs/bug-outage-within-a-bookings-lead.md) is open.
