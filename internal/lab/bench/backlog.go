@@ -21,12 +21,14 @@ const (
 	// slowestLoad jobs.
 	loadSlack   = 8 * time.Second
 	slowestLoad = 12_500
+	// prologNews is how long the schedulers are given to hear that their nodes have prologs.
+	prologNews = 100 * time.Millisecond
 	// batchWait is how long one batch may take.
 	batchWait = 2 * time.Minute
 )
 
 // loadBacklog submits the lines before zero, as fast as they are taken.
-func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) {
+func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) error {
 	began, shown := time.Now(), time.Now()
 	for done := 0; done < len(lines) && ctx.Err() == nil; {
 		batch := nextBatch(lines, done)
@@ -34,9 +36,15 @@ func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) {
 		if p.zero == 0 && slices.ContainsFunc(batch, func(l *trace.Line) bool { return l.Begin != nil }) {
 			p.zero = p.now().Add(loadSlack + time.Duration(len(lines)-done)*time.Second/slowestLoad)
 		}
-		if batch[0].Kind() == trace.KindJob {
+		switch batch[0].Kind() {
+		case trace.KindJob:
 			p.submitBatch(ctx, batch)
-		} else {
+		case trace.KindProlog:
+			if err := p.faults.setProlog(batch[0]); err != nil {
+				return err
+			}
+			time.Sleep(prologNews)
+		default:
 			p.send(ctx, batch[0])
 		}
 		done += len(batch)
@@ -45,6 +53,7 @@ func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) {
 			fmt.Fprintf(p.progress, "Sent %d of the backlog's %d lines in %.1f s.\n", done, len(lines), time.Since(began).Seconds())
 		}
 	}
+	return nil
 }
 
 // nextBatch returns one line that is not a job, or jobs that may be sent

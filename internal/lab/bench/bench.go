@@ -57,9 +57,6 @@ type Result struct {
 // Run starts a site, plays the trace on it, and stops it again, however the run
 // ends. The trace must have been checked against the site.
 func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) {
-	if t.Has(trace.KindNodeSick) {
-		return nil, errors.New("the trace has sick nodes, which only `tutti sim` can play")
-	}
 	dir, err := os.MkdirTemp(o.Out, "site-")
 	if err != nil {
 		return nil, err

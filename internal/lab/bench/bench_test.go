@@ -183,3 +183,25 @@ func TestInterruptStopsEveryProcess(t *testing.T) {
 		t.Errorf("%d processes were still running: %v", running, err)
 	}
 }
+
+func TestBenchPlaysPrologsAndSickNodes(t *testing.T) {
+	t.Parallel()
+	out := t.TempDir()
+	lines := `{"at":-1,"prolog":"b[1-4]","takes":[0.5,1]}
+{"at":0,"node_sick":"b[1-2]","how":"prolog","for":60}
+{"at":1,"id":"j","user":"u","limit":9,"runtime":0.1,"pieces":[{"cluster":"b","nodes":2}]}
+{"at":7,"stop":true}`
+	// The program must not be run, and is not there.
+	text := strings.Replace(siteText, "nodes_per_agent = 4", "nodes_per_agent = 4\nprolog = \"/absent\"", 1)
+	tutti(t, 0, "bench", "--site", write(t, "site.toml", text), "--trace", write(t, "t.jsonl", lines), "--out", out)
+	rec, err := record.Load(filepath.Join(out, record.File))
+	if err != nil {
+		t.Fatal(err)
+	}
+	has := func(nodes string, ok bool) bool {
+		return slices.ContainsFunc(rec.Prepares, func(c record.Chore) bool { return c.Nodes == nodes && c.OK == ok && *c.End-c.Start >= 0.5 })
+	}
+	if !has("b[1-2]", false) || !has("b[3-4]", true) || len(rec.Runs) != 1 || rec.Runs[0].Nodes != "b[3-4]" {
+		t.Errorf("the prologs are %+v, and the runs %+v", rec.Prepares, rec.Runs)
+	}
+}

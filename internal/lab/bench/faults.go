@@ -13,6 +13,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/server/launch"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/folder"
@@ -70,7 +71,7 @@ func (f *injector) victims(ctx context.Context, l *trace.Line) ([]core.Addr, err
 		// The line's time picks the follower or agent, so a trace repeats its victims.
 		pick := rand.New(rand.NewPCG(math.Float64bits(l.At), 0)).Int32()
 		return f.site.Select(ctx, l.Group(f.site.Config), l.Who, int(pick))
-	case l.How != "":
+	case l.StrikesProcesses():
 		return l.Agents(f.site.Config), nil
 	}
 	return nil, nil
@@ -97,11 +98,24 @@ func (f *injector) inflict(ctx context.Context, l *trace.Line, victims []core.Ad
 }
 
 func (f *injector) failNodes(l *trace.Line, _ []core.Addr) (launch.Undo, error) {
-	names, err := hostlist.Expand(l.NodeDown)
-	if err != nil {
+	names, err := hostlist.Expand(l.NodeDown + l.NodeSick)
+	switch {
+	case err != nil:
 		return nil, err
+	case l.Kind() == trace.KindNodeSick:
+		return f.site.Sicken(agent.Ailment(l.How), names...)
 	}
 	return f.site.FailNodes(names...)
+}
+
+// setProlog plays a prolog line.
+func (f *injector) setProlog(l *trace.Line) error {
+	names, err := hostlist.Expand(l.Prolog)
+	if err == nil {
+		err = f.site.SetProlog(agent.TakesOf(l.Takes), agent.TakesOf(l.Epilog), names...)
+	}
+	f.builder.Prologs(l, f.now())
+	return err
 }
 
 func (f *injector) strike(l *trace.Line, victims []core.Addr) (launch.Undo, error) {

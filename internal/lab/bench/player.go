@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -82,8 +83,7 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 		}
 	}
 	backlog, timed := t.Split()
-	p.loadBacklog(ctx, backlog)
-	if err := p.faults.prepare(ctx, timed); err != nil {
+	if err := errors.Join(p.loadBacklog(ctx, backlog), p.faults.prepare(ctx, timed)); err != nil {
 		abort(err)
 	}
 	if p.zero == 0 {
@@ -123,9 +123,14 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 		if !p.sleepUntil(playing, l.Due(p.zero)) {
 			break
 		}
-		if kind := l.Kind(); kind == trace.KindFault || kind == trace.KindNodeDown {
+		switch l.Kind() {
+		case trace.KindFault, trace.KindNodeDown, trace.KindNodeSick:
 			inject(l)
-		} else {
+		case trace.KindProlog:
+			if err := p.faults.setProlog(l); err != nil {
+				abort(err)
+			}
+		default:
 			p.send(ctx, l)
 		}
 	}

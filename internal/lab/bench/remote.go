@@ -21,8 +21,8 @@ import (
 // PlayOn plays a trace on a site that is already running, and has never had a
 // job. The record holds only what clients saw, until it is given to [Complete].
 func PlayOn(ctx context.Context, s *site.Site, t *trace.Trace, credential string, progress io.Writer) (*record.Record, error) {
-	if t.Has(trace.KindFault) || t.Has(trace.KindNodeDown) || t.Has(trace.KindNodeSick) {
-		return nil, errors.New("a running site cannot be given the trace's faults or node failures: make it with --node-failures 0")
+	if t.Has(trace.KindFault) || t.Has(trace.KindNodeDown) || t.Has(trace.KindNodeSick) || t.Has(trace.KindProlog) {
+		return nil, errors.New("a running site cannot be given the trace's faults, prologs or node failures: make it with --node-failures 0")
 	}
 	p, err := newPlayer(s, credential, ownClock(), progress)
 	if err != nil {
