@@ -46,6 +46,9 @@ A keeper holds a lock on its folder and writes its result there. So "run it" and
 
 ## Wrong guesses
 
+- We took it that a job whose prolog fails would use up its tries. But a failed node is replaced before any attempt begins. On real processes, one job of one node
+  drained all 40 of a cluster within 6 s, and would have done so every 10 minutes. Such a job is now held. Holding it after three nodes would be kinder to the cluster, but nodes
+  are picked in order, so a sound job meets a sick rack's one after another. Nodes with an earlier offence are not counted, since on a full cluster those are the ones that come free.
 - Unfit nodes were to be warnings of their cluster. `tutti up` waits for warnings to pass, so one sick node would have held up every start of the site. The page lists them by itself.
 - A keeper that was stopped by its machine's shutdown recorded a failure, which would have drained the node after each reboot in an epilog. It now records nothing, and the epilog runs again.
 - A `prepare` command's last words were to be in its job's reason. Anyone can read that, and such commands print addresses with tokens. The reason names the output instead.

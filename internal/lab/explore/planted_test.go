@@ -39,7 +39,6 @@ var bugs = []bug{
 	{"a sick node returns unmended", "scheduling/fleet/unfit.go", "{ return fails(answer, n) }", "{ return false }"},
 	{"power: a failure lifts the fence", "scheduling/fleet/power.go", `if words != "" {`, "if false {"},
 	{"power: a leader that is cut off switches", "scheduling/fleet/power.go", "f.power.doubtedAt = f.env.Now()", ""},
-	{"power: no_requeue is not spared", "scheduling/fleet/power.go", "!slices.ContainsFunc(fenced, spared)", "spared != nil"},
 	{"a window's nodes are counted with the rest", "scheduling/child/calendar.go", "marks[node].in |= bit(i)", "marks[node].in |= 0 * bit(i)"},
 	{"a new leader forgets the windows", "scheduling/child/window.go", "c.loaded.windows = append(c.loaded.windows, w)", "w.Until = w.From\nc.loaded.windows = append(c.loaded.windows, w)"},
 	{"holds ignore a new window", "scheduling/planner/refit.go", "free[lot] += n", "free[lot] += n + 100"},

@@ -118,6 +118,13 @@ func (b *book) reviewHold(h *hold) {
 		b.giveUp(h, agent.StageFailed+" "+h.preparations[i].berth.Trouble)
 		return
 	}
+	for _, p := range h.preparations {
+		if why := b.fleet.Culprit(p.berth, p.want); why != "" {
+			h.Row.Fatal = true
+			b.giveUp(h, why)
+			return
+		}
+	}
 	if progress := h.progress(); progress != h.toldProgress {
 		h.toldProgress = progress
 		b.report(h)

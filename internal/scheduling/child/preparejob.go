@@ -46,6 +46,11 @@ func (c *Child) lengthOfRun(j *job) int64 {
 }
 
 func (c *Child) reviewJob(j *job, p *preparation) {
+	if why := c.fleet.Culprit(p.berth, p.want); why != "" {
+		c.queueAgain(j, why)
+		c.lobby.LostAllTries(j.ID, why)
+		return
+	}
 	now, census := c.env.Now(), p.census
 	lacking := census.Passed+census.Pending+census.Overdue < p.want
 	switch end := int64(now) + c.lengthOfRun(j); {

@@ -34,6 +34,7 @@ type unfitness struct {
 	// widespreadAt is when they were last more than a few.
 	widespreadAt core.Time
 	timer        timers.Timer
+	tallies      []tally
 }
 
 // aFewOf returns how many of a cluster's nodes or machines may be kept out on suspicion.

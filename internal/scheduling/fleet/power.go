@@ -19,8 +19,6 @@ import (
 const (
 	// switchedAtOnce is how many machines a leader runs the program for at a time.
 	switchedAtOnce = 4
-	// mostSilent, or a tenth of a larger cluster, is how many silent machines may be taken for dead ones.
-	mostSilent = 16
 	// powerLook is the time between looks for machines to switch off, while any fence stands.
 	powerLook = time.Second
 	// powerPause follows a failure of the program, or a time when the leader may have been the one cut off.
@@ -99,7 +97,7 @@ func (f *Fleet) mayBeCutOff() bool {
 			missing++
 		}
 	}
-	if missing > min(f.hearing.inReach, max(mostSilent, len(f.agents)/10)) {
+	if missing > min(f.hearing.inReach, manyOf(len(f.agents))) {
 		f.power.doubtedAt = f.env.Now()
 	}
 	return f.env.Now() < f.power.doubtedAt.Add(powerPause)

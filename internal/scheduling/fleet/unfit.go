@@ -52,6 +52,7 @@ func (f *Fleet) hearTroubles(p *peer, troubles []*wire.Trouble) {
 				reworded = append(reworded, n)
 			}
 		}
+		f.tallyPrologs(fresh, t.Reason)
 		f.takeOut(fresh, t.Reason)
 		f.drain(reworded, t.Reason)
 		if t.Number != 0 {

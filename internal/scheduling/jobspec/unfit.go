@@ -14,6 +14,9 @@ const (
 	FellSilent   = "it fell silent, and "
 )
 
+// PrologsFailed begins the reason of a job that is held for the nodes which it has taken out.
+const PrologsFailed = "its prolog failed on "
+
 var unfitReasons = []string{LaunchFailed, PrologFailed, EpilogFailed, HealthFailed, FellSilent}
 
 // IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.

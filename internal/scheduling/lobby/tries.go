@@ -32,6 +32,16 @@ func (l *Lobby) LostTry(id uint64, how string, ran time.Duration) {
 	l.saveTries(id, t)
 }
 
+// LostAllTries is for a queued job that is known to be why its tries come to nothing.
+func (l *Lobby) LostAllTries(id uint64, how string) {
+	job, _ := l.host.Live(id)
+	if t := revised(job.Ticket); t.Hold == 0 && !untold(t) {
+		t.Tries, t.LastTry = MaxTries, how
+		l.holdAfterTry(id, t, "held, since "+how)
+		l.saveTries(id, t)
+	}
+}
+
 // saveTries saves the ticket of a job that has been requeued.
 func (l *Lobby) saveTries(id uint64, t *rows.Ticket) {
 	a := l.arrays[t.Array]

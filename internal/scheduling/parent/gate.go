@@ -3,17 +3,24 @@ package parent
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // stepCommitted takes a workflow from its decided start to go. Until go is
 // saved nothing can start, so giving up is always safe.
 func (n *negotiator) stepCommitted(w *workflow) {
 	if i := slices.IndexFunc(w.parts, func(pt *part) bool { return pt.report.GetFatal() }); i >= 0 {
-		n.attempts.finish(w, tuttiv1.State_STATE_FAILED, w.parts[i].lossOfHold(), 0)
+		if why := w.parts[i].lossOfHold(); strings.HasPrefix(w.parts[i].report.Reason, jobspec.PrologsFailed) {
+			n.attempts.giveUp(w, why)
+			n.lobby.LostAllTries(w.id, why)
+		} else {
+			n.attempts.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
+		}
 		return
 	}
 	if trouble := n.troubleBeforeGo(w); trouble != "" {
