@@ -269,3 +269,14 @@ func TestAPromiseAcrossSitesOutlivesBothLeadersAndEndsWithTheLink(t *testing.T) 
 	road.cut.Store(false)
 	home.eventually("a new promise", func() bool { return holds(coast)+holds(home) == 2 })
 }
+
+func TestTheDemoRunsAcrossTwoSites(t *testing.T) {
+	t.Parallel()
+	sh := newShell(t)
+	check(t, os.Chmod(filepath.Dir(sh.temp), 0o711))
+	check(t, os.Chmod(sh.temp, 0o777|os.ModeSticky)) // The guest's account needs it too.
+	sh.shows(sh.run(0, "demo", "--partners"), `64 nodes of coast/corvid at .*T[+-][0-4]\.`, `ocean: year 3`, `node-seconds to guests`)
+	if left := must(os.ReadDir(sh.temp))(t); len(left) > 0 {
+		t.Errorf("the demo left %v", left)
+	}
+}

@@ -11,7 +11,7 @@ import (
 )
 
 func newDemoCommand() *cobra.Command {
-	var stay, slurm bool
+	var stay, slurm, partners bool
 	cmd := &cobra.Command{
 		Use:   "demo",
 		Short: "See a coupled workflow start on a busy site, with no set-up",
@@ -20,13 +20,16 @@ example on two clusters, and kills the parent's leader on the way. It then audit
 the run and cleans up. It fails if a promise was broken.
 
 With --slurm it starts two small real Slurm clusters instead, and runs the example
-across them. That needs root, and Debian's slurm-wlm and munge.`,
+across them. That needs root, and Debian's slurm-wlm and munge. With --partners it starts
+two sites, makes them partners, and runs the example across those.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 			defer stop()
 			if slurm {
 				return demo.RunOnSlurm(ctx, cmd.OutOrStdout())
+			} else if partners {
+				return demo.RunWithPartners(ctx, cmd.OutOrStdout())
 			}
 			options := demo.Options{Out: cmd.OutOrStdout()}
 			if stay {
@@ -37,6 +40,7 @@ across them. That needs root, and Debian's slurm-wlm and munge.`,
 	}
 	cmd.Flags().BoolVar(&stay, "web", false, "open the live page, and keep the site running until you press Enter")
 	cmd.Flags().BoolVar(&slurm, "slurm", false, "run the example across two real Slurm clusters")
-	cmd.MarkFlagsMutuallyExclusive("web", "slurm")
+	cmd.Flags().BoolVar(&partners, "partners", false, "run the example across two sites")
+	cmd.MarkFlagsMutuallyExclusive("web", "slurm", "partners")
 	return cmd
 }

@@ -1,0 +1,140 @@
+package demo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/user"
+	"path/filepath"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/examples"
+	"tutti/internal/server/launch"
+)
+
+// coastAhead is how wrong the second site's clocks are.
+const coastAhead = 7 * time.Minute
+
+// partnerFile takes the names of a site and of its one cluster, and the GPUs of each node.
+const partnerFile = `name = %q
+[[account]]
+name = "guests"
+[[cluster]]
+name = %q
+[[cluster.nodes]]
+names = "%[2]s[001-512]"
+cpus = 64
+memory = "256G"
+gpus = %d
+`
+
+// RunWithPartners starts two sites that share nothing, makes them partners, and runs the climate example across them.
+func RunWithPartners(ctx context.Context, out io.Writer) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	dir, err := os.MkdirTemp("", "tutti-demo-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+
+	fmt.Fprintf(out, "Starting two sites on this machine, each with its own authority and folder. Coast's clocks are %v ahead.\n", coastAhead)
+	var admins []*client.Client
+	for i, names := range [][2]string{{"harrowgate", "basalt"}, {"coast", "corvid"}} {
+		o := launch.Options{Dir: filepath.Join(dir, names[0]), Attached: true, Disposable: true, WallOffset: time.Duration(i) * coastAhead}
+		o.SiteFile = o.Dir + ".toml"
+		if err := os.WriteFile(o.SiteFile, fmt.Appendf(nil, partnerFile, names[0], names[1], 4*i), 0o600); err != nil {
+			return err
+		}
+		site, failure := launch.Up(ctx, o)
+		if failure != nil {
+			return failure
+		}
+		defer func() { err = errors.Join(err, site.Down()) }()
+		c, failure := client.Open(site.Folder.Credential())
+		if failure != nil {
+			return failure
+		}
+		defer c.Close()
+		admins = append(admins, c)
+	}
+	s := &story{out: out, file: filepath.Join(dir, "work", "climate.toml")}
+	if err := s.makePartners(ctx, admins[0], admins[1]); err != nil {
+		return err
+	}
+	return s.playAcross(ctx, admins[0], admins[1])
+}
+
+func (s *story) makePartners(ctx context.Context, home, host *client.Client) error {
+	guest, err := user.Current()
+	if os.Geteuid() == 0 {
+		guest, err = user.Lookup("nobody")
+	}
+	if err != nil {
+		return err
+	}
+	homeName, homeCard := home.Card()
+	hostName, hostCard := host.Card()
+	homeCard.Addresses = nil
+	offer := &tuttiv1.Offer{Clusters: []string{"corvid"}, Account: "guests", NodeHours: 100, Users: []*tuttiv1.Offer_User{{Theirs: home.User(), Ours: guest.Username}}}
+	fmt.Fprintf(s.out, "\nEach admin adds the other's card. Only %s can dial. Coast's admin then says:\n", homeName)
+	s.quote(fmt.Sprintf("tutti partner offer %s --cluster corvid --user %s=%s --account guests --node-hours 100", homeName, home.User(), guest.Username))
+	_, homeErr := home.Partners(ctx, &tuttiv1.PartnersRequest{Name: hostName, Change: &tuttiv1.PartnersRequest_Add{Add: hostCard}})
+	_, hostErr := host.Partners(ctx, &tuttiv1.PartnersRequest{Name: homeName, Change: &tuttiv1.PartnersRequest_Add{Add: homeCard}})
+	_, err = host.Partners(ctx, &tuttiv1.PartnersRequest{Name: homeName, Change: &tuttiv1.PartnersRequest_Offer{Offer: offer}})
+	for err = errors.Join(homeErr, hostErr, err); err == nil; time.Sleep(pollPeriod) {
+		var partners []*tuttiv1.Partner
+		if partners, err = home.Partners(ctx, &tuttiv1.PartnersRequest{}); err == nil && len(partners[0].Terms.GetClusters()) > 0 {
+			break
+		}
+	}
+	return err
+}
+
+func (s *story) playAcross(ctx context.Context, home, host *client.Client) error {
+	program, err := s.openToGuests()
+	if err != nil {
+		return err
+	}
+	spec, err := s.load()
+	if err != nil {
+		return err
+	}
+	spec.Pieces[1].Cluster, spec.Pieces[1].Script.Env = "coast/corvid", []string{"TUTTI=" + program}
+	summary, err := home.Submit(ctx, spec)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(s.out, "\nSubmitted the climate workflow (%s) at harrowgate, as job %d.\n", summary.Where, summary.Id)
+	if err := s.watch(ctx, home, summary.Id, func() {}); err != nil {
+		return err
+	}
+	for ; ; time.Sleep(pollPeriod) {
+		guests, err := host.Jobs(ctx, client.Search{})
+		if err != nil {
+			return err
+		} else if len(guests) == 1 && guests[0].State == tuttiv1.State_STATE_COMPLETED {
+			g := guests[0]
+			fmt.Fprintf(s.out, "\nCoast ran %s as its job %d, for the user %s, and has charged %.0f node-seconds to %s.\n", g.Name, g.Id, g.User, g.NodeSeconds, g.Account)
+			return nil
+		}
+	}
+}
+
+// openToGuests makes a folder for the workflow that another account can use, and returns a copy of this program in it.
+func (s *story) openToGuests() (program string, _ error) {
+	self, err := os.Executable()
+	if err != nil {
+		return "", err
+	}
+	text, err := os.ReadFile(self)
+	work := filepath.Dir(s.file)
+	program = filepath.Join(work, "tutti")
+	return program, errors.Join(
+		err, os.Mkdir(work, 0o700), os.WriteFile(s.file, examples.Climate, 0o600), os.WriteFile(program, text, 0o700),
+		os.Chmod(program, 0o755), os.Chmod(work, 0o777|os.ModeSticky), os.Chmod(filepath.Dir(work), 0o711))
+}
