@@ -22,6 +22,8 @@ type round struct {
 	// why says what keeps the start from being sooner.
 	why   string
 	holds []*sentHold
+	// unsent has the holds that wait for the one before them, if they go one by one.
+	unsent []queuedHold
 	// answers counts the children's answers to the holds, which are due by deadline.
 	answers  int
 	refused  bool
@@ -187,6 +189,7 @@ func (n *negotiator) sendHolds(w *workflow, r *round, start core.Time) {
 	w.phase, r.revision, r.start = holding, w.offered, start
 	r.deadline = min(n.env.Now().Add(w.holdPatience()), start.Add(slack))
 	n.wakeAt(w, r.deadline)
+	oneByOne := w.holdsInOrder(r)
 	for i, b := range r.bids {
 		pt := b.part
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start), FallsBack: r.fallsBack}
@@ -195,8 +198,15 @@ func (n *negotiator) sendHolds(w *workflow, r *round, start core.Time) {
 		} else if !slices.Contains(w.parts, pt) {
 			n.join(w, r, pt, hold)
 		}
-		r.holds = append(r.holds, recordHold(&r.bids[i], start, withheld))
-		pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
+		r.holds = append(r.holds, recordHold(&r.bids[i], start, withheld || oneByOne))
+		r.unsent = append(r.unsent, queuedHold{pt, hold, send})
+	}
+	if oneByOne {
+		slices.SortStableFunc(r.unsent, n.byAgreedOrder)
+		r.sendNext()
+	}
+	for !oneByOne && len(r.unsent) > 0 {
+		r.sendNext()
 	}
 }
 
@@ -205,12 +215,17 @@ func (n *negotiator) held(l *link, held *wire.Held) {
 	if w == nil || w.phase != holding || held.Attempt != w.row.Attempt || held.Revision != w.round.revision {
 		return
 	}
+	i := slices.IndexFunc(w.round.bids, func(b bid) bool { return b.part == pt })
+	if i < 0 {
+		return
+	}
 	w.round.answers++
-	hold := w.round.holds[slices.IndexFunc(w.round.bids, func(b bid) bool { return b.part == pt })]
+	hold := w.round.holds[i]
 	hold.withheld = false
 	if held.Ok {
 		pt.tentative = held.Revision
 		hold.placed(l)
+		w.round.sendNext()
 	} else {
 		w.round.refused = true
 	}
@@ -242,7 +257,7 @@ func (n *negotiator) pause(w *workflow, estimate core.Time) {
 		w.phase, w.rounds = idle, 0
 		return
 	}
-	w.pausedUntil = n.env.Now().Add(retryPause)
+	w.pausedUntil = n.env.Now().Add(retryPause + n.stagger(w))
 	n.show(w, estimate, "other jobs took the nodes that it was offered; it will ask again shortly")
 }
 
@@ -314,7 +329,11 @@ func (n *negotiator) endRound(w *workflow, apart bool) {
 		switch {
 		case r.holds != nil:
 			r.holds[i].nodes, r.holds[i].withheld = 0, false
-			n.sendAbort(w, b.part, r.revision)
+			if r.isUnsent(b.part) {
+				n.sendDecline(b.part, false)
+			} else {
+				n.sendAbort(w, b.part, r.revision)
+			}
 			if !slices.Contains(w.parts, b.part) {
 				n.turnAway(w, b.part)
 			}

@@ -1,0 +1,108 @@
+package sim_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/audit"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+)
+
+// playAbroad plays a trace on three facilities, whose clocks differ by minutes. North has ash, south beech and west cedar.
+func playAbroad(t *testing.T, full bool, lines string) *record.Record {
+	t.Helper()
+	text := "name = \"three\"\n[policy]\nhorizon = \"1h\"\n"
+	for _, names := range [][2]string{{"north", "ash"}, {"south", "beech"}, {"west", "cedar"}} {
+		text += fmt.Sprintf("[[cluster]]\nname = %q\n[[cluster.nodes]]\nnames = \"%[1]s[1-4]\"\ncpus = 1\nmemory = \"1G\"\n", names[1])
+		text += fmt.Sprintf("[[facility]]\nname = %q\nclusters = [%q]\nround_trip = \"45ms\"\n", names[0], names[1])
+	}
+	s, err := site.Parse("site.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "trace.jsonl")
+	if err := os.WriteFile(path, []byte(lines), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	load, err := trace.Load(path, s)
+	if err != nil {
+		t.Fatal(err)
+	}
+	played, err := sim.Play(s, load, sim.Options{Full: full, Ahead: map[string]time.Duration{"south": 7 * time.Minute, "west": -3 * time.Minute}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := audit.Check(played).Err(); err != nil {
+		t.Fatal(err)
+	}
+	return played
+}
+
+// wide returns a job line that needs all the nodes of some clusters.
+func wide(id, home string, at, runtime float64, more string, clusters ...string) string {
+	pieces := `{"cluster":"` + strings.Join(clusters, `","nodes":4},{"cluster":"`) + `","nodes":4}`
+	return fmt.Sprintf(`{"at":%g,"id":%q,"user":"of-%s","home":%[3]q,"limit":%g,"runtime":%g,%s"pieces":[%s]}`+"\n", at, id, home, runtime+5, runtime, more, pieces)
+}
+
+func checkAllCompleted(t *testing.T, played *record.Record) {
+	t.Helper()
+	for _, final := range played.Finals {
+		if final.State != record.Completed {
+			t.Errorf("%s is %s", final.ID, final.State)
+		}
+	}
+}
+
+func TestHomesThatWantTheSameNodesAtTheSameInstantAllGetThem(t *testing.T) {
+	for name, lines := range map[string]string{
+		"two":    wide("n", "north", 1, 10, "", "ash", "beech") + wide("s", "south", 1, 10, "", "ash", "beech"),
+		"a ring": wide("n", "north", 1, 10, "", "ash", "beech") + wide("s", "south", 1, 10, "", "beech", "cedar") + wide("w", "west", 1, 10, "", "cedar", "ash"),
+		"all": wide("n", "north", 1, 10, "", "ash", "beech", "cedar") + wide("s", "south", 1, 10, "", "ash", "beech", "cedar") +
+			wide("w", "west", 1, 10, "", "ash", "beech", "cedar"),
+	} {
+		for _, full := range []bool{false, true} {
+			played := playAbroad(t, full, lines+`{"at":120,"stop":true}`)
+			checkAllCompleted(t, played)
+			first := map[string]bool{}
+			for _, p := range played.Promises {
+				if !first[p.ID] && p.At > 6 {
+					t.Errorf("%s: %s was first promised after %.3f s", name, p.ID, p.At-1)
+				}
+				first[p.ID] = true
+			}
+		}
+	}
+}
+
+func TestAPromiseOutlivesTheLossOfEachSitesLeader(t *testing.T) {
+	played := playAbroad(t, true, wide("w", "west", 1, 30, `"begin":20,`, "ash", "beech")+
+		`{"at":10,"fault":"kill","target":"west","who":"leader","for":5}
+{"at":14,"fault":"kill","target":"north","who":"leader","for":5}
+{"at":30,"fault":"pause","target":"south","who":"leader","for":8}
+{"at":70,"stop":true}`)
+	checkAllCompleted(t, played)
+	for _, run := range played.Runs {
+		if run.Attempt != 1 || run.Start < 19.75 || run.Start > 20.25 {
+			t.Errorf("attempt %d started on %s at %.3f", run.Attempt, run.Cluster, run.Start)
+		}
+	}
+}
+
+func TestAFacilityThatIsCutOffIsFreeOfHoldsWithinHalfAMinute(t *testing.T) {
+	played := playAbroad(t, true, wide("w", "north", 1, 10, `"begin":100,`, "ash", "beech")+
+		`{"at":10,"fault":"isolate","target":"south","who":"cluster","for":120}
+{"at":200,"stop":true}`)
+	checkAllCompleted(t, played)
+	for _, hold := range played.Holds {
+		if hold.Placed < 10 && *hold.Released > 40 {
+			t.Errorf("the hold on %s lasted until %.3f", hold.Cluster, *hold.Released)
+		}
+	}
+}
