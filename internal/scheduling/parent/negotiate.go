@@ -22,8 +22,6 @@ type round struct {
 	// why says what keeps the start from being sooner.
 	why   string
 	holds []*sentHold
-	// unsent has the holds that wait for the one before them, if they go one by one.
-	unsent []queuedHold
 	// answers counts the children's answers to the holds, which are due by deadline.
 	answers  int
 	refused  bool
@@ -189,7 +187,6 @@ func (n *negotiator) sendHolds(w *workflow, r *round, start core.Time) {
 	w.phase, r.revision, r.start = holding, w.offered, start
 	r.deadline = min(n.env.Now().Add(w.holdPatience()), start.Add(slack))
 	n.wakeAt(w, r.deadline)
-	oneByOne := w.holdsInOrder(r)
 	for i, b := range r.bids {
 		pt := b.part
 		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start), FallsBack: r.fallsBack}
@@ -198,15 +195,8 @@ func (n *negotiator) sendHolds(w *workflow, r *round, start core.Time) {
 		} else if !slices.Contains(w.parts, pt) {
 			n.join(w, r, pt, hold)
 		}
-		r.holds = append(r.holds, recordHold(&r.bids[i], start, withheld || oneByOne))
-		r.unsent = append(r.unsent, queuedHold{pt, hold, send})
-	}
-	if oneByOne {
-		slices.SortStableFunc(r.unsent, n.byAgreedOrder)
-		r.sendNext()
-	}
-	for !oneByOne && len(r.unsent) > 0 {
-		r.sendNext()
+		r.holds = append(r.holds, recordHold(&r.bids[i], start, withheld))
+		pt.link.carry(send, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: hold}})
 	}
 }
 
@@ -217,7 +207,7 @@ func (n *negotiator) held(l *link, held *wire.Held) {
 	}
 	i := slices.IndexFunc(w.round.bids, func(b bid) bool { return b.part == pt })
 	if i < 0 {
-		return
+		return // Only a faulty partner answers what it was not asked.
 	}
 	w.round.answers++
 	hold := w.round.holds[i]
@@ -225,7 +215,6 @@ func (n *negotiator) held(l *link, held *wire.Held) {
 	if held.Ok {
 		pt.tentative = held.Revision
 		hold.placed(l)
-		w.round.sendNext()
 	} else {
 		w.round.refused = true
 	}
@@ -329,11 +318,7 @@ func (n *negotiator) endRound(w *workflow, apart bool) {
 		switch {
 		case r.holds != nil:
 			r.holds[i].nodes, r.holds[i].withheld = 0, false
-			if r.isUnsent(b.part) {
-				n.sendDecline(b.part, false)
-			} else {
-				n.sendAbort(w, b.part, r.revision)
-			}
+			n.sendAbort(w, b.part, r.revision)
 			if !slices.Contains(w.parts, b.part) {
 				n.turnAway(w, b.part)
 			}

@@ -3,6 +3,7 @@ package parent
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect/v2"
 
@@ -133,4 +134,13 @@ func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus)
 		runs = append(runs, run)
 	}
 	return runs
+}
+
+// stagger lengthens a pause at random. A parent cannot leave another home's unseen holds out of a quote, so two homes
+// that each take one cluster first would otherwise keep in step, and both be refused for ever.
+func (g *registry) stagger(w *workflow) time.Duration {
+	if !jobspec.Crosses(w.asked.Pieces) {
+		return 0
+	}
+	return time.Duration(g.env.Random() % uint64(retryPause))
 }
