@@ -124,7 +124,8 @@ func TestBridgeShowsALimitOfSlurmsAccountingBeforeItPromises(t *testing.T) {
 	longest.Limit = 300 // The wait at its gate takes it past the QOS's.
 	ids := []uint64{s.submit(s.charged(script, 1, "ocean", "dear", "short")).Id, s.submit(longest).Id}
 	for _, id := range ids {
-		s.await(id, "the limit as its reason", func(job *tuttiv1.Job) bool {
+		s.eventually("the limit as its reason", func() bool {
+			job := must(s.client.Get(s.ctx, id))(t) // As tutti show does, this asks the bridge afresh.
 			if job.Summary.State != tuttiv1.State_STATE_WAITING {
 				t.Fatalf("it is %v", job.Summary)
 			}
