@@ -15,6 +15,7 @@ A table has the 17 kinds of limit. The order among two QOSes and the association
 Reading 20,000 associations takes 26 ms, off the loop, at each scan while any workflow waits. Slurm's own time to print so many was not measured. A cluster that enforces no limits pays nothing.
 
 A part has no turn until each limit has room now. Promising the end of the job that fills it was the other option, but that job's owner often has another waiting, which would take the room first. Backfill plans no such job either.
+A move is a promise too. At first it was not checked, and seed 81 of `tutti explore --slurm` moved a hold under its owner's running pilot.
 Other holds, and the higher jobs that have plans, count for the times that they overlap. What remains is a lower job that fills a limit after the promise. Slurm has no way to reserve a share of one.
 
 ## Partitions

@@ -98,7 +98,7 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 		return err
 	}
 	defer r.sim.Close()
-	r.planCentres(dice{rand.New(rand.NewPCG(seed, 9))})
+	r.planCentres(dice{rand.New(rand.NewPCG(seed, 9))}, seed&choiceSeeds != 0)
 	for _, c := range r.slurms {
 		for range pick(r.dice, 0, 3, 10, 25) {
 			r.sim.At(pick(r.dice, 0, r.seconds(0, bridgedArrivals)), func() { r.runOrdinaryJob(c) })
@@ -107,6 +107,7 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	for i := range r.between(1, 6) {
 		r.planWorkflow(i)
 	}
+	r.addPartitions(dice{rand.New(rand.NewPCG(seed, 12))})
 	r.addStageIns(dice{rand.New(rand.NewPCG(seed, 11))})
 	if seed&choiceSeeds != 0 {
 		r.addChoices(dice{rand.New(rand.NewPCG(seed, 7))})

@@ -10,7 +10,7 @@ import (
 
 // planCentres may set a seed's Slurms up as centres do, with prologs, epilogs, limits, shared nodes and no jobs of root's.
 // An admin also suspends jobs there.
-func (r *bridgedRun) planCentres(d dice) {
+func (r *bridgedRun) planCentres(d dice, choices bool) {
 	if r.plain || !d.chance(0.5) {
 		return
 	}
@@ -21,6 +21,9 @@ func (r *bridgedRun) planCentres(d dice) {
 		}
 		if d.chance(0.3) {
 			c.MaxJobs, r.limited = 2, true
+			if len(r.site.Clusters) == 3 && !choices {
+				c.MaxJobs = 1 // No workflow has two pieces on it.
+			}
 			// It is there before any workflow. One that started after a promise could break that.
 			c.Run(pick(d, "ann", "bob"), 1, 5*time.Minute, slurmsim.Sleep(r.clock, core.DurationOf(d.seconds(10, 300)), false))
 		}
@@ -30,7 +33,12 @@ func (r *bridgedRun) planCentres(d dice) {
 			r.sim.At(d.seconds(0, bridgedArrivals), func() { c.RunSmall("dan", 2*time.Minute, slurmsim.Sleep(r.clock, runtime, false)) })
 		}
 		for at := d.seconds(0, 20); at < 1000; at += 20 {
-			r.sim.At(at, c.Suspend)
+			r.sim.At(at, func() {
+				// A controller that has just come back has yet to run its triggers.
+				if robbed := c.Suspend(); robbed != "" && c.UpSince() < r.clock.Now().Add(-newsTime) {
+					r.fail("a suspension has left the job %s past its end, within its limit", robbed)
+				}
+			})
 		}
 	}
 }
@@ -56,7 +64,6 @@ func (r *bridgedRun) planSickNodes(d dice) {
 
 // addStageIns gives one to some of the pieces that run on Slurm.
 func (r *bridgedRun) addStageIns(d dice) {
-	r.addPartitions(d)
 	for _, w := range r.workflows {
 		for _, piece := range w.spec.Pieces {
 			if !r.plain && d.chance(0.15) && r.site.Cluster(piece.Cluster).Slurm != nil {

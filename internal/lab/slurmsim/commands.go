@@ -244,7 +244,7 @@ func (c *Cluster) Prolong(seen *bridge.Job, end core.Time) error {
 			return fmt.Errorf("job %d is not running", seen.ID)
 		}
 		limit, short := j.LimitFor(end, c.now())
-		j.End, j.Limit = end, limit
+		j.End, j.Limit, j.owed = end, limit, end
 		if short {
 			c.roundUpLater(j.serial, limit, end)
 		}
@@ -265,12 +265,16 @@ func (c *Cluster) roundUpLater(serial int, limit time.Duration, end core.Time) {
 }
 
 // Suspend suspends the bridge's jobs for an instant, after which Slurm reckons their ends from their limits.
-func (c *Cluster) Suspend() {
+// It returns one that is then past its end, and not past the one that the bridge gave it, or "".
+func (c *Cluster) Suspend() (robbed string) {
 	for i := range c.jobs {
 		if j := &c.jobs[i]; c.Up() && j.State == bridge.Running && j.Label != "" {
-			j.End = j.Start.Add(j.Limit)
+			if j.End = j.Start.Add(j.Limit); j.End <= c.now() && c.now() < j.owed {
+				robbed = j.Label
+			}
 		}
 	}
+	return robbed
 }
 
 // KeepAlive implements bridge.Slurm.

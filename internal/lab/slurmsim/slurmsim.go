@@ -128,6 +128,8 @@ type job struct {
 	small       bool
 	program     Program
 	ticket      *wire.PilotTicket
+	// owed is the last end that the bridge gave it.
+	owed core.Time
 }
 
 type reservation struct {

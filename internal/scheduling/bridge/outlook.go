@@ -53,7 +53,7 @@ func (l *line) look(spec *wire.Part) outlook {
 		// The pilots wait at their gates, so the start may be any time.
 		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin)))
 		stay.steps[0] = step{stay.start, ownRoom}
-	default:
+	case l.book.withinLimitsNow(spec) == nil:
 		if o := l.lookAtRank(spec); o.turn {
 			return o
 		}

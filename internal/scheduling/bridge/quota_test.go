@@ -52,3 +52,14 @@ func TestARangeGrowsNoFurtherThanALimit(t *testing.T) {
 		t.Errorf("it may grow by %v", growth)
 	}
 }
+
+func TestAHoldDoesNotMoveWhileItsLimitIsFull(t *testing.T) {
+	for used, start := range map[float64]float64{0: 87, 1: 1075} {
+		r, part := newRig(t, running(1, 1000, 0, 1, 2, 3)), partOf(1000, 2)
+		r.commit(part, 1075)
+		r.until(10)
+		r.slurm.job(1).State = Over
+		r.limited(part, 2, used)
+		r.wantQuote(part, true, start)
+	}
+}
