@@ -59,6 +59,7 @@ func loadCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Notes, "notes", "", "the folder on each node for scripts' notes (default: notes in --out)")
 	command.Flags().StringVar(&config.Program, "program", "", "this program's path on the nodes (default: as here)")
 	command.Flags().StringVar(&config.Programs, "programs", "", "the folder of the admin's programs, in the plan programs")
+	command.Flags().BoolVar(&config.Survivors, "survivors", false, "add jobs that outlive a node, in the plan survivors")
 	command.Flags().StringVar(&config.SlurmConf, "slurm-conf", "", "the slurm.conf of a mixed site")
 	command.RunE = func(*cobra.Command, []string) error {
 		if err := complete(config); err != nil {
@@ -72,7 +73,7 @@ func loadCommand() *cobra.Command {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
-	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed or programs")
+	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, programs or survivors")
 	port := command.Flags().Int("port", 17400, "the first of 33 loopback ports for the replicas and Slurm")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, ok := faults.Plans[*name]
@@ -86,7 +87,8 @@ func runCommand() *cobra.Command {
 			return err
 		}
 		config.Mixed = config.Mixed || *name == "mixed"
-		config.OwnAgents = config.OwnAgents || config.Mixed || *name == "machines" || *name == "both"
+		config.Survivors = *name == "survivors"
+		config.OwnAgents = config.OwnAgents || config.Mixed || config.Survivors || *name == "machines" || *name == "both"
 		if *name == "programs" {
 			config.Programs = filepath.Join(config.Out, record.ProgramsFolder)
 		}
@@ -126,7 +128,8 @@ func requireFaults(plan, run string) error {
 func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan) error {
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
 		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(), fmt.Sprint("--mixed=", config.Mixed), "--slurm-conf", site.SlurmConf(),
-		fmt.Sprint("--own-agents=", config.OwnAgents), fmt.Sprint("--relays=", config.Relays), "--programs="+config.Programs)
+		fmt.Sprint("--own-agents=", config.OwnAgents), fmt.Sprint("--relays=", config.Relays), "--programs="+config.Programs,
+		fmt.Sprint("--survivors=", config.Survivors))
 	users.Stderr = os.Stderr
 	if err := users.Start(); err != nil {
 		return err

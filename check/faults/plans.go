@@ -49,6 +49,14 @@ var Plans = map[string]Plan{
 	// One cluster has a prolog, an epilog and a health check, and its nodes fall sick. It needs those programs.
 	"programs": func(ctx context.Context, s *Site, seed uint64, seconds float64) { s.sicken(ctx, seed, seconds) },
 
+	// Only the machines that the users name die, while one scheduler process fails at a time. It needs an agent for each node.
+	"survivors": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		var replicas sync.WaitGroup
+		replicas.Go(func() { s.lanes(ctx, seed, seconds-5, (*lane).breakReplica) })
+		s.loseMachines(ctx, seed, 90)
+		replicas.Wait()
+	},
+
 	// After a little over two minutes, every scheduler is down for all but the last 30 s.
 	"outage": func(ctx context.Context, s *Site, _ uint64, seconds float64) {
 		const calm = 130

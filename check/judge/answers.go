@@ -114,6 +114,9 @@ func (t *trial) judgeAnswer(call *record.Call) {
 		if record.Finished(seen.State) || call.Sent > j.seenFinished {
 			t.check(staysOver, seen.State == j.end.State, "%v was %s at %.2f, and ended as %s", j, seen.State, call.Sent, j.end.State)
 		}
+		if j.survivor() {
+			continue
+		}
 		switch seen.State {
 		case record.Completed:
 			t.check(notEarly, j.overBy(call.Back), "%v was completed at %.2f", j, call.Back)

@@ -106,10 +106,17 @@ func Judge(r *record.Record) *Verdict {
 	if r.Programs != "" {
 		t.promises = append(slices.Clone(t.promises), prepared)
 	}
+	if r.Survivors {
+		t.promises = append(slices.Clone(t.promises), outliving)
+	}
 	t.drainedBySlurm, t.sicknesses = r.DrainedBySlurm, r.Sicknesses
 	t.arrange(r)
 	t.judgeChores(r)
 	for _, j := range t.jobs {
+		if j.survivor() {
+			t.judgeSurvivor(j)
+			continue
+		}
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown,
 			t.judgeScripts, t.judgeRestarts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence, t.judgeServices,

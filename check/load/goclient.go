@@ -135,6 +135,10 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		if piece.Act != nil {
 			sent.Script = &tuttiv1.Script{Text: p.command(ask, piece), Dir: "/", Output: p.output(), Append: true}
 		}
+		if piece.OnNodeLoss != "" {
+			sent.Script = &tuttiv1.Script{Text: p.survivorScript(ask), Dir: "/", Output: p.output(), Append: true}
+			sent.OnNodeLoss = tuttiv1.NodeLoss(tuttiv1.NodeLoss_value["NODE_LOSS_"+strings.ToUpper(piece.OnNodeLoss)])
+		}
 		if piece.Prepare != nil {
 			sent.Script.Prepare = act.Chore{Act: *piece.Prepare, Kind: record.Stage, Folder: p.Programs}.Command(p.Program)
 			sent.PrepareLimit = record.StageLimit

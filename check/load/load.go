@@ -90,6 +90,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Mixed {
 		roles = append(roles, p.bridged, p.natives, p.inspections, p.bookings)
 	}
+	if p.Survivors {
+		roles = append(roles, p.survivors)
+	}
 	if p.Programs != "" {
 		roles = append(roles, p.stagings)
 	}

@@ -53,7 +53,7 @@ var veterans = []veteran{
 // veterans plays them if each node is a machine of its own. Their restarts are short.
 func (p *player) veterans(dice *rand.Rand) {
 	for i, v := range veterans {
-		if at := record.Now() + veteranAge + between(dice, 0, 20); p.OwnAgents {
+		if at := record.Now() + veteranAge + between(dice, 0, 20); p.OwnAgents && !p.Survivors {
 			p.tasks.Go(func() { p.playVeteran(v, record.Crowd[i%2], record.Crowd[1-i%2], at) })
 		}
 	}

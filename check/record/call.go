@@ -156,9 +156,17 @@ type Piece struct {
 	Service    bool    `json:"service,omitempty"`
 	ReadyAfter float64 `json:"ready_after,omitempty"`
 	Waits      bool    `json:"waits,omitempty"`
+	// OnNodeLoss is Replace or Continue in a piece that outlives a node. It then has a script of its own, and no Act.
+	OnNodeLoss string `json:"on_node_loss,omitempty"`
 	// Or names another cluster on which the same piece may run in its place.
 	Or string `json:"or,omitempty"`
 }
+
+// What a piece does on the loss of a node.
+const (
+	Replace  = "replace"
+	Continue = "continue"
+)
 
 // Allows reports whether the piece may run on a cluster.
 func (p Piece) Allows(cluster string) bool { return cluster == p.Cluster || cluster == p.Or }

@@ -56,6 +56,8 @@ type Layout struct {
 	Mixed bool `json:"mixed,omitempty"`
 	// Programs, if set, is the folder of the prolog, epilog and health check of Prepared.
 	Programs string `json:"programs,omitempty"`
+	// Survivors adds jobs that outlive a node.
+	Survivors bool `json:"survivors,omitempty"`
 }
 
 // shape gives a cluster's number of nodes, and of nodes for each agent.

@@ -1,0 +1,17 @@
+package judge
+
+import "tutti/check/record"
+
+// survive makes the plain job one that has outlived a node.
+func (f *forge) survive(onLoss string) *record.Seen {
+	f.ask("plain").Pieces[0].OnNodeLoss = onLoss
+	f.end(plain).History = []record.Event{{Text: "lost a02"}, {Text: "replaced a02 with a03"}}
+	return f.end(plain)
+}
+
+var survivorForgeries = []forgery{
+	{outlives, func(f *forge) { f.survive(record.Replace).Attempts = 2 }},
+	{outlives, func(f *forge) { f.survive(record.Replace).State = record.Failed }},
+	{toldLoss, func(f *forge) { f.survive(record.Replace).History = nil }},
+	{toldLoss, func(f *forge) { f.survive(record.Continue) }},
+}
