@@ -60,7 +60,8 @@ func (j *job) mostOn(cluster string) (nodes int32) {
 // limits bounds the time limit of a run of the job, or of any if run is nil.
 func (j *job) limits(run *record.Run) (shortest, longest float64) {
 	if !slices.ContainsFunc(j.submit.Pieces, func(p trace.Piece) bool { return p.Limit != 0 || p.Or != nil }) {
-		return j.submit.Limit, j.submit.Limit
+		limits := append(j.newLimits(), j.submit.Limit)
+		return slices.Min(limits), slices.Max(limits)
 	}
 	shortest = never
 	for piece := range j.submit.Pieces {

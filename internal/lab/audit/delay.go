@@ -23,7 +23,7 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 		v.skip("delays by backfill, since the record does not describe the site and each job")
 	}
 	if len(h.margins) > 0 {
-		v.skip("delays by backfill where nodes are prepared, since only the passes say what was allowed for that")
+		v.skip("delays by backfill where nodes are prepared, or jobs have long graces or new limits, since only the passes say what was allowed for that")
 	}
 	budget, delayed := firstBudget, map[*job]bool{}
 	samples := slices.SortedStableFunc(slices.Values(h.Passes), func(a, b record.Pass) int { return cmp.Compare(a.At, b.At) })

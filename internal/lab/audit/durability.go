@@ -29,6 +29,10 @@ func (h *history) checkDurability(v *Verdict) {
 			acknowledged++
 		}
 		h.checkKept(v, j)
+		if !j.uncoupled {
+			checkRequeues(v, j)
+			h.checkTime(v, j)
+		}
 		if j.cancelled() != never && !j.uncoupled {
 			cancels++
 			h.checkCancel(v, j)

@@ -113,6 +113,7 @@ func newHistory(r *record.Record) *history {
 		h.closed = max(h.closed, runs[i].Start)
 	}
 	h.noteChores()
+	h.noteOwnMargins()
 	for _, final := range r.Finals {
 		h.job(final.ID).final = final.State
 	}

@@ -235,9 +235,9 @@ func (h *history) ranAfter(run *record.Run, at float64) bool {
 }
 
 // resultLost reports whether an attempt's end may never have reached its scheduler, because
-// an agent died before it could pass the news on, or was silent until it was given up.
+// an agent died before it could pass the news on, or was silent until it was given up. A requeue sets it aside too.
 func (h *history) resultLost(j *job, a *attempt) bool {
-	return slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+	return j.recalled(a) || slices.ContainsFunc(a.runs, func(run *record.Run) bool {
 		own, groups, end := h.faults.on(run).keeping(run), []string{run.Cluster}, endOf(run)
 		heard := end + lag
 		for _, o := range own {

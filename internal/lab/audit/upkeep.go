@@ -78,6 +78,8 @@ func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run 
 		reach = run.Start + j.shortest(run)
 	}
 	switch {
+	case j.described() && j.prolongedInto(run, u, from, undone):
+		v.blame(j, "was given more time on %q, with which it could run into the window %q", node, u.ID)
 	case reach <= from || run.Start >= from+u.For-clockSlack:
 	case afterwards:
 		v.blame(j, "started at %v on %q, and could run into the window %q, which was booked at %v", moment(run.Start), node, u.ID, moment(u.Replied))

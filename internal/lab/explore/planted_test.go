@@ -99,6 +99,10 @@ var bugs = []bug{
 	{"outliving: a recruit takes a held node", "scheduling/planner/forruns.go", "room := lesser(p.base.Free(now, until, nil), idle)", "room := idle"},
 	{"outliving: a lost node is free", "scheduling/fleet/charge.go", "return row.FormerSeconds + row.NodeSeconds", "return row.NodeSeconds"},
 	{"outliving: a loss ends the attempt", "scheduling/fleet/outlive.go", "case f.dispensable(s):", "case false:"},
+	{"campaigns: a requeued workflow's own end stands", "scheduling/parent/end.go", "case w.recalled():", "case w.recalled() && bad && v.lost():"},
+	{"campaigns: a requeued job ends for good", "scheduling/child/lobby.go", "wire.Outcome_OUTCOME_REQUEUED)", "wire.Outcome_OUTCOME_CANCELLED)"},
+	{"campaigns: the grace is cut short", "scheduling/jobspec/grace.go", "if foreseen {", "if foreseen && false {"},
+	{"campaigns: more time is answered before the nodes have it", "scheduling/fleet/prolong.go", "s.limit < s.limitDue()", "false"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},
 }
 
@@ -122,6 +126,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "on Slurm: ") {
 				first, seeds = BridgedSeeds, 2000
+			}
+			if strings.HasPrefix(b.name, "campaigns: ") {
+				first, seeds = campaignSeeds, 2000
 			}
 			if strings.HasPrefix(b.name, "services: ") {
 				first, seeds = serviceSeeds, 1000

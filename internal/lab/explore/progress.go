@@ -29,7 +29,7 @@ const (
 // drain runs a healed site until it is as idle as it was at the start. It allows
 // time for the jobs to run one after another.
 func (r *run) drain(idleRows [][]core.Key) error {
-	deadline := max(r.sim.Now(), r.windowsEnd) + recoveryTime
+	deadline := max(r.sim.Now(), r.windowsEnd) + recoveryTime + timeAdded(r.trace.Lines)
 	if r.losesOneForGood() {
 		deadline += rerunTime
 	}
@@ -125,7 +125,7 @@ func (r *run) checkEnds(played *record.Record) error {
 	allowed := map[string][]string{}
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		if line.Kind() == trace.KindJob {
-			allowed[line.ID] = []string{ownEnd(line)}
+			allowed[line.ID] = append(endsWithNewLimits(line, r.trace.Lines), ownEnd(line))
 			if waits(line) { // The audit judges how soon each cue came.
 				allowed[line.ID] = append(allowed[line.ID], record.Timeout)
 			}

@@ -215,7 +215,8 @@ func (f *finisher) addChange(r *Record, o observation) {
 		}
 		r.Updates = append(r.Updates, Update{
 			ID: id, Due: l.At, Sent: sent, Replied: replied, Answer: answer, Error: cause,
-			Held: l.Held, Settle: l.Settle, Rerun: l.Rerun, Priority: l.Change(0).Priority, WholeArray: l.Task == nil && id != l.Update,
+			Held: l.Held, Settle: l.Settle, Rerun: l.Rerun, Requeue: l.Requeue, Limit: l.Limit,
+			Priority: l.Change(0).Priority, WholeArray: l.Task == nil && id != l.Update,
 		})
 	}
 }
@@ -225,7 +226,7 @@ func (f *finisher) submit(j *job) Submit {
 	s := Submit{
 		ID: l.ID, Due: l.At, Sent: new(f.seconds(j.Sent)), Replied: f.seconds(j.Replied), Job: j.number,
 		User: l.User, Account: l.Account, Priority: l.Priority, Begin: l.Begin, Limit: l.Limit, Pieces: l.Pieces,
-		NoRequeue: l.NoRequeue, Array: j.array, Gates: l.Gates,
+		NoRequeue: l.NoRequeue, Grace: l.Grace, Array: j.array, Gates: l.Gates,
 	}
 	if home := l.Facility(f.site); home != nil {
 		s.Home, s.Hosts = home.Name, f.hosts(l, home)

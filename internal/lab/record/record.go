@@ -35,6 +35,7 @@ const (
 	Missing     = "missing"
 	NodeFailure = "node_failure"
 	KilledAlone = "killed_alone"
+	Requeued    = "requeued"
 	NotLaunched = "not_launched"
 )
 
@@ -127,6 +128,7 @@ type Submit struct {
 	Limit     float64       `json:"limit,omitempty"`
 	Pieces    []trace.Piece `json:"pieces,omitempty"`
 	NoRequeue bool          `json:"no_requeue,omitempty"`
+	Grace     *float64      `json:"grace,omitempty"`
 	// Home is the facility that took it, if there are any, and Hosts are the others whose clusters it names.
 	Home  string   `json:"home,omitempty"`
 	Hosts []string `json:"hosts,omitempty"`
@@ -137,7 +139,7 @@ type Submit struct {
 	trace.Gates
 }
 
-// Update is a hold, a release, a settling or a change of priority, and its answer.
+// Update is a hold, a release, a settling, a requeue or a change of priority or limit, and its answer.
 type Update struct {
 	ID       string  `json:"id"`
 	Due      float64 `json:"due"`
@@ -148,6 +150,8 @@ type Update struct {
 	Priority *int32  `json:"priority,omitempty"`
 	Settle   string  `json:"settle,omitempty"`
 	Rerun    bool    `json:"rerun,omitempty"`
+	Requeue  bool    `json:"requeue,omitempty"`
+	Limit    float64 `json:"limit,omitempty"`
 	// Halt is set on one that stands for a scheduler's hold, or for its lifting. No record has such a line.
 	Halt bool `json:"-"`
 	// WholeArray is set if the request named the task's array.

@@ -72,10 +72,16 @@ func (l *Line) Submission(zero core.Time, number func(id string) uint64) *tuttiv
 	return spec
 }
 
-// Change returns the request for an update line. Without held or settle, it sets the priority.
+// Change returns the request for an update line. With no other key, it sets the priority.
 func (l *Line) Change(number uint64) *tuttiv1.UpdateRequest {
 	if state, ok := jobspec.StateNamed(l.Settle); ok {
 		return &tuttiv1.UpdateRequest{Id: number, Settle: state}
+	}
+	if l.Requeue {
+		return &tuttiv1.UpdateRequest{Id: number, Requeue: true}
+	}
+	if l.Limit != 0 {
+		return &tuttiv1.UpdateRequest{Id: number, Limit: &l.Limit}
 	}
 	if l.Held != nil {
 		return &tuttiv1.UpdateRequest{Id: number, Held: l.Held, Rerun: l.Rerun}
@@ -108,6 +114,8 @@ func checkSubject(l, subject *Line) error {
 		return fmt.Errorf("%q has no task %d", subject.ID, *l.Task)
 	case l.Task == nil && l.Status != "" && subject.Tasks > 0:
 		return fmt.Errorf(`%q is an array, so its status needs a "task"`, subject.ID)
+	case (l.Requeue || l.Limit != 0) && (l.Update == "" || l.Held != nil || l.Priority != 0 || l.Settle != "" || l.Requeue && l.Limit != 0):
+		return errors.New(`"requeue" and "limit" are each for an update with no other change`)
 	case l.Update != "" && l.Held != nil && l.Priority != 0:
 		return errors.New(`an update has "held" or "priority", not both`)
 	case l.Settle != "" && (l.Update == "" || l.Held != nil || l.Priority != 0 || l.Settle != "completed" && l.Settle != "failed"):

@@ -84,6 +84,8 @@ type Line struct {
 	Book      bool    `json:"book,omitempty"`
 	Pieces    []Piece `json:"pieces,omitempty"`
 	NoRequeue bool    `json:"no_requeue,omitempty"`
+	// Grace is used in full by a job that is told to stop.
+	Grace *float64 `json:"grace,omitempty"`
 	// Home is the facility that the job is submitted to, if it is not that of its first piece.
 	Home string `json:"home,omitempty"`
 	Gates
@@ -96,6 +98,8 @@ type Line struct {
 	Settle string `json:"settle,omitempty"`
 	// Rerun goes with a release, as in the API.
 	Rerun bool `json:"rerun,omitempty"`
+	// Requeue is an update's only change, and so is Limit.
+	Requeue bool `json:"requeue,omitempty"`
 	// Task narrows a cancel, status or update to one task of an array.
 	Task *int `json:"task,omitempty"`
 	// Piece narrows a cancel to one piece of a running workflow.
@@ -236,7 +240,7 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Key: l.ID, Name: l.ID, User: l.User, Account: l.Account, Priority: l.Priority,
 		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart, Book: l.Book,
-		Held: l.StartsHeld(), NoRequeue: l.NoRequeue,
+		Held: l.StartsHeld(), NoRequeue: l.NoRequeue, Grace: l.Grace,
 	}
 	if l.Tasks > 0 {
 		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", l.Tasks-1), Throttle: l.Throttle}

@@ -80,7 +80,7 @@ func (c *Child) whyNotLonger(o *occupant, more time.Duration) string {
 		return "it is about to reach its limit"
 	}
 	for _, w := range c.windows {
-		if w.from() < until && int64(o.until) < w.until() && slices.ContainsFunc(w.nodes, func(n int32) bool { return c.fleet.RunOn(n) == o.run }) {
+		if w.from() < until && int64(c.env.Now()) < w.until() && slices.ContainsFunc(w.nodes, func(n int32) bool { return c.fleet.RunOn(n) == o.run }) {
 			return "it would run into a maintenance window" + fits(w.from()-int64(o.until))
 		}
 	}

@@ -1,0 +1,28 @@
+package explore
+
+import (
+	"runtime"
+	"testing"
+
+	"tutti/internal/lab/record"
+)
+
+func TestFixedSeedsWithCampaignsKeepEveryPromise(t *testing.T) {
+	var requeues, limits int
+	Many(t.Context(), campaignSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, u := range result.Record.Updates {
+			if u.Answer == record.OK && u.Requeue {
+				requeues++
+			} else if u.Answer == record.OK && u.Limit != 0 {
+				limits++
+			}
+		}
+	})
+	if requeues == 0 || limits == 0 {
+		t.Errorf("only %d requeues and %d limits were granted", requeues, limits)
+	}
+}
