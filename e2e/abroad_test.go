@@ -280,3 +280,20 @@ func TestTheDemoRunsAcrossTwoSites(t *testing.T) {
 		t.Errorf("the demo left %v", left)
 	}
 }
+
+func TestAServiceRunsAtAPartnersSite(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", -5*time.Minute)
+	join(home, coast, 17*time.Millisecond)
+	coast.offer(home)
+	spec := home.across(coast, "cp "+filepath.Join(coast.work, "ready")+" seen", "sleep 1; id -un > ready; sleep 600")
+	user, service := spec.Pieces[0], spec.Pieces[1]
+	user.Name, user.Needs, service.Name, service.Service, service.Script.Ready = "model", []string{"db"}, "db", true, "test -s ready"
+	home.finish(home.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+	home.sh.shows(home.read("seen"), guestAccount(t).Username)
+	coast.eventually("the guest to end", func() bool { return len(coast.guests()) == 0 })
+
+	home.sh.shows(home.run(2, "submit", writeFile(t, "batch.sh", "#!/bin/sh\n#SBATCH -M coast/petrel -t 1\ntrue\n")), "use a workflow file")
+	home.run(0, "submit", "--wait", "-M", "coast/petrel", "-t", "1m", "--chdir", coast.work, writeFile(t, "plain.sh", "#!/bin/sh\necho $HOME > plain\n"))
+	home.sh.shows(coast.read("plain"), "^"+guestAccount(t).HomeDir+"$")
+}

@@ -1,6 +1,6 @@
 # One workflow across sites
 
-This is a design, with a [model](../model/README.md#across-two-sites). The program does none of it yet.
+The design came first, with a [model](../model/README.md#across-two-sites). [The last section](#what-the-code-changed) says where the program differs, and why.
 
 ## The problem
 
@@ -94,15 +94,40 @@ Waiting workflows need one order too, or joint starts chase each other between s
 of the priority that each host granted, of its depth there, and of the time at which that host took it in. Each host raises a key that is better than its own parts'. So a false key can only demote its own workflow.
 This is not tried. Nor is how it joins the order within a site, which keeps the clusters' own ranks where they agree.
 
+### What the real code did
+
+The real parents, in the simulator, with three sites 17, 30 and 45 ms away and 100 workflows from each home. The figures are from one seed: the median, p99 and worst time
+from submission to promise, in ms. In the tie, two homes 45 ms apart want all of the same two clusters at the same instant.
+
+| After a refusal | 1 a second | 20 a second | all at once | the tie, for the later home |
+| --- | --- | --- | --- | --- |
+| ask again, and pause 0.5 s after three rounds | 92, 92, 92 | 92, 866, 866 | 153, 958, 959 | no start in two minutes |
+| **add up to 0.5 s at random to that pause** | 92, 92, 92 | 92, 275, 1,161 | 153, 1,289, 1,335 | 1,202 |
+| that, and hold one cluster after another (74d7b62c) | 92, 92, 92 | 92, 383, 1,345 | 154, 1,428, 2,241 | 275 |
+
+The tie is real: the network's jitter did not break it in full mode either. But holding in order won only there, which the play above had not led me to expect.
+A real child keeps room for the quote that it has given, so most rivals never collide. The random pause takes six lines, and needs no order that all sites agree on.
+
+The key is not built as such. A host only raises an aim's tier to its own part's. Two hours of a full Harrowgate, split into three facilities, had 421 joint starts
+against 431 as one site, with each cluster's use within 0.5 points, and took the simulator as long. No longer run has looked for a workflow that starves.
+
 ## What a partner can cost
 
 A guest counts against its partner's quota, as nodes times limit, from its first ask until it has ended. So queued parts, holds that are never committed and runs are all bounded by one number.
-The host also bounds the number of guests and the rate of messages. It builds each message anew from the fields that the link's version lists, so reasons that name other jobs do not cross,
-and nor does a field that a later release adds to the site's own link. Quotes do tell when nodes will be free.
+The host also bounds the number of guests and the rate of orders. Quotes do tell when nodes will be free.
 
-## The order of building
+## What the code changed
 
-1. The link's own messages and version, the file that admins exchange, and the session between two parents, dialled from either side.
-2. The host: a state machine beside the parent's, with the guests' rows. The parent hands it what children say of those ids.
-3. The home: remote links, the offset, and the shorter deadline. Then facilities in the simulator and the explorer.
-4. Holding in order, and the key. Then inputs that travel, streams and the tunnel.
+| The design | The program | Why |
+| --- | --- | --- |
+| The link has messages of its own | It carries the site's own, through a list of fields in `scheduling/crossing`. Both ends build each message anew from that list | A second set would have doubled some 40 messages, and each with a copy each way. The list also says which numbers are times and ids. A test fails for a field that it lacks, and another if what crosses changes |
+| A hold is passed on once it is checked | It also needs a fresh quote whose turn had come | A child checks only that a hold's nodes are free. The model has no ranks, and so missed that a home could pass every queue |
+| The quota is nodes times limit | A limit counts as an hour at least, and a part past the quota fails | With a limit of 1 s, a small quota could hold every node. Parts that waited for quota at two hosts could each have what the other needs |
+| A mark of restore names a guest | An attempt that had go, and that a host no longer knows, is in doubt and its job is held. A restore pauses each partnership | It needs no new state. A backup may also hold an offer that was since taken back |
+| Go names the start afresh | Each report has the host's start, and the home gives no go if that has drifted by 0.25 s | The host then takes no time but the hold's. So the model's `BUG_GO_BY_AN_OLD_OFFSET` is guarded by another rule than the one that it searches |
+| One guest for a workflow | One for each of its clusters | Each link then opens and closes alone |
+
+A partnership is a row of the parent's and no part of the site file, so that ending it takes effect at once on whichever replica leads.
+
+In the simulator each facility is a site with its own numbers and clock, and `lab/facility` converts at its edge. It knows a time by its size, and not from the product's list, so a time that the list lacks
+shows as a broken promise. The first 1,540 seeds with facilities found nothing. The tie above needed a scripted case.

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"tutti/internal/contract/site"
-	"tutti/internal/text/suggest"
 )
 
 // generalPartitions are what centres call a partition that has nothing special.
@@ -39,7 +38,7 @@ func (r *reader) clusters(p part) (clusters, partitions []string) {
 	}
 	for _, name := range clusters {
 		if !slices.Contains(r.Site.Clusters, name) {
-			r.reject(given, "unknown cluster %.40q%s", name, suggest.Hint(name, r.Site.Clusters))
+			r.reject(given, "%s", r.unknownCluster(name))
 		}
 	}
 	among := func(names, known []string) []string {

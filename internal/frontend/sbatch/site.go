@@ -3,6 +3,7 @@ package sbatch
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/suggest"
 )
 
 // A Site is where a job could go.
@@ -88,6 +90,13 @@ func (r *reader) lookFor(names ...string) {
 	if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(r.Site.Clusters, name) }) {
 		r.recount()
 	}
+}
+
+func (r *reader) unknownCluster(name string) string {
+	if strings.Contains(name, "/") {
+		return fmt.Sprintf("a Slurm script takes your environment with it, so it cannot run on a partner's cluster, such as %.40q, yet: use a workflow file", name)
+	}
+	return fmt.Sprintf("unknown cluster %.40q%s", name, suggest.Hint(name, r.Site.Clusters))
 }
 
 // recount reports whether the site turns out to have other clusters.

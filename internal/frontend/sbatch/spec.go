@@ -166,7 +166,7 @@ func (r *reader) fillPieces(script *tuttiv1.Script) {
 	for _, piece := range r.Pieces {
 		r.lookFor(piece.Cluster)
 		if !slices.Contains(r.Site.Clusters, piece.Cluster) {
-			r.fail("", "unknown cluster %.40q", piece.Cluster)
+			r.fail("", "%s", r.unknownCluster(piece.Cluster))
 		}
 		if piece.Script != nil {
 			continue

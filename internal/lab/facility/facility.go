@@ -69,9 +69,8 @@ func Split(s *site.Site) *Map {
 // Of returns the facility of a global group.
 func (m *Map) Of(group int) *Facility { return m.byGroup[group] }
 
-// Parent returns its parent's global group, and Groups all of its groups.
-func (f *Facility) Parent() int   { return f.groups[core.ParentGroup] }
-func (f *Facility) Groups() []int { return f.groups }
+// Parent returns its parent's global group.
+func (f *Facility) Parent() int { return f.groups[core.ParentGroup] }
 
 // Partners returns the others, in the order of their numbers.
 func (f *Facility) Partners() []*Facility { return f.partners }

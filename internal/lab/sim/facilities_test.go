@@ -46,9 +46,9 @@ func playAbroad(t *testing.T, full bool, lines string) *record.Record {
 }
 
 // wide returns a job line that needs all the nodes of some clusters.
-func wide(id, home string, at, runtime float64, more string, clusters ...string) string {
+func wide(id, home string, runtime float64, more string, clusters ...string) string {
 	pieces := `{"cluster":"` + strings.Join(clusters, `","nodes":4},{"cluster":"`) + `","nodes":4}`
-	return fmt.Sprintf(`{"at":%g,"id":%q,"user":"of-%s","home":%[3]q,"limit":%g,"runtime":%g,%s"pieces":[%s]}`+"\n", at, id, home, runtime+5, runtime, more, pieces)
+	return fmt.Sprintf(`{"at":1,"id":%q,"user":"of-%s","home":%[2]q,"limit":%g,"runtime":%g,%s"pieces":[%s]}`+"\n", id, home, runtime+5, runtime, more, pieces)
 }
 
 func checkAllCompleted(t *testing.T, played *record.Record) {
@@ -62,10 +62,10 @@ func checkAllCompleted(t *testing.T, played *record.Record) {
 
 func TestHomesThatWantTheSameNodesAtTheSameInstantAllGetThem(t *testing.T) {
 	for name, lines := range map[string]string{
-		"two":    wide("n", "north", 1, 10, "", "ash", "beech") + wide("s", "south", 1, 10, "", "ash", "beech"),
-		"a ring": wide("n", "north", 1, 10, "", "ash", "beech") + wide("s", "south", 1, 10, "", "beech", "cedar") + wide("w", "west", 1, 10, "", "cedar", "ash"),
-		"all": wide("n", "north", 1, 10, "", "ash", "beech", "cedar") + wide("s", "south", 1, 10, "", "ash", "beech", "cedar") +
-			wide("w", "west", 1, 10, "", "ash", "beech", "cedar"),
+		"two":    wide("n", "north", 10, "", "ash", "beech") + wide("s", "south", 10, "", "ash", "beech"),
+		"a ring": wide("n", "north", 10, "", "ash", "beech") + wide("s", "south", 10, "", "beech", "cedar") + wide("w", "west", 10, "", "cedar", "ash"),
+		"all": wide("n", "north", 10, "", "ash", "beech", "cedar") + wide("s", "south", 10, "", "ash", "beech", "cedar") +
+			wide("w", "west", 10, "", "ash", "beech", "cedar"),
 	} {
 		for _, full := range []bool{false, true} {
 			played := playAbroad(t, full, lines+`{"at":120,"stop":true}`)
@@ -82,7 +82,7 @@ func TestHomesThatWantTheSameNodesAtTheSameInstantAllGetThem(t *testing.T) {
 }
 
 func TestAPromiseOutlivesTheLossOfEachSitesLeader(t *testing.T) {
-	played := playAbroad(t, true, wide("w", "west", 1, 30, `"begin":20,`, "ash", "beech")+
+	played := playAbroad(t, true, wide("w", "west", 30, `"begin":20,`, "ash", "beech")+
 		`{"at":10,"fault":"kill","target":"west","who":"leader","for":5}
 {"at":14,"fault":"kill","target":"north","who":"leader","for":5}
 {"at":30,"fault":"pause","target":"south","who":"leader","for":8}
@@ -96,7 +96,7 @@ func TestAPromiseOutlivesTheLossOfEachSitesLeader(t *testing.T) {
 }
 
 func TestAFacilityThatIsCutOffIsFreeOfHoldsWithinHalfAMinute(t *testing.T) {
-	played := playAbroad(t, true, wide("w", "north", 1, 10, `"begin":100,`, "ash", "beech")+
+	played := playAbroad(t, true, wide("w", "north", 10, `"begin":100,`, "ash", "beech")+
 		`{"at":10,"fault":"isolate","target":"south","who":"cluster","for":120}
 {"at":200,"stop":true}`)
 	checkAllCompleted(t, played)

@@ -17,7 +17,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Withdraw":     `job:job`,
 	"tutti.wire.Aims":         `parts number settled:stays read:stays`,
 	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:stays distant:stays`,
-	"tutti.wire.Ask":          `id part dry precise unsurveyed firm:stays`,
+	"tutti.wire.Ask":          `id part dry precise unsurveyed unwatched firm:stays`,
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
 	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back`,

@@ -101,7 +101,7 @@ func (l *link) question(g *guest, order *wire.ToChild) {
 }
 
 func (l *link) ask(sent *wire.Ask) {
-	ask := &wire.Ask{Id: l.questionID(sent.GetId()), Dry: sent.GetDry(), Precise: sent.GetPrecise(), Unsurveyed: sent.GetUnsurveyed()}
+	ask := &wire.Ask{Id: l.questionID(sent.GetId()), Dry: sent.GetDry(), Precise: sent.GetPrecise(), Unsurveyed: sent.GetUnsurveyed(), Unwatched: sent.GetUnwatched()}
 	var g *guest
 	var err error
 	if ask.Dry {
