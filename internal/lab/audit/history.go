@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
-	"tutti/internal/lab/trace"
 	"tutti/internal/text/hostlist"
 )
 
@@ -174,7 +173,7 @@ func (j *job) arrange(uncoupled bool) {
 	})
 	j.workflow = len(j.promises) > 0 || len(j.holds) > 0
 	if s := j.submit; s != nil {
-		j.workflow = j.workflow || trace.ForParent(s.Pieces) || s.Book || s.Answer == record.Promised || s.Answer == record.Waiting
+		j.workflow = j.workflow || s.ForParent() || s.Answer == record.Promised || s.Answer == record.Waiting
 	}
 	if j.workflow && uncoupled {
 		j.workflow, j.uncoupled = false, true
