@@ -171,3 +171,34 @@ func TestFenceKeepsAScriptApartFromItsReplacement(t *testing.T) {
 		t.Errorf("the first script ran until %v, and the second from %v: %v", first[len(first)-1], second, job)
 	}
 }
+
+func TestRestartsOutlastChangesOfLeader(t *testing.T) {
+	s := newSiteFrom(t, machines("2m"))
+	spec := s.spec(3, time.Hour, `exec 9> lock; flock -n 9 || echo overlap >> log; echo "start $TUTTI_RESTARTS." >> log; exec sleep 600`, awaitFile("never"))
+	id := s.submit(spec).Id
+	want := []string{"start ."}
+	for i, group := range []int{ash, parent, ash} {
+		s.wantLog(want...)
+		s.nodesNow(id)
+		must(s.client.Signal(s.ctx, &tuttiv1.SignalRequest{Id: id, Piece: new(int32(0)), Signal: &tuttiv1.Signal{Restart: true}}))(t)
+		time.Sleep(time.Duration(i) * 20 * time.Millisecond)
+		check(t, s.kill(group, trace.Leader)())
+		want = append(want, fmt.Sprintf("start %d.", i+1))
+	}
+	s.wantLog(want...)
+	must(s.client.Cancel(s.ctx, id))(t)
+	s.finish(s.submit(s.spec(4, time.Minute, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestAJobThatAwaitsAReplacementCanBeCancelled(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	spec := s.spec(4, time.Hour, "exec sleep 600")
+	spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	lost := s.nodesNow(id)[0]
+	s.lose(lost)
+	s.await(id, "the wait", func(job *tuttiv1.Job) bool { return strings.Contains(job.Summary.Reason, "replacement of "+lost) })
+	must(s.client.Cancel(s.ctx, id))(t)
+	s.finish(s.submit(s.spec(3, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	s.finish(id, tuttiv1.State_STATE_CANCELLED)
+}

@@ -19,6 +19,7 @@ Each figure is from one run of `tutti sim`, with failures that nodes announce. T
 | | next free node | 166 | 166 | 100% | 58 s | 0 | 96.54% |
 | | 1 + n/2048 idle | 156 | 156 | 100% | 1 ms | 0 | 96.46% |
 | | **1 + n/512 idle** | 140 | 140 | 100% | 1 ms | 0 | 96.65% |
+| | the same, with prologs of 20 to 60 s | 171 | 171 | 100% | 88 s | 0 | 95.61% |
 | packed, 768 | requeue | 63 | 0 | | | 98.2% | 81.85% |
 | | next free node | 143 | 0 | 64.8% | one never came | 100% | 99.90% |
 | | 1 + n/2048 idle | 173 | 173 | 100% | 112 s | 0 | 99.80% |
