@@ -144,7 +144,8 @@ func TestNoPieceStartsUnlessItsPrepareCommandSucceeds(t *testing.T) {
 	cancelled := submit(600, "sleep 600", script, script)
 	for id, why := range map[uint64]string{
 		submit(10, "exit 3", script, script): "exit code 3; see tutti-", submit(10, "exit 4", script): "exit code 4; see tutti-",
-		submit(2, "sleep 600", script, script): "did not end within 2s; see tutti-",
+		submit(2, "sleep 600", script, script):               "did not end within 2s; see tutti-",
+		submit(2, "trap '' TERM; sleep 600", script, script): "did not end within 2s; see tutti-",
 	} {
 		reason := s.finish(id, tuttiv1.State_STATE_FAILED).Summary.Reason
 		_, file, _ := strings.Cut(reason, "see ")

@@ -55,5 +55,7 @@ The error that is left comes from workflows with [a reach](reach.md), whose firs
 - Waiting for half of the spares before moving T made starts wait for a second round. It is a third.
 - The rule of 60 s could starve a part whose partner has a longer lead, since the joint start never comes that near. Such a part has a reach for the difference.
 - An ordinary job with a choice never started on nodes with a prolog: the parent took its lead for a promise, and asked again every 20 ms. The explorer found it once both kinds of seed were combined.
+- A run takes the nodes that are ready first. So a spare of another kind took a node that a later hold had counted on. Such a spare now counts for the whole limit.
+- A lead of 7 s for a stage-in's grace delayed partners' prologs on a new site. Its grace is 2 s instead.
 - Unequal leads can run two clusters' prologs one after the other, which costs one prolog on a new site.
 - [An outage within a booking's lead](bugs/bug-outage-within-a-bookings-lead.md) is open.

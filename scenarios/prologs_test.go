@@ -186,12 +186,12 @@ func TestPartnersNodesDoOtherWorkDuringAStageIn(t *testing.T) {
 func TestBusyPartnerHasItsTurnHoweverShortItsOwnLead(t *testing.T) {
 	for _, seconds := range []float64{0, 10} {
 		t.Run(fmt.Sprint(seconds), func(t *testing.T) {
-			s := withPrologs(t, 64, seconds, false)
+			s := withPrologs(t, 1024, seconds, false)
 			taught := s.teach(seconds)
 			for i := range 100 {
-				s.send(taught, job(fmt.Sprint("busy", i), "bob", 10*minute, on("b", 30)))
+				s.send(taught, job(fmt.Sprint("busy", i), "bob", 10*minute, on("b", 512)))
 			}
-			s.send(taught+1, job("w", "ann", minute, staging(on("a", 1), 40*minute), on("b", 1)))
+			s.send(taught+1, job("w", "ann", minute, staging(on("a", 5), 40*minute), on("b", 5)))
 			s.RunUntil(taught + minute)
 			if got := s.get("w").Summary; got.State != tuttiv1.State_STATE_PROMISED {
 				t.Errorf("it is shown as %v", got)

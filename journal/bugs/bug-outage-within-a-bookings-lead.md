@@ -1,6 +1,6 @@
 # An outage that ends within a booking's lead fails it
 
-**Found by** the explorer, with prologs and bookings together: `tutti explore --seed 4398046515217`. It is open.
+**Found by** the explorer, with prologs and bookings together: `tutti explore --seed 4398046515217`. About one such seed in 14 shows it. It is open.
 
 **How it showed.** An outage of the parent dropped a booking's holds, and ended 26 s before its start. Its cluster's [lead](../phases.md) was 29 s, so it could not be held again. Its prolog would have taken 6 s.
 

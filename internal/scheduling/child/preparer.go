@@ -119,6 +119,14 @@ func (p *preparation) lacks() int32 {
 	return p.want + spares - p.census.Passed - p.census.Pending
 }
 
+// onlyHome marks the class that it began with, if that is just one.
+func (p *preparation) onlyHome() []bool {
+	if first := slices.Index(p.home, true); slices.Contains(p.home[first+1:], true) {
+		return make([]bool, len(p.home))
+	}
+	return p.home
+}
+
 // patience is how long a piece's prologs are counted on.
 func (r *preparer) patience(piece *tuttiv1.Piece) (longest time.Duration) {
 	for _, class := range r.cluster.Matching(piece) {
@@ -142,14 +150,19 @@ func (r *preparer) count(p *preparation) {
 		spareUntil-- // Two spans that are alike would count as one.
 	}
 	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), func(lot int) bool { return r.planner.Open(lot, int64(until)) })
-	r.occupancy.setAside(&p.spans, []planner.Span{
-		{Job: p.run.Job, Until: int64(until), Take: p.census.Own}, {Job: p.run.Job, Until: int64(spareUntil), Take: p.census.Spare},
-	})
 	if had == 0 || !r.fleet.Settled() {
 		for class, n := range r.lots.ByClass(p.census.Own) {
 			p.home[class] = p.home[class] || n > 0
 		}
 	}
+	// Nothing else may count on a spare that could take the place of a node of another class.
+	long, brief, alike := slices.Clone(p.census.Own), slices.Clone(p.census.Spare), p.onlyHome()
+	for lot, n := range brief {
+		if p.want > 0 && !alike[r.calendar.marks[lot].class] {
+			long[lot], brief[lot] = long[lot]+n, 0
+		}
+	}
+	r.occupancy.setAside(&p.spans, []planner.Span{{Job: p.run.Job, Until: int64(until), Take: long}, {Job: p.run.Job, Until: int64(spareUntil), Take: brief}})
 	next := min(p.census.Next, spareUntil, until)
 	if now < p.start {
 		next = min(next, p.start)
@@ -203,14 +216,14 @@ func (r *preparer) fill() {
 			if !r.fleet.Settled() || slices.Max(r.fleet.Free()) == 0 {
 				return
 			}
-			lacks := p.want - p.census.Passed - p.census.Pending
+			lacks, home := p.want-p.census.Passed-p.census.Pending, p.home
 			if forSpares {
-				lacks = p.lacks()
+				lacks, home = p.lacks(), p.onlyHome()
 			}
 			if lacks <= 0 || p.isStirred {
 				continue
 			}
-			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.Free(), p.home, int64(p.start.Add(core.StartWindow)), int64(p.until))
+			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.Free(), home, int64(p.start.Add(core.StartWindow)), int64(p.until))
 			if planner.Total(take) > 0 {
 				p.isStirred = true // It is counted here and now.
 				r.fleet.Enlist(p.berth, take)

@@ -156,6 +156,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 		MaxLimit: c.site.Policy.MaxLimit.Seconds(),
 	}
 	down, drained, unknown, strays := c.fleet.Down(), c.fleet.Drained(), c.fleet.Unknown(), c.fleet.Strays()
+	busy := c.fleet.Busy()
 	for rank := range c.cluster.Classes {
 		i := c.cluster.ByScarcity(rank)
 		class := c.cluster.Classes[i]
@@ -163,7 +164,7 @@ func (c *Child) status() *tuttiv1.StatusResponse {
 			continue
 		}
 		status.Classes = append(status.Classes, &tuttiv1.NodeClass{
-			Description: class.String(), Nodes: int32(class.Count), Busy: c.fleet.Busy()[i] + strays[i], Down: down[i] - unknown[i] - strays[i],
+			Description: class.String(), Nodes: int32(class.Count), Busy: busy[i] + strays[i], Down: down[i] - unknown[i] - strays[i],
 			Drained: drained[i], Unknown: unknown[i], Attributes: class.Attributes(),
 		})
 	}

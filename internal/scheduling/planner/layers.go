@@ -114,7 +114,10 @@ func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 		}
 	}
 	for _, h := range p.holds.armed {
-		h.spare, h.Row.Committed.Take = nil, bequeath(h.Row.Committed.Take, heirs, count)
+		for _, claim := range h.Claims() { // One that is being prepared may be moving.
+			claim.Take = bequeath(claim.Take, heirs, count)
+		}
+		h.spare = nil
 		p.setSpare(h, h.spareOf(h.Row.Committed))
 	}
 	p.Replan()

@@ -19,6 +19,9 @@ import (
 // stageWindow is how long the launch of a prepare command may take.
 const stageWindow = 20 * time.Second
 
+// stageGrace is short, so that a command that runs out of time is known to have failed before its start is given up and tried again.
+const stageGrace = 2 * time.Second
+
 // stageIn runs a prepare command as a script with a watchdog of its own, and says what went wrong.
 // Anyone can read a job's reason, so that has none of the command's output.
 func (c *Chores) stageIn(ctx context.Context, node folder, chore *wire.Chore) (trouble string) {
@@ -37,8 +40,11 @@ func (s *Scripts) StageIn(ctx context.Context, dir string, chore *wire.Chore, ba
 	own.Links, own.cgroup = s.Links, s.cgroup
 	order := stageOrder(chore, batchEnv)
 	own.Start(order)
+	var overdue <-chan time.Time
 	for stop := ctx.Done(); ; {
 		select {
+		case <-overdue:
+			own.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_TIMEOUT, AtOnce: true})
 		case <-stop:
 			stop = nil
 			own.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
@@ -47,6 +53,9 @@ func (s *Scripts) StageIn(ctx context.Context, dir string, chore *wire.Chore, ba
 		for _, state := range own.takeNews() {
 			if state.Phase == wire.ShareState_PHASE_ENDED {
 				return stageTrouble(chore, state)
+			}
+			if state.Ran && overdue == nil {
+				overdue = time.After(time.Duration(chore.Limit) + stageGrace)
 			}
 		}
 	}
