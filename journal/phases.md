@@ -23,6 +23,7 @@ utilisation are against `--uncoupled`. *Notice* is the median after a long wait,
 | as without prologs | 1.1× | 1, .9954, .9992 | .96, 1.03, 1.02 | 1.0, 0.8, 1.2 | | 427, 502, 428 |
 | within 120 s | 1.1× | .9993, .9985, 1 | .97, .99, .95 | 0.7, 0.9, 1.3 | 239, 235, 187 | 140, 134, 112 |
 | **within 60 s** | **2×** | .9993, .9992, 1 | .92, 1.03, 1.02 | 1.1, 0.3, 1.3 | 207, 201, 196 | 231, 255, 233 |
+| the same, after the fixes below | 2× | 1, .9993, 1 | .94, .97, .99 | 1.3, 0.7, 1.1 | 206, 186, 197 | 243, 247, 234 |
 
 A lead of 1.1× missed starts that the audit found no excuse for, on two seeds. So it was not taken, although its first T is the best.
 
@@ -46,8 +47,9 @@ only once in 20,000 times by arithmetic, and one seed cannot see that. It is the
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | as without prologs | 3 | 1,114 | 1 | 1.02 | 0.0 | 306 | 2,100 |
 | **within 60 s** | 3 | 1,276 | 1 | .99 | 0.7 | 183 | 541 |
+| **within 60 s**, another seed | 8 | 4,151 | .9998 | .99 | 0.6 | 143 | 231 |
 
-The error that is left comes from workflows with [a reach](reach.md), whose first T is hours late. Without reaches, at 3,000 nodes, the error fell from 501 s to 333 s and the ratio rose from 0.99 to 1.10.
+Workflows with [a reach](reach.md) have a first T that is hours late. They are many just after the backlog is submitted, and so the short run misses the goal of 300 s. Without reaches, at 3,000 nodes, the error fell from 501 s to 333 s and the ratio rose from 0.99 to 1.10.
 
 ## What went wrong
 
