@@ -16,6 +16,7 @@ No simulated job has wishes, so only real scripts could show that.
 ## Grace
 
 Only a foreseen stop has the whole grace. A failure or a loss keeps 5 s, so promise 1's 30 s for a lone piece, and every fence, stand as they were.
+The explorer found that a machine which died during a long grace was charged only up to the limit.
 The excess over 5 s is part of an entry's tail. A step's supervisor needs no new field: it holds back its own SIGKILL while its watchdog is stopping the job.
 
 ## More time

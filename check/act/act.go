@@ -35,6 +35,8 @@ type Part struct {
 	OwnOutput bool `json:"own_output,omitempty"`
 	// Native is set in a job that is given to Slurm itself.
 	Native bool `json:"native,omitempty"`
+	// Tutti is the program under test, for a script that is chained.
+	Tutti string `json:"tutti,omitempty"`
 }
 
 // String gives the argument.
@@ -110,6 +112,12 @@ func Play(argument string) (int, error) {
 	}
 	if part.Follow && progress.Step != nil && *progress.Step != 0 {
 		return *progress.Step, log.Close()
+	}
+	if part.Chained && number("TUTTI_ATTEMPT") == 1 {
+		progress.Asking = true
+		log.Add(progress)
+		progress.Asked = exec.Command(part.Tutti, "requeue").Run() == nil
+		progress.Last = record.Now()
 	}
 	progress.Exit = &part.Exit
 	log.Add(progress)

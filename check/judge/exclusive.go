@@ -94,9 +94,9 @@ func (t *trial) judgeRequeues(j *job) {
 	}
 	for i, a := range j.attempts {
 		last := i == len(j.attempts)-1
-		t.check(requeueOnly, last || t.spoilt(j, a), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
+		t.check(requeueOnly, last || t.spoilt(j, a) || a.asking(), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
 		if j.completed(a) {
-			t.check(notAgain, last || t.unheard(j, a, j.attempts[i+1].from), "%v completed at %.2f, and ran again", j, a.to)
+			t.check(notAgain, last || a.asking() || t.unheard(j, a, j.attempts[i+1].from), "%v completed at %.2f, and ran again", j, a.to)
 		}
 	}
 }

@@ -119,7 +119,7 @@ func Judge(r *record.Record) *Verdict {
 		}
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown,
-			t.judgeScripts, t.judgeRestarts, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence, t.judgeServices,
+			t.judgeScripts, t.judgeRestarts, t.judgeChain, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence, t.judgeServices,
 		} {
 			apply(j)
 		}

@@ -349,7 +349,7 @@ func TestAnHonestRecordBreaksNoRule(t *testing.T) {
 
 func TestEachRuleCatchesItsForgeries(t *testing.T) {
 	forged := map[*rule]bool{}
-	for i, forgery := range slices.Concat(forgeries, survivorForgeries, choreForgeries) {
+	for i, forgery := range slices.Concat(forgeries, survivorForgeries, choreForgeries, chainForgeries) {
 		f := honest()
 		forgery.forge(f)
 		if forged[forgery.rule] = true; len(Judge(&f.Record).failures[forgery.rule]) == 0 {

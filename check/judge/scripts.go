@@ -37,7 +37,7 @@ func (t *trial) judgeScripts(j *job) {
 			t.check(rightNodes, fit && len(slices.Compact(slices.Sorted(slices.Values(script.Nodes)))) == piece.Nodes, "%v ran on %v", j, script.Nodes)
 			_, _, gpus := t.Locate(script.Nodes[0])
 			t.check(ownGPUs, gpus && script.Devices == "0" || !gpus && script.Devices == "", "%v saw GPUs %q on %s", j, script.Devices, script.Nodes[0])
-			t.check(withinLimit, script.Last <= t.during(frozen, t.agentOf(script)).passed(script.Start+j.Limit)+script.Stood+grace+1 ||
+			t.check(withinLimit, script.Last <= t.during(frozen, t.agentOf(script)).passed(script.Start+j.Limit)+script.Stood+max(grace, j.Grace)+1 ||
 				t.during(frozen, t.agentOf(script)).touch(script.Start+j.Limit, script.Last), "%v ran from %.2f to %.2f", j, script.Start, script.Last)
 			t.judgeGrace(j, script, piece.Act)
 		}

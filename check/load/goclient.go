@@ -116,6 +116,9 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		Key: ask.Name, Name: ask.Name, Account: ask.Account, Priority: int32(ask.Priority), Limit: ask.Limit,
 		FixedStart: ask.Fixed, Held: ask.Held, NoRequeue: ask.NoRequeue, Book: ask.Book,
 	}
+	if ask.Grace != 0 {
+		spec.Grace = &ask.Grace
+	}
 	if ask.Begin != 0 {
 		spec.Begin = ask.Begin + p.epoch
 	}
@@ -172,6 +175,9 @@ func shapeOn(cluster string, piece record.Piece) *tuttiv1.Piece {
 // command is a piece's script.
 func (p *player) command(ask *record.Ask, piece record.Piece) string {
 	part := act.Part{Act: *piece.Act, Notes: p.Notes, OwnOutput: ask.OwnOutput}
+	if part.Chained {
+		part.Tutti = p.Tutti
+	}
 	if ask.Hetjob {
 		part.Groups = len(ask.Pieces)
 	}

@@ -141,6 +141,8 @@ type Ask struct {
 	// The jobs of one Round must start in the order of their Places.
 	Round int `json:"round,omitempty"`
 	Place int `json:"place,omitempty"`
+	// Grace is the usual one if it is zero.
+	Grace float64 `json:"grace,omitempty"`
 }
 
 // A Piece is nodes on one cluster, and what its script does there.
@@ -189,6 +191,8 @@ type Act struct {
 	Follow bool `json:"follow,omitempty"`
 	// Again, if set, takes the place of Seconds and Step in a restart.
 	Again float64 `json:"again,omitempty"`
+	// Chained has the script ask for its requeue at the end of its first run.
+	Chained bool `json:"chained,omitempty"`
 }
 
 // Workflow reports whether the job has several pieces.

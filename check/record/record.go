@@ -101,6 +101,9 @@ type Progress struct {
 	Step *int `json:"step,omitempty"`
 	// Exit is set if the process came to its own end, and was not stopped.
 	Exit *int `json:"exit,omitempty"`
+	// Asking is set as the script asks for its requeue, and Asked once that has been taken.
+	Asking bool `json:"asking,omitempty"`
+	Asked  bool `json:"asked,omitempty"`
 }
 
 // A World is a task's place among those that it met.

@@ -58,6 +58,8 @@ const (
 	// An agent's share of a piece ended its wait for others, or was ready for them: piece, nodes.
 	Witness_KIND_RUN_BEGUN Witness_Kind = 200
 	Witness_KIND_RUN_READY Witness_Kind = 201
+	// A share without a script has begun to use its grace, and will end with this outcome.
+	Witness_KIND_RUN_TOLD Witness_Kind = 280
 )
 
 // Enum value maps for Witness_Kind.
@@ -82,6 +84,7 @@ var (
 		220: "KIND_NODE_SHED",
 		200: "KIND_RUN_BEGUN",
 		201: "KIND_RUN_READY",
+		280: "KIND_RUN_TOLD",
 	}
 	Witness_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":    0,
@@ -103,6 +106,7 @@ var (
 		"KIND_NODE_SHED":      220,
 		"KIND_RUN_BEGUN":      200,
 		"KIND_RUN_READY":      201,
+		"KIND_RUN_TOLD":       280,
 	}
 )
 
@@ -702,7 +706,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xbf\a\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xd3\a\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -725,7 +729,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
 	"\x05where\x18P \x01(\tR\x05where\x12\x15\n" +
 	"\x05chore\x18\xb4\x01 \x01(\x05R\x05chore\x12\x13\n" +
-	"\x04lost\x18\xdc\x01 \x01(\tR\x04lost\"\x9c\x03\n" +
+	"\x04lost\x18\xdc\x01 \x01(\tR\x04lost\"\xb0\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +
@@ -745,7 +749,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x11KIND_JOB_RELEASED\x10G\x12\x13\n" +
 	"\x0eKIND_NODE_SHED\x10\xdc\x01\x12\x13\n" +
 	"\x0eKIND_RUN_BEGUN\x10\xc8\x01\x12\x13\n" +
-	"\x0eKIND_RUN_READY\x10\xc9\x01\"\x9b\x05\n" +
+	"\x0eKIND_RUN_READY\x10\xc9\x01\x12\x12\n" +
+	"\rKIND_RUN_TOLD\x10\x98\x02\"\x9b\x05\n" +
 	"\x04Pass\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x03(\x05R\bcapacity\x12+\n" +

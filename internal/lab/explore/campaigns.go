@@ -26,7 +26,9 @@ func addCampaigns(t *trace.Trace, d dice) *trace.Trace {
 		}
 		if d.chance(limits) {
 			job.Limit = max(job.Limit, 8)
-			job.Runtime = new(pick(d, *job.Runtime, job.Limit+d.seconds(1, 30)))
+			if job.Limit < 200 { // A seed lasts for minutes, in which usage hardly decays.
+				job.Runtime = new(pick(d, *job.Runtime, job.Limit+d.seconds(1, 30)))
+			}
 			lines = append(lines, &trace.Line{At: later(), Update: job.ID, Limit: job.Limit + d.seconds(3, 25)})
 		}
 	}

@@ -100,7 +100,7 @@ var bugs = []bug{
 	{"outliving: a lost node is free", "scheduling/fleet/charge.go", "return row.FormerSeconds + row.NodeSeconds", "return row.NodeSeconds"},
 	{"outliving: a loss ends the attempt", "scheduling/fleet/outlive.go", "case f.dispensable(s):", "case false:"},
 	{"campaigns: a requeued workflow's own end stands", "scheduling/parent/end.go", "case w.recalled():", "case w.recalled() && bad && v.lost():"},
-	{"campaigns: a requeued job ends for good", "scheduling/child/lobby.go", "wire.Outcome_OUTCOME_REQUEUED)", "wire.Outcome_OUTCOME_CANCELLED)"},
+	{"campaigns: a requeued job's own end stands", "scheduling/jobspec/verdict.go", "case a.Recalled ||", "case false ||"},
 	{"campaigns: the grace is cut short", "scheduling/jobspec/grace.go", "if foreseen {", "if foreseen && false {"},
 	{"campaigns: more time is answered before the nodes have it", "scheduling/fleet/prolong.go", "s.limit < s.limitDue()", "false"},
 	{"sessions deliver out of order", "replication/session/stream.go", "if segment.Number > in.received+1 {", "if false {"},

@@ -249,6 +249,8 @@ type Run struct {
 	// Begun is when a piece with needs ended its wait, and Ready when one was ready for others. Each is the first agent's.
 	Begun *float64 `json:"begun,omitempty"`
 	Ready *float64 `json:"ready,omitempty"`
+	// Told is when its grace began, if it has one.
+	Told *float64 `json:"told,omitempty"`
 	// Frozen lists the times for which its agents had stopped it without killing it.
 	Frozen []Freeze `json:"frozen,omitempty"`
 	// Cleared is when a run that never went on after a freeze was killed. Its End is that freeze.

@@ -28,8 +28,8 @@ type share struct {
 	// Nothing else has its nodes from freeFrom to freeUntil, in the record's seconds.
 	freeFrom, freeUntil float64
 	replaces            string
-	// begun and ready are in those too, or nil.
-	begun, ready *float64
+	// begun, ready and told are in those too, or nil.
+	begun, ready, told *float64
 }
 
 func (s *share) isFrozen() bool { return len(s.frozen) > 0 && s.frozen[len(s.frozen)-1].Until == nil }
@@ -58,7 +58,7 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		switch w.Kind {
 		case wire.Witness_KIND_RUN_STARTED:
 			if s := latest[key]; s == nil || s.end < at || w.Lost != "" && f.killedBetween(s, at) {
-				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1), w.Lost, nil, nil}
+				latest[key] = &share{key.part, w.Piece, w.Agent, w.Restarts, w.Nodes, at, core.Never, Running, nil, math.Inf(-1), math.Inf(1), w.Lost, nil, nil, nil}
 				shares = append(shares, latest[key])
 			}
 		case wire.Witness_KIND_RUN_BEGUN:
@@ -72,6 +72,10 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		case wire.Witness_KIND_NODE_SHED:
 			if s := latest[key]; s != nil {
 				shares = insertShed(shares, s, w.Lost, at)
+			}
+		case wire.Witness_KIND_RUN_TOLD:
+			if s := latest[key]; s != nil {
+				s.told, s.outcome = new(f.seconds(at)), cmp.Or(outcomeWords[w.Outcome], KilledAlone)
 			}
 		case wire.Witness_KIND_RUN_FROZEN:
 			if s := latest[key]; s != nil && !s.isFrozen() {
@@ -96,7 +100,10 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 func (f *finisher) endAtKill(s *share) {
 	for _, kill := range f.kills[core.Peer{Group: int(s.group), Agent: int(s.agent)}] {
 		if s.start <= kill && kill < s.end && kill <= f.closed {
-			s.end, s.outcome = kill, NodeFailure
+			// A death during the grace changes no outcome.
+			if s.end = kill; s.told == nil || *s.told > f.seconds(kill) {
+				s.outcome = NodeFailure
+			}
 		}
 	}
 }
@@ -198,6 +205,7 @@ func (f *finisher) run(group []*share) Run {
 	for _, s := range group {
 		end, outcome = max(end, s.end), min(outcome, slices.Index(outcomes, s.outcome))
 		names, r.Begun, r.Ready = append(names, expand(s.nodes)...), earlier(r.Begun, s.begun), earlier(r.Ready, s.ready)
+		r.Told = earlier(r.Told, s.told)
 	}
 	r.Count, r.Outcome = len(names), outcomes[outcome]
 	if len(group) > 1 {
@@ -206,6 +214,8 @@ func (f *finisher) run(group []*share) Run {
 	}
 	if end != core.Never {
 		r.End = new(f.seconds(end))
+	} else if r.Told != nil {
+		r.Outcome = Running
 	}
 	if r.End != nil && first.isFrozen() {
 		r.End, r.Cleared = &first.frozen[len(first.frozen)-1].From, r.End

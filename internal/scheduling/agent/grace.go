@@ -13,6 +13,7 @@ func (a *Agent) windDown(s *share, at core.Time, outcome wire.Outcome) {
 		return
 	}
 	s.state.Stopped = int64(at)
+	a.witness(s, wire.Witness_KIND_RUN_TOLD, at)
 	a.wakeAt(s, s.killAt)
 	a.mention(s)
 }

@@ -126,7 +126,7 @@ func (s *share) lastedInTouch() time.Duration {
 	if jobspec.Outlives(r.row.Task.OnNodeLoss) && !s.frozen {
 		frozen = s.row.Frozen // The others may have been frozen before it came, or after it went.
 	}
-	return min(max(0, s.agent.lostAt.Sub(start)-time.Duration(frozen)), time.Duration(r.row.Task.Limit))
+	return min(max(0, s.agent.lostAt.Sub(start)-time.Duration(frozen)), time.Duration(r.row.Task.Limit+r.row.Task.GetGrace()))
 }
 
 // noteAlive dates a report by the agent's own clock, with room for drift, because it may

@@ -46,7 +46,7 @@ func (s *share) limitDue() int64 {
 }
 
 func (s *share) lacksLimit() bool {
-	return s.run.row.Prolonged && s.limit < s.limitDue() && s.mayStart() && !s.row.Kept && !s.row.Stopped && !s.hasLeft()
+	return s.run.row.Prolonged && s.limit < s.limitDue() && s.mayStart() && !s.row.Kept && !s.hasLeft()
 }
 
 func (f *Fleet) sendLimit(s *share) {
@@ -62,8 +62,9 @@ func (f *Fleet) hearLimit(s *share, state *wire.ShareState) {
 	}
 }
 
+// noteLimit confirms nothing once a share has ended, since that may have been at the old limit.
 func (f *Fleet) noteLimit(r *Run) {
-	if r.row.Prolonged && r.Status.Limit < r.row.Task.Limit && !slices.ContainsFunc(r.shares, (*share).lacksLimit) {
+	if r.row.Prolonged && r.lastEnd == 0 && r.Status.Limit < r.row.Task.Limit && !slices.ContainsFunc(r.shares, (*share).lacksLimit) {
 		f.revise(r).Limit = r.row.Task.Limit
 	}
 }

@@ -42,7 +42,7 @@ func (p *Parent) prolong(w *workflow, call *core.Call, limit float64, reply func
 		switch {
 		case room != nil && w.wanted == room:
 			err = p.decideLimit(w, limit, call.User, stopped, late)
-		case w.row.Attempt == attempt && w.enforces(wanted):
+		case !stopped && w.enforces(wanted):
 			reply()
 			return
 		case stopped || late:
