@@ -297,3 +297,28 @@ func TestAServiceRunsAtAPartnersSite(t *testing.T) {
 	home.run(0, "submit", "--wait", "-M", "coast/petrel", "-t", "1m", "--chdir", coast.work, writeFile(t, "plain.sh", "#!/bin/sh\necho $HOME > plain\n"))
 	home.sh.shows(coast.read("plain"), "^"+guestAccount(t).HomeDir+"$")
 }
+
+func TestARestoredHostWaitsForItsAdminAndNothingRunsAgainByItself(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
+	road := join(home, coast, 0)
+	coast.offer(home)
+	coast.run(0, "backup", "coast.zip")
+	id := home.submit(home.across(coast, "echo run >> runs; sleep 600", "echo run >> runs; sleep 600")).Id
+	home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+
+	road.cut.Store(true)
+	check(t, coast.Down())
+	coast.run(0, "restore", "coast.zip")
+	coast.Site = must(launch.Up(coast.ctx, launch.Options{Dir: string(coast.Folder), Test: true}))(t)
+	road.cut.Store(false)
+	coast.sh.shows(coast.run(0, "partner", "list"), "paused")
+	coast.run(0, "partner", "resume", "home")
+	job := home.await(id, "the hold", func(job *tuttiv1.Job) bool { return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES })
+	home.sh.shows(job.Summary.Reason, "restored")
+	if runs := home.read("runs") + coast.read("runs"); strings.Count(runs, "run") != 2 {
+		t.Errorf("it ran again: %v", job)
+	}
+	home.run(0, "cancel", fmt.Sprint(id))
+	home.finish(home.submit(home.across(coast, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+}
