@@ -219,7 +219,11 @@ func TestEitherSiteCanEndAWorkflowOrThePartnership(t *testing.T) {
 		end    func(id uint64)
 		reason string
 	}{
-		{func(id uint64) { home.run(0, "cancel", fmt.Sprint(id)) }, "cancelled by"},
+		{func(id uint64) {
+			home.sh.shows(home.sh.run(1, "exec", "--dir", string(home.Folder), "--piece", "1", fmt.Sprint(id), "true"), "partner")
+			home.eventually("a note", func() bool { return strings.Contains(home.run(0, "output", fmt.Sprint(id)), "partner") })
+			home.run(0, "cancel", fmt.Sprint(id))
+		}, "cancelled by"},
 		{func(uint64) {
 			guest := fmt.Sprint(coast.guests()[0].Id)
 			coast.sh.shows(coast.run(0, "show", guest), "running", "a guest")

@@ -39,8 +39,10 @@ type printer struct {
 	latest *tuttiv1.Summary
 	// requeued is the last job whose files had to be worked out, if there is one.
 	requeued uint64
-	read     func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
-	buffer   [step.LargestRead]byte
+	// abroad is the last job that had files at a partner's site.
+	abroad uint64
+	read   func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
+	buffer [step.LargestRead]byte
 }
 
 type file struct {
@@ -73,7 +75,15 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 		delete(p.restarts, summary.Id)
 	}
 	for i, run := range job.Runs {
-		if run.Output != "" && (p.Piece < 0 || p.Piece == i) {
+		switch {
+		case run.Output == "" || p.Piece >= 0 && p.Piece != i:
+		case i < len(pieces) && jobspec.Remote(pieces[i]):
+			// A file of that name here is another one.
+			if p.abroad != summary.Id {
+				p.abroad = summary.Id
+				p.Note(fmt.Sprintf("what job %d writes on a partner's cluster cannot be read from here yet: tutti show says where it is", summary.Id))
+			}
+		default:
 			p.restarts[summary.Id] = restarts
 			p.add(run.Output, p.Stdout, job).writtenBy(summary.Id, i, run)
 			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job).writtenBy(summary.Id, i, run)
@@ -90,7 +100,7 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 	pieces := job.Spec.GetPieces()
 	for i, piece := range pieces {
-		if !writes(i, piece) || p.Piece >= 0 && p.Piece != i {
+		if !writes(i, piece) || jobspec.Remote(piece) || p.Piece >= 0 && p.Piece != i {
 			continue
 		}
 		add := func(name string, to io.Writer) {

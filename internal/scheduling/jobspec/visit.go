@@ -25,7 +25,9 @@ func VisitOf(s *site.Site, job *tuttiv1.Job, request *tuttiv1.VisitRequest, user
 		return nil, cannotVisit("job %d is not running: it is %s", summary.Id, Word(summary.State))
 	}
 	run, cluster := job.Runs[index], s.Cluster(pieces[index].Cluster)
-	if pieces[index].Script == nil || cluster == nil {
+	if Remote(pieces[index]) {
+		return nil, cannotVisit("%s is a partner's cluster, whose nodes and files cannot be reached from here yet", pieces[index].Cluster)
+	} else if pieces[index].Script == nil || cluster == nil {
 		return nil, cannotVisit("job %d has no script on %s, so nothing of it runs there", summary.Id, pieces[index].Cluster)
 	}
 	nodes, err := hostlist.Expand(run.Nodes)

@@ -115,11 +115,12 @@ func (d *Desk) add(name string, card *tuttiv1.PartnerCard) (*partner, error) {
 
 func (d *Desk) checkOffer(offer *tuttiv1.Offer) error {
 	for i, name := range offer.Clusters {
-		if d.site.Cluster(name) == nil {
+		switch c := d.site.Cluster(name); {
+		case c == nil:
 			return fmt.Errorf("unknown cluster %.80q%s", name, suggest.Hint(name, d.site.ClusterNames()))
-		} else if d.site.Cluster(name).Slurm != nil {
+		case c.Slurm != nil:
 			return fmt.Errorf("%s keeps its own Slurm, and such a cluster cannot be offered yet", name)
-		} else if slices.Contains(offer.Clusters[:i], name) {
+		case slices.Contains(offer.Clusters[:i], name):
 			return fmt.Errorf("the cluster %s is named twice", name)
 		}
 	}
