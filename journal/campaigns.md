@@ -25,3 +25,8 @@ Giving a workflow the limit cluster by cluster could leave pieces that end apart
 One message carries the parent's whole mind, and is repeated while a report differs, so a new leader needs no record of a question that was open.
 The explorer found a job that was extended although a window had been booked over it, since the added time lay past the window. That is now refused.
 A bridge refuses: Slurm's backfill may have planned on the old end, and we could not tell whose start would be lost.
+
+## Left open
+
+Seed 70437463658499 breaks the audit's rule on standings. A workflow is in its grace for a requeue, and it seems that both its run and its part,
+which waits again, count against its owner. The audit also skips its rules on idleness and delay where jobs have long graces or new limits.

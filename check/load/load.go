@@ -96,7 +96,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Programs != "" {
 		roles = append(roles, p.stagings)
 	}
-	for i, role := range append(roles, p.households, p.astray, p.tiers) {
+	for i, role := range append(roles, p.households, p.astray, p.tiers, p.chains) {
 		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
 	}
 	p.tasks.Wait()

@@ -14,6 +14,16 @@ func (j *job) extraGrace() float64 {
 	return max(0, or(j.submit.Grace, 0)-grace)
 }
 
+// gracesBefore bounds how long a service waits for others that need it, since each of those is stopped first.
+func (j *job) gracesBefore(service int) (seconds float64) {
+	for i, piece := range j.submit.Pieces {
+		if i != service && piece.Service && len(piece.Needs) > 0 {
+			seconds += or(j.submit.Grace, 0)
+		}
+	}
+	return seconds
+}
+
 // newLimits returns those that the job may have been given since its submission.
 func (j *job) newLimits() (limits []float64) {
 	for _, u := range j.updates {
