@@ -48,6 +48,7 @@ only once in 20,000 times by arithmetic, and one seed cannot see that. It is the
 | as without prologs | 3 | 1,114 | 1 | 1.02 | 0.0 | 306 | 2,100 |
 | **within 60 s** | 3 | 1,276 | 1 | .99 | 0.7 | 183 | 541 |
 | **within 60 s**, another seed | 8 | 4,151 | .9998 | .99 | 0.6 | 143 | 231 |
+| the same, after the fixes below | 8 | 4,300 | 1 | .99 | 0.3 | 145 | 267 |
 
 Workflows with [a reach](reach.md) have a first T that is hours late. They are many just after the backlog is submitted, and so the short run misses the goal of 300 s. Without reaches, at 3,000 nodes, the error fell from 501 s to 333 s and the ratio rose from 0.99 to 1.10.
 
