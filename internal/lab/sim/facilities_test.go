@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/audit"
 	"tutti/internal/lab/record"
@@ -15,8 +17,17 @@ import (
 	"tutti/internal/lab/trace"
 )
 
-// playAbroad plays a trace on three facilities, whose clocks differ by minutes. North has ash, south beech and west cedar.
 func playAbroad(t *testing.T, full bool, lines string) *record.Record {
+	t.Helper()
+	played := playUnaudited(t, full, lines)
+	if err := audit.Check(played).Err(); err != nil {
+		t.Fatal(err)
+	}
+	return played
+}
+
+// playUnaudited plays a trace on three facilities, whose clocks differ by minutes. North has ash, south beech and west cedar.
+func playUnaudited(t *testing.T, full bool, lines string, more ...*trace.Line) *record.Record {
 	t.Helper()
 	text := "name = \"three\"\n[policy]\nhorizon = \"1h\"\n"
 	for _, names := range [][2]string{{"north", "ash"}, {"south", "beech"}, {"west", "cedar"}} {
@@ -35,11 +46,9 @@ func playAbroad(t *testing.T, full bool, lines string) *record.Record {
 	if err != nil {
 		t.Fatal(err)
 	}
+	load.Lines = append(load.Lines, more...)
 	played, err := sim.Play(s, load, sim.Options{Full: full, Ahead: map[string]time.Duration{"south": 7 * time.Minute, "west": -3 * time.Minute}})
 	if err != nil {
-		t.Fatal(err)
-	}
-	if err := audit.Check(played).Err(); err != nil {
 		t.Fatal(err)
 	}
 	return played
@@ -105,4 +114,29 @@ func TestAFacilityThatIsCutOffIsFreeOfHoldsWithinHalfAMinute(t *testing.T) {
 			t.Errorf("the hold on %s lasted until %.3f", hold.Cluster, *hold.Released)
 		}
 	}
+}
+
+func TestPiecesStartTogetherThoughAHostsTimeMovesAfterThePromise(t *testing.T) {
+	var wrong error
+	for _, faults := range [][]*trace.Line{
+		{{At: 2, Fault: sim.Drift, By: 900, For: 900}},
+		{{At: 5, Fault: trace.Skew, By: 20, For: 900}, {At: 20, Fault: sim.PowerCut, For: 2}},
+		{{At: 5, Fault: trace.Skew, By: 20, For: 900}, {At: 6, Fault: sim.PowerCut, For: 2}},
+	} {
+		for _, fault := range faults {
+			fault.Target, fault.Who = "south", trace.WholeCluster
+		}
+		played := playUnaudited(t, true, wide("w", "north", 5, `"begin":600,`, "ash", "beech")+`{"at":680,"stop":true}`, faults...)
+		checkAllCompleted(t, played)
+		report := audit.Check(played)
+		if report.Appointments.Unexplained == 0 && report.Err() != nil {
+			t.Error(report.Err())
+		}
+		wrong = errors.Join(wrong, report.Err())
+		first, last := played.Runs[0], played.Runs[len(played.Runs)-1]
+		if last.Start-first.Start > 0.3 {
+			t.Errorf("after %s, its pieces started at %.3f and %.3f", faults[0].Fault, first.Start, last.Start)
+		}
+	}
+	knownbug.Expect(t, "a partner's drift", wrong)
 }
