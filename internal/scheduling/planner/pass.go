@@ -122,7 +122,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	p.ahead, p.frontWork = 0, planner.horizonWork()
 	p.undecided, p.oldest, p.answered, p.stale, p.unsure = 0, math.MaxUint64, 0, true, false
 	p.starts, p.trail, p.extra, p.movers = p.starts[:0], p.trail[:0], p.extra[:0], p.movers[:0]
-	p.findings.reset()
+	p.reset()
 	p.vetoes = vetoes{margins: p.vetoes.margins[:0]}
 	p.keepFromAll()
 	p.movable, p.lastKept, p.firstChange = 0, nil, nil
