@@ -39,6 +39,20 @@ func (p *Planner) DropFallback(h *Hold) {
 	}
 }
 
+func (p *Planner) loseFallback(h *Hold) {
+	if i := slices.IndexFunc(p.holds.fallbacks, func(f fallback) bool { return f.hold == h }); i >= 0 {
+		p.holds.fallbacks[i].lost()
+	}
+}
+
+// displace gives up a hold. A fallback that overlaps it was laid only beyond it, and so loses its room too.
+func (p *Planner) displace(h *Hold, reason string) {
+	if h.Row.Fallback != nil && h.SpanOf(h.Row.Fallback).overlaps(h.Committed()) {
+		p.loseFallback(h)
+	}
+	p.host.Displace(h, reason)
+}
+
 // FallingBack lists the holds that keep a fallback.
 func (p *Planner) FallingBack() (holds []*Hold) {
 	for _, f := range p.holds.fallbacks {

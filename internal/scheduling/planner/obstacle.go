@@ -191,15 +191,13 @@ func (s *sweep) lowerThan(clout int64) []Span {
 func (p *Planner) clearAway(o *obstacle, clout int64) {
 	switch h := o.hold; {
 	case o.kind == keptAsFallback:
-		if i := slices.IndexFunc(p.holds.fallbacks, func(f fallback) bool { return f.hold == h }); i >= 0 {
-			p.holds.fallbacks[i].lost()
-		}
+		p.loseFallback(h)
 	case h.part == nil:
 	case o.kind == keptAsSpare:
 		p.setSpare(h, nil)
 	case clout == core.KeptPriority:
-		p.host.Displace(h, "a booking that had lost its own took its nodes")
+		p.displace(h, "a booking that had lost its own took its nodes")
 	default:
-		p.host.Displace(h, "a job with a higher admin priority took its nodes")
+		p.displace(h, "a job with a higher admin priority took its nodes")
 	}
 }
