@@ -97,3 +97,26 @@ It is also noisy. Two builds' *uncoupled* runs of one trace differ by up to 0.58
 | No promise from the front for a start over 30 minutes off | small site: 1.01 against 1.17, but wide workflows 1.37 against 0.98 |
 
 We were sure that the unexplained loss was a fault in some later change, and had tried without joint starts, fallbacks, spares, loans and lazy passes. It took three seeds and the count above to see that there was none.
+
+## Wider parts
+
+On clusters of 200 nodes a narrow part had at most 6, so most workflows of five parts had no reach. These are two days on twelve such clusters, with seeds 3311 to 3313. Uncoupled, they wait 107 minutes and nodes are 97.7% busy.
+
+| parts up to | allowance | mean wait in minutes | busy | median error of the first T after an hour's wait, in hours |
+| --- | --- | --- | --- | --- |
+| 1/32 | as it was | 150 | 96.97 | 1.3 |
+| 1/32 | four times | 147 | 96.96 | 1.6 |
+| **1/12** | as it was | 140 | 96.95 | 2.7 |
+| 1/12 | four times | 128 | 96.84 | 5.1 |
+| 1/12, and failed moves rest 5 s at most | four times | 130 | 96.90 | 5.1 |
+| 1/8 | twice | 133 | 96.87 | |
+| 1/6 | twice | 132 | 96.85 | 4.0 |
+
+We took the row that is free. The better ones let a flood hold two to four times as much ahead of a newcomer, and make the first T worth still less. On Harrowgate it changed nothing in 16 hours.
+At a tenth of that, on five seeds, workflows waited 141 minutes and nodes were 96.35% busy, beside 146 and 96.23.
+
+We also gave a reach of 2 h to every workflow that had waited 30 minutes, of any width, with four times the allowance. At a tenth of Harrowgate, on three seeds, waits fell from 143 minutes to 129 and nodes were 0.1 points less busy.
+That was not kept, for the same two reasons.
+
+**Notice.** On Harrowgate, a workflow that has waited an hour is first promised a start 3 minutes before it runs, at the median, and that T is 39 minutes late. In a run with a larger allowance, those that had waited six hours got 16 s.
+Those most likely start in a gap that has just opened. Only an earlier promise, with a later T, or idle nodes could give them more.

@@ -50,3 +50,24 @@ Only the first row was measured in the simulator. The rest are single runs of re
 - **Flow control alone made it worse.** A starved parent ran few batches, and read 128 parts in each. Answers took 1.2, 2.8 and then 4.5 s, and a deep survey from the first moment went on aiming hundreds of parts at nodes that had long been taken.
 - **Telling of a part again after each ask.** A workflow whose quotes are apart is asked every 30 s, so the site was never silent. The ask now says whether the parent lacks the openings.
 - **A clock that is out of step** ended a joint start only because surveys kept coming. That now has a timer of its own.
+
+## Numbers
+
+Real processes on 8 cores of a quiet machine, with three loads side by side on other cores, which slows each. afbd277e and 8fbbc9b0 ran in turn, three times. The loads are those of `benchmarks/queues`, sent by a script of their own.
+afbd277e had only 60,000 to 90,000 waiting in the first two rows, because it took them in too slowly.
+
+| | afbd277e | 8fbbc9b0 |
+| --- | --- | --- |
+| cores in use 5 s after the last request | 6.3, 5.7, 6.0 | 1.18, 1.25, 1.27 |
+| p99 of an answer at 50 a second, in ms | 342, 676, 668 | 11.1, 8.3, 11.9 |
+| seconds until 90% of freed nodes are busy | 0, 0 and 60% after 10 to 16 | 10.0, 8.1, 8.3, with no election |
+| percent of node time that short workflows use | 74.9, 87.1, 82.6 | 96.9, 97.2, 97.2 |
+
+The same site with an empty queue used 1.4 cores in another run, so what is left at rest is the heartbeats of 203 processes.
+
+We had wanted a refill in 3 s. It is bound by CPU: 58 to 70 core-seconds, which is 20 ms for each workflow that starts. One costs 2.4 ms where thousands share each batch, and here a batch has one or two.
+The profile is flat. On the clusters, surveys and aims take a fifth, passes a tenth, and messages, wake-ups and writes most of the rest. Fewer, larger batches under load would be the next thing to try.
+
+On three days of Harrowgate at a tenth, with seeds 3301 to 3305, nodes were 96.23% busy before and after. Workflows waited 142 and 146 minutes, and new jobs 614 and 616.
+
+The simulator still surveys less often than a real site. At the real pace, 12 hours of that site took 148 s of CPU and not 12, with the same waits. Sending less did not help there: every end still plans the whole queue again, for several rounds.

@@ -62,8 +62,8 @@ func TestOnlyANarrowWorkflowOnManyBusyClustersIsPromisedFromFarOff(t *testing.T)
 		busy  []string
 		start float64
 	}{
-		{"narrow", 8, []string{"a", "b", "c", "d"}, promised},
-		{"wide", 9, []string{"a", "b", "c", "d"}, pushedBack},
+		{"narrow", 21, []string{"a", "b", "c", "d"}, promised},
+		{"wide", 22, []string{"a", "b", "c", "d"}, pushedBack},
 		{"one cluster is idle", 1, []string{"b", "c", "d"}, pushedBack},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -15,7 +15,7 @@ const (
 	reachPerPart = 48
 	// A part is narrow if it needs at most 1/narrowDivisor of its cluster. It is also tiny if
 	// it needs at most 1/tinyDivisor, or tinyNodes.
-	narrowDivisor = 32
+	narrowDivisor = 12
 	tinyDivisor   = 512
 	tinyNodes     = 4
 	// On manyBusy clusters or more, gaps hardly ever line up.
