@@ -54,9 +54,31 @@ A keeper holds a lock on its folder and writes its result there. So "run it" and
 - A `prepare` command's last words were to be in its job's reason. Anyone can read that, and such commands print addresses with tokens. The reason names the output instead.
 - The outside check's first run left `epilog_limit` at 10 minutes. Until a cluster has seen an epilog, it plans for the limit, so a fixed start that was agreed in the first second lay 10 minutes off, and outlasted the run.
 
+## A second reading
+
+**Blame by user.** The count was for each job, so an array of 100 one-node tasks drained all 64 nodes of a simulated cluster and none was held. A job that asked for the whole cluster could never
+reach its size and 16 more, nor could one on a small kind of node. And a held job's nodes stayed out for 10 minutes.
+
+| Option | Against it |
+| --- | --- |
+| Count for each array | A loop of `sbatch` does the same harm. |
+| Clear a user's count at any prolog of theirs that passes | One sound job now and then hides a bad array. So a pass clears only its own job's or array's failures. |
+| Return the nodes at once | A sick rack would then take the whole queue in seconds. They return at their next check, so a bad task costs at most what a job of a minute does. |
+| Keep those nodes only from that user | The plan counts nodes, and cannot tell users apart. |
+| **Count for each user, hold, and let the nodes off** | It cannot tell a sick rack from a bad user at first. The rack shows once it fails for someone else, and that is not counted. |
+
+After the same array, a job for all 64 nodes now starts within a minute of its submission, where it had waited out their 10 minutes. Our first try missed the node that replaces a failed one just before its job is held:
+it fails with no berth, so each node now remembers whom it was prepared for.
+
+**The epilog's first guess.** The outside check was given `epilog_limit = "3s"` after its first run. That run broke no promise: it ended before a start that was rightly 10 minutes off, since a smaller guess could lose a new site's first workflow.
+But a job is planned with the longest tail of all the kinds that suit it, so one kind that nobody used kept nearly every job at the limit for good. Such a kind now borrows the others' longest time, as one sample. Prologs do not borrow, since a wrong guess there loses a start at once.
+
+**The first health check** after a boot now ends before the agent connects. Doing that at every start would keep running jobs from their leases, and draining unchecked nodes would cost starts at each restart of an agent.
+
 ## What is left
 
-- A node takes jobs from when its agent connects, which may be before its first health check has ended.
+- An epilog that fails for one user takes out each node that the user had. The node may really be unclean, so none is let off.
+- Where over a tenth of the nodes fail prologs and no health check finds them, the first user to meet them has jobs held.
 - Where an agent stands for many nodes, each has its own keeper, and 16 health checks run at a time.
 - A prolog is told the spares among the job's nodes. An epilog on any machine but the script's is not told the script's exit code.
 

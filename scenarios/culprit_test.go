@@ -1,6 +1,7 @@
 package scenarios
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -10,22 +11,61 @@ import (
 )
 
 func TestAJobWhosePrologFailsEverywhereIsHeldBeforeItEmptiesItsCluster(t *testing.T) {
-	for name, pieces := range map[string][]trace.Piece{"a job": {on("a", 1)}, "a workflow": {on("a", 2), on("b", 1)}} {
+	for name, pieces := range map[string][]trace.Piece{"a job": {on("a", 1)}, "a workflow": {on("a", 2), on("b", 1)}, "a job on all nodes": {on("a", 64)}} {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, 64, sim.Options{})
-			s.send(0, &trace.Line{Prologs: trace.Prologs{Prolog: "a[1-64]", Takes: []float64{1, 2}}})
+			s.send(0, prolog("a[1-64]", 1, 2))
 			s.send(0, &trace.Line{NodeSick: "a[1-64]", How: "prolog", For: 5 * minute})
 			s.send(1, job("j", "jo", 10, pieces...))
 			s.RunUntil(5 * minute)
-			if shown := s.get("j").Summary; shown.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || !strings.Contains(shown.Reason, "passed on none") {
+			if shown := s.get("j").Summary; shown.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || !strings.Contains(shown.Reason, "failed on every node") {
 				t.Fatalf("it is %v", shown)
 			}
-			s.send(s.Now()+1, job("other", "wendy", 10, on("a", 40)))
+			s.send(s.Now()+1, job("other", "wendy", 10, on("a", 64)))
 			s.send(20*minute, &trace.Line{Update: "j", Gates: trace.Gates{Held: new(false)}})
-			s.send(21*minute, job("whole", "wendy", 10, on("a", 64)))
 			played := s.finish(hour)
 			played.wantStart("other", 5*minute, 6*minute)
-			played.wantCompleted("j", "whole")
+			played.wantCompleted("j", "other")
 		})
 	}
+}
+
+// While only one user has jobs, nodes that are all sick look just like a prolog that fails for that user.
+func TestManyJobsOfOneUserWhosePrologsFailDoNotEmptyTheCluster(t *testing.T) {
+	for name, tasks := range map[string]int{"an array": 100, "single jobs": 0} {
+		t.Run(name, func(t *testing.T) {
+			s := newStage(t, 64, sim.Options{})
+			s.send(0, prolog("a[1-64]", 1, 2))
+			s.send(0, &trace.Line{NodeSick: "a[1-64]", How: "prolog", For: 4 * minute})
+			for i := range max(1, 100-tasks) {
+				line := job(fmt.Sprint("j", i), "jo", 10, on("a", 1))
+				line.Tasks = tasks
+				s.send(1, line)
+			}
+			s.send(4*minute, job("other", "wendy", 10, on("a", 64)))
+			s.finish(10*minute).wantStart("other", 4*minute, 5*minute)
+		})
+	}
+}
+
+func TestASickRackCostsOnlyItsFirstUserAHold(t *testing.T) {
+	s := newStage(t, 64, sim.Options{})
+	s.send(0, prolog("a[1-64]", 1, 2))
+	s.send(0, ailing("a[1-20]", "prolog"))
+	s.send(1, job("first", "jo", 10, on("a", 1)))
+	s.send(3*minute, job("second", "wendy", 10, on("a", 1)))
+	s.finish(6 * minute).wantCompleted("second")
+}
+
+func TestABookingWhosePrologFailsEverywhereIsHeld(t *testing.T) {
+	s := bookingStageOf(t, 64, sim.Options{})
+	s.send(0, prolog("a[1-64]", 1, 2))
+	s.send(0, ailing("a[1-64]", "prolog"))
+	s.send(1, booking("j", "bea", 15*minute, 10, on("a", 2), on("b", 1)))
+	s.RunUntil(20 * minute)
+	if shown := s.get("j").Summary; shown.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+		t.Errorf("it is %v", shown)
+	}
+	s.send(s.Now(), &trace.Line{Cancel: "j"})
+	s.finish(21 * minute)
 }

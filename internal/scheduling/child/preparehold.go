@@ -119,7 +119,7 @@ func (b *book) reviewHold(h *hold) {
 		return
 	}
 	for _, p := range h.preparations {
-		if why := b.fleet.Culprit(p.berth, p.want); why != "" {
+		if why := b.fleet.Culprit(p.berth, p.piece, p.want); why != "" {
 			h.Row.Fatal = true
 			b.giveUp(h, why)
 			return

@@ -46,7 +46,7 @@ func (c *Child) lengthOfRun(j *job) int64 {
 }
 
 func (c *Child) reviewJob(j *job, p *preparation) {
-	if why := c.fleet.Culprit(p.berth, p.want); why != "" {
+	if why := c.fleet.Culprit(p.berth, p.piece, p.want); why != "" {
 		c.queueAgain(j, why)
 		c.lobby.LostAllTries(j.ID, why)
 		return

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,7 +40,9 @@ type Berth struct {
 	script []byte
 	// quickest is how soon the first prolog that this leader saw ended, or zero.
 	quickest time.Duration
-	changed  func()
+	// lastWords are those of its latest prolog to count against its owner.
+	lastWords string
+	changed   func()
 }
 
 // A Census is the state of a berth's nodes.
@@ -119,7 +122,7 @@ func (f *Fleet) berthNode(b *Berth, n int32) {
 	if node := &f.pool.nodes[n]; node.listed != b {
 		node.listed, b.nodes = b, append(b.nodes, n)
 	}
-	f.pool.nodes[n].berth = b
+	f.pool.nodes[n].berth, f.pool.nodes[n].guest = b, guest{b.task.User, cmp.Or(b.task.ArrayId, b.run.Job)}
 	f.pool.update(n)
 	b.changed()
 }
@@ -257,6 +260,9 @@ func (f *Fleet) pickFor(id RunID, take []int32, preferred int) []int32 {
 // lateOrder returns what a share that joins a running piece must be prepared for.
 func (f *Fleet) lateOrder(s *share) *wire.PrepareNodes {
 	r, task := s.run, s.run.row.Task
+	for _, n := range s.row.Nodes {
+		f.pool.nodes[n].guest = guest{} // Its job has had prologs that passed.
+	}
 	if task.PrepareLimit > 0 {
 		task = proto.CloneOf(task)
 		task.Script = r.script

@@ -34,7 +34,7 @@ type unfitness struct {
 	// widespreadAt is when they were last more than a few.
 	widespreadAt core.Time
 	timer        timers.Timer
-	tallies      []tally
+	tallies
 }
 
 // aFewOf returns how many of a cluster's nodes or machines may be kept out on suspicion.
@@ -110,6 +110,15 @@ func (f *Fleet) rests(node int32) bool {
 	}
 	long := sentence(record.Count)
 	return now < core.Time(max(record.Least, record.Switching)) || long > 0 && now < core.Time(record.At).Add(long)
+}
+
+// letOff clears the records of nodes whose prologs failed through no fault of theirs. They return at their next check.
+func (f *Fleet) letOff(nodes []int32) {
+	for _, n := range nodes {
+		record := f.offencesOf(n)
+		record.Count, record.Least = 0, 0
+		f.env.Put(offenceKey(n), record)
+	}
 }
 
 // pardon clears the records of the unfit among some nodes, which an admin has taken charge of.

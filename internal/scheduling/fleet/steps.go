@@ -35,6 +35,7 @@ type readiness struct {
 	berth    *Berth
 	// listed is the last berth to have put it in its list, until that finds it gone.
 	listed *Berth
+	guest  guest
 	has    [2]bool
 	// scriptBytes is how much of its berth's script it has.
 	scriptBytes int
@@ -257,8 +258,10 @@ func (f *Fleet) hearTime(p *peer, t *wire.ChoreTime) {
 		if !f.hosts(p.number, n) {
 			continue
 		}
-		if b := f.pool.nodes[n].berth; b != nil && t.Kind == wire.Chore_KIND_PROLOG {
-			b.quickest = cmp.Or(b.quickest, time.Duration(t.Took))
+		if b := f.pool.nodes[n].berth; t.Kind == wire.Chore_KIND_PROLOG {
+			if f.tallyPass(n); b != nil {
+				b.quickest = cmp.Or(b.quickest, time.Duration(t.Took))
+			}
 		}
 		if class := f.cluster.Nodes[n].Class; !slices.Contains(classes, class) && f.timer != nil {
 			classes = append(classes, class)

@@ -52,8 +52,9 @@ func (f *Fleet) hearTroubles(p *peer, troubles []*wire.Trouble) {
 				reworded = append(reworded, n)
 			}
 		}
-		f.tallyPrologs(fresh, t.Reason)
+		innocent := f.tallyPrologs(fresh, t.Reason)
 		f.takeOut(fresh, t.Reason)
+		f.letOff(innocent)
 		f.drain(reworded, t.Reason)
 		if t.Number != 0 {
 			saved.Numbers = append(saved.Numbers, t.Number)
