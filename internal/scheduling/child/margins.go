@@ -125,7 +125,7 @@ func (k *timekeeper) revise(changed bool) {
 			lead = max(limit, prologsInLead*leads.Longest(kind.Prolog))
 		}
 		if kind.Epilog != nil {
-			tail = leads.Allowance(kind.Epilog, epilogsInTail, k.cluster.Epilog.Limit) + time.Second
+			tail = leads.Allowance(k.epilogsFor(kind), epilogsInTail, k.cluster.Epilog.Limit) + time.Second
 		}
 		moved = follow(&kind.Lead, lead) || moved
 		moved = follow(&kind.Tail, tail) || moved
@@ -137,6 +137,21 @@ func (k *timekeeper) revise(changed bool) {
 		k.planner.SetMargins(k.margins())
 		k.redescribeQueue(k.jobs.pageNumbers(), k.planner.StaleParts())
 	}
+}
+
+// epilogsFor lends a kind that has timed none the longest of any other, as if that were its first. A job is planned with the longest
+// tail of all the kinds that suit it, so one that is seldom used would otherwise keep most jobs at the epilog's limit.
+func (k *timekeeper) epilogsFor(kind *rows.ChildLeads_Kind) *rows.Times {
+	if kind.Epilog.Count > 0 {
+		return kind.Epilog
+	}
+	lent := &rows.Times{}
+	for _, other := range k.row.Kinds {
+		if other.Epilog.GetCount() > 0 {
+			lent.Count, lent.Longest = 1, max(lent.Longest, int64(leads.Longest(other.Epilog)))
+		}
+	}
+	return lent
 }
 
 // follow has a margin cover what is wanted, and reports whether it had to change. It does so in few steps, since each costs a look at the whole queue.
