@@ -58,6 +58,13 @@ func TestASickNodeIsOutUntilItPassesItsHealthCheck(t *testing.T) {
 	s.awaitDrains("ash2: a new cable")
 }
 
+func TestANodeGetsNoJobBeforeItsFirstHealthCheck(t *testing.T) {
+	s := newSiteWithPrograms(t, smallSite, "", map[string]string{"health": `[ $SLURMD_NODENAME != ash1 ] || { sleep 4; exit 1; }`})
+	if job := s.finish(s.submit(s.spec(3, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED); job.Runs[0].Nodes != "ash[2-4]" {
+		t.Errorf("the job ran on %s", job.Runs[0].Nodes)
+	}
+}
+
 func TestAJobRunsAgainOnceItsMachineIsSwitchedOff(t *testing.T) {
 	s := newSiteWithPrograms(t, machines("5s"), "", map[string]string{
 		"power_off": `echo $1 $TUTTI_CLUSTER > asked; until [ -e off ]; do sleep 0.1; done`,

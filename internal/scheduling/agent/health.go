@@ -55,6 +55,11 @@ func (a *Agent) UseHealthCheck(check HealthCheck) {
 	}
 }
 
+// FoundSick follows that, for a node whose check has already failed. A scheduler learns of the node and of this together.
+func (a *Agent) FoundSick(node, words string) {
+	a.blame([]int32{a.named[node].index}, HealthFailed, words)
+}
+
 // blame reports that a prolog or an epilog has failed on some nodes.
 func (a *Agent) blame(nodes []int32, what, words string) {
 	h, trouble := &a.health, &wire.Trouble{Nodes: slices.Clone(nodes), Reason: what + words, Number: a.env.Random() | 1}

@@ -26,6 +26,9 @@ const (
 	nodePrefix = "node-"
 )
 
+// bootFile is beside those folders.
+const bootFile = "boot"
+
 var choreFolders = map[wire.Chore_Kind]string{wire.Chore_KIND_PROLOG: "prolog", wire.Chore_KIND_STAGE: "stage", wire.Chore_KIND_EPILOG: "epilog"}
 
 // Chores implements agent.Chores. Its methods are called from the agent's goroutine.
@@ -89,6 +92,15 @@ func stopChores(dir string, kinds ...wire.Chore_Kind) (err error) {
 		}
 	}
 	return err
+}
+
+// OncePerBoot does something unless that has been finished since the machine booted, or a script may have begun since.
+func (c *Chores) OncePerBoot(do func() (finished bool)) {
+	path := filepath.Join(c.dir, bootFile)
+	last, unknown := os.ReadFile(path)
+	if string(last) == c.scripts.boot || unknown != nil && len(Recorded(c.scripts.dir)) > 0 || do() {
+		_ = os.WriteFile(path, []byte(c.scripts.boot), 0o600) // Then the next agent does it too.
+	}
 }
 
 // Has implements agent.Chores.

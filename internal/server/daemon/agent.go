@@ -46,11 +46,12 @@ func (d *daemon) runAgent(ctx context.Context) error {
 	return d.driveAgent(ctx, w, scripts, chores, above == "")
 }
 
-func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts, chores agent.Chores, noCgroup bool) error {
+func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts, chores *watchdog.Chores, noCgroup bool) error {
 	place, err := d.place()
 	if err != nil {
 		return err
 	}
+	sick := d.checkAfterBoot(ctx, chores)
 	var stateMachine *agent.Agent
 	process := session.NewAgentHost(w, d.Site, d.Addr.Group, d.Addr.Agent, func(env core.Env) core.StateMachine {
 		stateMachine = agent.New(env, d.Site.Group(d.Addr.Group), d.Addr.Agent, scripts)
@@ -60,6 +61,9 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		if chores != nil && !d.hooks.faults().Simulated {
 			stateMachine.SetChores(chores)
 			stateMachine.UseHealthCheck(d.healthCheck(w))
+			for _, n := range sick {
+				stateMachine.FoundSick(n.name, n.words)
+			}
 		}
 		return stateMachine
 	})

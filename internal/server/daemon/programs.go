@@ -1,6 +1,8 @@
 package daemon
 
 import (
+	"context"
+
 	"golang.org/x/sync/errgroup"
 
 	"tutti/internal/contract/core"
@@ -14,22 +16,56 @@ import (
 const checksAtOnce = 16
 
 func (d *daemon) healthCheck(w *world) agent.HealthCheck {
-	cluster := d.Site.Group(d.Addr.Group)
 	return func(nodes []string, done func(words []string)) {
-		words := make([]string, len(nodes))
-		w.Background(func() {
-			var checks errgroup.Group
-			checks.SetLimit(checksAtOnce)
-			for i, node := range nodes {
-				checks.Go(func() error {
-					words[i] = watchdog.RunProgram(d.home.Programs(), cluster.Health, d.log, append(jobenv.OfCluster(cluster.Name), jobenv.OfNode(node)...))
-					return nil
-				})
-			}
-			_ = checks.Wait() // None returns an error.
-		}, func() { done(words) })
+		var words []string
+		w.Background(func() { words = d.checkNodes(nodes) }, func() { done(words) })
 	}
 }
+
+func (d *daemon) checkNodes(nodes []string) []string {
+	cluster, words := d.Site.Group(d.Addr.Group), make([]string, len(nodes))
+	var checks errgroup.Group
+	checks.SetLimit(checksAtOnce)
+	for i, node := range nodes {
+		checks.Go(func() error {
+			words[i] = watchdog.RunProgram(d.home.Programs(), cluster.Health, d.log, append(jobenv.OfCluster(cluster.Name), jobenv.OfNode(node)...))
+			return nil
+		})
+	}
+	_ = checks.Wait() // None returns an error.
+	return words
+}
+
+// checkAfterBoot comes before the nodes are offered. No job has outlived a boot, so none is kept waiting for its agent.
+// It returns nil if the agent is stopped meanwhile.
+func (d *daemon) checkAfterBoot(ctx context.Context, chores *watchdog.Chores) (sick []sickNode) {
+	cluster := d.Site.Group(d.Addr.Group)
+	if chores == nil || !cluster.Health.Set() || d.hooks.faults().Simulated {
+		return nil
+	}
+	chores.OncePerBoot(func() bool {
+		var nodes []string
+		for _, name := range cluster.NodesOf(d.Addr.Agent) {
+			nodes = append(nodes, name)
+		}
+		found := make(chan []string, 1)
+		go func() { found <- d.checkNodes(nodes) }()
+		select {
+		case <-ctx.Done():
+			return false
+		case words := <-found:
+			for i, said := range words {
+				if said != "" {
+					sick = append(sick, sickNode{nodes[i], said})
+				}
+			}
+			return true
+		}
+	})
+	return sick
+}
+
+type sickNode struct{ name, words string }
 
 func (d *daemon) powerSwitch(env core.SchedulerEnv) fleet.PowerSwitch {
 	if d.hooks.faults().Simulated {
