@@ -32,3 +32,7 @@ After a watchdog's death, any such process that is not Tutti's own makes the mac
 We weighed making the agent a subreaper. That is exact only until the agent restarts, and would adopt the daemons of the admin's programs.
 The process can still run beside its own job's next attempt elsewhere, as one that was started by ssh can. If the script's record is lost too, nothing says when the job began, and nothing is drained.
 `TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft` replaces the expected failure.
+
+**A second reading.** On a shared machine any stranger's new daemon drained the node. Scripts now set a bit of `coredump_filter` that nothing resets unawares, and only a process with that bit is suspected.
+It is too small a mark to kill by, since all scripts share it. One that clears it on purpose escapes, as one that calls itself `agent` did before. A finite hard limit could not be shed at all, but would break `ulimit -x unlimited`.
+Test: `TestAStrangersDaemonLeavesAMachineFit`.

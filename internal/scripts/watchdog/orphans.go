@@ -25,6 +25,7 @@ func tag(spec *rows.WatchdogSpec) uint64 {
 
 // takeTag tags this process, and all that it makes.
 func takeTag(spec *rows.WatchdogSpec) {
+	takeStain()
 	for _, limit := range []int{unix.RLIMIT_LOCKS, unix.RLIMIT_RTTIME} {
 		// It fails where the site has set a hard limit, and the other marks remain.
 		_ = unix.Setrlimit(limit, &unix.Rlimit{Cur: tag(spec), Max: unix.RLIM_INFINITY})

@@ -146,3 +146,22 @@ func TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft(t *testing
 	r.send(syscall.SIGKILL, daemon)
 	r.eventually("the machine is fit again", func() bool { return !named() })
 }
+
+func TestAStrangersDaemonLeavesAMachineFit(t *testing.T) {
+	r := newRig(t, "sleep 600")
+	r.scripts.Start(r.order)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	stranger := exec.CommandContext(t.Context(), "setsid", "--fork", "sh", "-c", "echo $$ >pids; exec sleep 60")
+	stranger.Dir = r.work
+	if err := stranger.Run(); err != nil {
+		t.Skip(err)
+	}
+	daemon := r.pids(1)[0]
+	defer r.send(syscall.SIGKILL, daemon)
+	r.send(syscall.SIGKILL, r.watchdogPid())
+	// Another test's daemon may be suspected.
+	end := r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_ENDED })
+	if strings.Contains(end.Unfit, fmt.Sprint(" ", daemon)) {
+		t.Errorf("process %d is suspected: %s", daemon, end.Unfit)
+	}
+}

@@ -15,7 +15,28 @@ import (
 
 // With no control group, a process that sheds every mark looks like a stranger's once its watchdog is dead. It
 // cannot be killed, but some things it cannot shed: it is younger than the watchdog, was adopted as an orphan, and is where
-// the watchdog was. While there is such a process the machine is not known to be empty, and is unfit.
+// the watchdog was. Nor does anything shed the stain unawares. While there is such a process the machine is not known to be empty, and is unfit.
+
+// stain is a bit of coredump_filter that all scripts have: dump private pages of DAX memory, which next to nothing maps. Neither sudo nor
+// ulimit resets it, so a process without it is a stranger's. It does not say whose script one with it is from.
+const stain = 1 << 7
+
+func dumpFilter(pid int) (uint64, error) {
+	text, _ := readProc(fmt.Sprint(pid, "/coredump_filter")) // Then there is no number.
+	return strconv.ParseUint(strings.TrimSpace(string(text)), 16, 64)
+}
+
+func takeStain() {
+	if filter, err := dumpFilter(os.Getpid()); err == nil {
+		_ = os.WriteFile("/proc/self/coredump_filter", fmt.Append(nil, filter|stain), 0) // A process may always set its own.
+	}
+}
+
+// mayBeStained is true of every process on a kernel that has no such filter.
+func mayBeStained(pid int) bool {
+	filter, err := dumpFilter(pid)
+	return err != nil || filter&stain != 0
+}
 
 // suspectsFile is beside the agent's records, and outlasts both the script's and the agent.
 const suspectsFile = "suspects"
@@ -70,7 +91,7 @@ func suspects(since uint64, inherited string) (pids []string) {
 	}
 	for _, p := range young {
 		// A watchdog begins a session, and nothing below it can go back to an older one.
-		if above[p.parent] && !above[p.pid] && p.pid != os.Getpid() && !oldSessions[p.session] && mayComeFrom(p.pid, inherited) && !isTuttis(p.pid) {
+		if above[p.parent] && !above[p.pid] && p.pid != os.Getpid() && !oldSessions[p.session] && mayBeStained(p.pid) && mayComeFrom(p.pid, inherited) && !isTuttis(p.pid) {
 			pids = append(pids, strconv.Itoa(p.pid))
 		}
 	}
