@@ -30,6 +30,7 @@ A share that was lost before the present silence keeps its fence. It may be on a
 
 The explorer's seeds from 137,438,953,472 let the program fail, succeed without saying so, or outlast its leader. Each of two planted bugs was caught within 15 seeds.
 Five of the first 660 seeds failed, and none for the program: a `no_requeue` job now waits without end for a machine that never returns, and the explorer's owners did not yet cancel it.
+That wait is the contract, so the test was wrong. They now cancel just the jobs that were started on such a machine, so any other that hangs still shows.
 
 ## What is left
 

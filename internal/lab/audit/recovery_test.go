@@ -197,9 +197,19 @@ func TestWhatMayBecomeOfAJobThatIsNotToBeRequeued(t *testing.T) {
 		"it ends the other way":   {"no attempt had completed", func(d draft) { endsAs(d, record.Completed); settle(d, record.Failed) }},
 		"its silence stops it":    {"silent for long", func(d draft) { d.Faults = d.Faults[:1] }},
 		"it is settled unheard":   {"", func(d draft) { endsAs(d, record.Failed); settle(d, record.Failed); d.Halts = nil }},
+		"and could be requeued": {"had not held it", func(d draft) {
+			endsAs(d, record.Failed)
+			settle(d, record.Failed)
+			d.Halts, d.submit("w").NoRequeue = nil, false
+		}},
+		"after its machine is back": {"had not held it", func(d draft) {
+			endsAs(d, record.Failed)
+			settle(d, record.Failed)
+			d.Halts, d.Faults[0].For = nil, 150
+		}},
 		"before the node timeout": {"had not held it", func(d draft) {
 			endsAs(d, record.Failed)
-			update(d, 330, record.Update{Settle: record.Failed})
+			update(d, 400, record.Update{Settle: record.Failed})
 			d.Halts = nil
 		}},
 	} {

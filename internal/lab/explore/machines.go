@@ -37,11 +37,18 @@ func (r *run) playMachines(seed uint64, log io.Writer) (*record.Record, error) {
 	})
 }
 
-// planGivingUp has owners cancel, long after the faults, the no_requeue jobs that wait for a machine which never returns.
+// planGivingUp has owners cancel, long after the faults, the no_requeue jobs that were started on a machine which never returns.
 func (r *run) planGivingUp() {
+	stranded := map[string]bool{}
+	r.sim.Watch(func(seen sim.Sighting) bool {
+		if start := seen.Message.GetToAgent().GetStart(); start != nil && slices.Contains(r.goneForGood(seen.To.Group), r.site.Group(seen.To.Group).Nodes[seen.To.Agent-1].Name) {
+			stranded[start.Task.GetName()] = true
+		}
+		return false
+	})
 	r.sim.At(r.trace.Stop+overtime+rerunTime, func() {
 		for _, job := range r.trace.Lines {
-			if job.NoRequeue && r.losesOneForGood() {
+			if job.NoRequeue && stranded[job.ID] {
 				r.sim.Send(&trace.Line{At: r.sim.Now(), Cancel: job.ID})
 			}
 		}
