@@ -27,21 +27,26 @@ func (h *history) linkGates() {
 	for _, ends := range h.ends {
 		slices.Sort(ends)
 	}
-	// Submissions are in order of time, so predecessors come first.
+	linked := map[*job]bool{}
 	for _, j := range h.jobs {
-		if j.submit == nil {
-			continue
-		}
-		for _, id := range j.submit.After() {
-			before := h.standsFor(id)
-			if !slices.ContainsFunc(before, (*job).unfinished) && j.satisfied(id, before) {
-				continue
-			}
-			known := -never
+		h.link(j, linked)
+	}
+}
+
+// link sees to a job's predecessors first.
+func (h *history) link(j *job, linked map[*job]bool) {
+	if j.submit == nil || linked[j] || !j.gated() {
+		return
+	}
+	linked[j] = true
+	for _, w := range slices.Concat(j.waits()...) {
+		for _, id := range w.After() {
+			before, known := h.standsFor(id), -never
 			for _, other := range before {
+				h.link(other, linked)
 				known = max(known, other.mayEnd())
 			}
-			if known != never {
+			if known != never && !j.submit.KeepWaiting && (slices.ContainsFunc(before, (*job).unfinished) || !w.satisfied(id, before)) {
 				j.cancels = append(j.cancels, &record.Cancel{ID: j.id, Due: known, Answer: record.Unknown})
 			}
 		}
@@ -58,15 +63,6 @@ func (h *history) standsFor(id string) []*job {
 
 func (j *job) unfinished() bool {
 	return !slices.Contains([]string{record.Completed, record.Failed, record.Timeout, record.Cancelled}, j.final)
-}
-
-// satisfied reports whether the final states of the jobs that id stands for meet
-// j's dependencies on it.
-func (j *job) satisfied(id string, before []*job) bool {
-	if slices.ContainsFunc(before, func(other *job) bool { return other.final != record.Completed }) {
-		return !slices.Contains(j.submit.AfterOK, id)
-	}
-	return !slices.Contains(j.submit.AfterNotOK, id)
 }
 
 // mayEnd returns the first moment at which the job may have been finished.
@@ -109,24 +105,6 @@ func (h *history) checkGates(v *Verdict) (checked int) {
 	return checked
 }
 
-func (h *history) checkPredecessors(v *Verdict, j *job) {
-	start := j.attempts[0].firstStart
-	from, _ := h.finalsRead()
-	for _, id := range j.submit.After() {
-		before := h.standsFor(id)
-		for _, other := range before {
-			n := len(other.attempts)
-			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() {
-				v.blame(j, "started at %v, before %q had ended", moment(start), other.id)
-				return
-			}
-		}
-		if !slices.ContainsFunc(before, (*job).unfinished) && !j.satisfied(id, before) {
-			v.blame(j, "started at %v, although %q did not end as it needed", moment(start), id)
-		}
-	}
-}
-
 func checkThrottle(v *Verdict, array string, tasks []*job) {
 	var starts, ends []float64
 	for _, task := range tasks {
@@ -158,11 +136,11 @@ func (j *job) surelyHeld(from, until float64) bool {
 	})
 }
 
-// holdSent returns when the first hold that may have taken effect after a moment was sent.
+// holdSent returns when the first hold, or new dependency, that may have taken effect after a moment was sent.
 func (j *job) holdSent(after float64) float64 {
 	first := never
 	for _, u := range j.updates {
-		if u.Held != nil && *u.Held && (u.Answer == record.Unknown || u.Replied >= after) {
+		if (u.Held != nil && *u.Held || u.After != nil && len(u.After.After()) > 0) && (u.Answer == record.Unknown || u.Replied >= after) {
 			first = min(first, u.Sent)
 		}
 	}

@@ -42,10 +42,7 @@ func (h *history) letIn(j *job) float64 {
 	if !j.gated() {
 		return j.submit.Replied
 	}
-	ended := -never
-	for _, id := range j.submit.After() {
-		ended = max(ended, h.allBut(0, id))
-	}
+	ended := h.waitsEnded(j)
 	if j.submit.Throttle > 0 {
 		ended = max(ended, h.allBut(int(j.submit.Throttle), j.submit.Array))
 	}

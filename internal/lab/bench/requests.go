@@ -77,8 +77,8 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 			})
 			p.builder.Changed(l, e)
 		case trace.KindUpdate:
-			_, e := exchangeAbout(ctx, p, l, changeWait, func(ctx context.Context, number uint64) (*tuttiv1.Summary, error) {
-				return p.client().Update(ctx, l.Change(number))
+			_, e := exchangeAbout(ctx, p, l, changeWait, func(ctx context.Context, _ uint64) (*tuttiv1.Summary, error) {
+				return p.client().Update(ctx, l.Change(p.builder.Number))
 			})
 			p.builder.Changed(l, e)
 		case trace.KindUpkeep:

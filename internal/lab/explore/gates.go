@@ -86,11 +86,14 @@ func (r *run) releaseHeld() {
 	for group := range r.site.Groups() {
 		listing, _ := sim.Ask[*tuttiv1.ListResponse](r.sim, group, &tuttiv1.ListRequest{SkipEstimates: true}) // the next look tries again
 		for _, job := range listing.GetJobs() {
+			if job.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY && r.hasChains() {
+				r.mendChain(job)
+			}
 			if !jobspec.Held(job.Cause) {
 				continue
 			}
-			r.sim.Name(job.Name, cmp.Or(job.ArrayId, job.Id))
-			line := &trace.Line{At: r.sim.Now(), Update: job.Name, Rerun: true, Gates: trace.Gates{Held: new(false)}}
+			r.sim.Name(trace.IDOf(job), cmp.Or(job.ArrayId, job.Id))
+			line := &trace.Line{At: r.sim.Now(), Update: trace.IDOf(job), Rerun: true, Gates: trace.Gates{Held: new(false)}}
 			if job.ArrayId == 0 && strings.Contains(job.Reason, "may have completed") {
 				line.Held, line.Rerun, line.Settle = nil, false, pick(r.dice, record.Completed, record.Failed)
 			}

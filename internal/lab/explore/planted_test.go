@@ -45,6 +45,12 @@ var bugs = []bug{
 	{"site time is the wall clock", "replication/clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},
 	{"a new leader forgets the throttle", "scheduling/lobby/lobby.go", "a.inside += l.census.inside[id]", "a.inside += 0"},
 	{"dependents do not wait for the dying", "scheduling/parent/dying.go", "if groups == nil {", "if true {"},
+	{"chains: a singleton waits only for the latest", "scheduling/lobby/settle.go", "rest = append(rest, l.nextNamesake(id)...)", ""},
+	{"chains: a task follows the wrong counterpart", "scheduling/lobby/depend.go", "jobspec.TaskID(d.Job, place)", "jobspec.TaskID(d.Job, place/2)"},
+	{"chains: a job that keeps waiting is let in", "scheduling/lobby/settle.go", "rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true})", ""},
+	{"chains: a job that keeps waiting is cancelled", "scheduling/lobby/settle.go", "&& keepWaiting:", "&& keepWaiting && false:"},
+	{"chains: a job that is starting takes new dependencies", "scheduling/lobby/depend.go", "!ok || job.Begun || job.Fenced", "!ok || job.Fenced"},
+	{"chains: new dependencies are not awaited", "scheduling/lobby/depend.go", "l.awaitAll(id, unmet)", ""},
 	{"a new session awaits nothing", "scheduling/lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
 	{"a change: its first round stops no start", "scheduling/lobby/midway.go", "if len(l.sweeps.all) == 0 {", "if true {"},
 	{"a change: a new leader skips a slice", "scheduling/lobby/sweep.go", "s.done+int(slice.Count)", "len(s.Request.Ids)"},
@@ -129,6 +135,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "campaigns: ") {
 				first, seeds = campaignSeeds, 2000
+			}
+			if strings.HasPrefix(b.name, "chains: ") {
+				first, seeds = chainSeeds, 1000
 			}
 			if strings.HasPrefix(b.name, "services: ") {
 				first, seeds = serviceSeeds, 1000

@@ -149,6 +149,9 @@ func (r *run) checkEnds(played *record.Record) error {
 		}
 	}
 	for _, update := range played.Updates {
+		if update.After != nil && update.Answer != record.Refused && len(update.After.After()) > 0 {
+			allowed[update.ID] = append(allowed[update.ID], record.Cancelled)
+		}
 		if update.Settle != "" && update.Answer != record.Refused {
 			allowed[update.ID] = append(allowed[update.ID], update.Settle)
 		}

@@ -216,8 +216,11 @@ func (f *finisher) addChange(r *Record, o observation) {
 		r.Updates = append(r.Updates, Update{
 			ID: id, Due: l.At, Sent: sent, Replied: replied, Answer: answer, Error: cause,
 			Held: l.Held, Settle: l.Settle, Rerun: l.Rerun, Requeue: l.Requeue, Limit: l.Limit,
-			Priority: l.Change(0).Priority, WholeArray: l.Task == nil && id != l.Update,
+			Priority: l.Change(func(string) uint64 { return 0 }).Priority, WholeArray: l.Task == nil && id != l.Update,
 		})
+		if l.NewAfter {
+			r.Updates[len(r.Updates)-1].After = &l.Gates
+		}
 	}
 }
 
@@ -226,7 +229,7 @@ func (f *finisher) submit(j *job) Submit {
 	s := Submit{
 		ID: l.ID, Due: l.At, Sent: new(f.seconds(j.Sent)), Replied: f.seconds(j.Replied), Job: j.number,
 		User: l.User, Account: l.Account, Priority: l.Priority, Begin: l.Begin, Limit: l.Limit, Pieces: l.Pieces,
-		NoRequeue: l.NoRequeue, Grace: l.Grace, Array: j.array, Gates: l.Gates,
+		NoRequeue: l.NoRequeue, Grace: l.Grace, Array: j.array, Gates: f.gatesOf(j),
 	}
 	if home := l.Facility(f.site); home != nil {
 		s.Home, s.Hosts = home.Name, f.hosts(l, home)

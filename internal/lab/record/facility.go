@@ -18,7 +18,9 @@ func (s *Site) FacilityOf(cluster string) string {
 }
 
 // ForParent reports whether a job is a parent's, unless it was played uncoupled.
-func (s *Submit) ForParent() bool { return trace.ForParent(s.Pieces) || s.Book || len(s.Hosts) > 0 }
+func (s *Submit) ForParent() bool {
+	return trace.ForParent(s.Pieces) || s.Book || len(s.Hosts) > 0 || s.Singleton != ""
+}
 
 func (f *finisher) hosts(job *trace.Line, home *site.Facility) (names []string) {
 	for _, piece := range job.Pieces {

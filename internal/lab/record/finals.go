@@ -30,11 +30,11 @@ func (b *Builder) ReadFinals(ask Asker) error {
 				continue
 			}
 			read[j.Id] = true
-			b.Name(j.Name, cmp.Or(j.ArrayId, j.Id))
+			b.Name(trace.IDOf(j), cmp.Or(j.ArrayId, j.Id))
 			if j.ArrayId == 0 {
-				b.Final(j.Name, j.State)
+				b.Final(trace.IDOf(j), j.State)
 			} else if j.ArrayId != j.Id {
-				b.Final(trace.TaskName(j.Name, int(j.ArrayIndex)), j.State)
+				b.Final(trace.TaskName(trace.IDOf(j), int(j.ArrayIndex)), j.State)
 			}
 		}
 	}

@@ -139,7 +139,7 @@ type Submit struct {
 	trace.Gates
 }
 
-// Update is a hold, a release, a settling, a requeue or a change of priority or limit, and its answer.
+// Update is a hold, a release, a settling, a requeue or a change of priority, limit or dependencies, and its answer.
 type Update struct {
 	ID       string  `json:"id"`
 	Due      float64 `json:"due"`
@@ -152,6 +152,8 @@ type Update struct {
 	Rerun    bool    `json:"rerun,omitempty"`
 	Requeue  bool    `json:"requeue,omitempty"`
 	Limit    float64 `json:"limit,omitempty"`
+	// After has the dependencies that are to replace the job's.
+	After *trace.Gates `json:"after,omitempty"`
 	// Halt is set on one that stands for a scheduler's hold, or for its lifting. No record has such a line.
 	Halt bool `json:"-"`
 	// WholeArray is set if the request named the task's array.

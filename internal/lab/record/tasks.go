@@ -1,6 +1,10 @@
 package record
 
 import (
+	"cmp"
+	"slices"
+	"strings"
+
 	"tutti/internal/lab/trace"
 )
 
@@ -33,4 +37,41 @@ func (b *Builder) subjects(l *trace.Line) []string {
 		ids[i] = task.line.ID
 	}
 	return ids
+}
+
+// Tasks returns how many a submitted line has.
+func (b *Builder) Tasks(id string) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.jobs[id].line.Tasks
+}
+
+// gatesOf spells out what a job waits for: a task's own counterparts, and all of a singleton's earlier namesakes.
+func (f *finisher) gatesOf(j *job) trace.Gates {
+	g := whole(j.line).Gates
+	others := g.AfterCorr
+	g.AfterCorr = nil
+	for _, id := range others {
+		switch counterpart := id + strings.TrimPrefix(j.line.ID, j.array); {
+		case j.array == "" || f.jobs[id] == nil || f.jobs[id].tasks == nil:
+			g.AfterOK = append(slices.Clip(g.AfterOK), id)
+		case f.jobs[counterpart] != nil:
+			g.AfterCorr = append(g.AfterCorr, counterpart)
+		default:
+			g.AfterCorr = append(g.AfterCorr, id)
+		}
+	}
+	if g.Singleton == "" {
+		return g
+	}
+	if j.array != "" {
+		g.Throttle = 1
+	}
+	for _, other := range f.submitted {
+		id := cmp.Or(other.array, other.line.ID)
+		if other.line.Singleton == g.Singleton && other.number != 0 && other.number < j.number && id != j.array && !slices.Contains(g.AfterAny, id) {
+			g.AfterAny = append(slices.Clip(g.AfterAny), id)
+		}
+	}
+	return g
 }

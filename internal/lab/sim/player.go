@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -105,9 +106,28 @@ func (s *Sim) submit(line *trace.Line) {
 		}
 	}
 	if spec := line.Submission(s.zero, s.builder.Number); spec != nil {
+		s.complete(spec, line)
 		exchange(s, line.Group(s.site), line.User, &tuttiv1.SubmitRequest{Spec: spec}, answered)
 	} else {
 		answered(nil, record.NotSent(s.now))
+	}
+}
+
+// complete adds what the real client looks up: the indices of arrays that are followed task by task, and a singleton's namesake on a cluster.
+func (s *Sim) complete(spec *tuttiv1.JobSpec, line *trace.Line) {
+	for _, id := range line.AfterCorr {
+		for _, d := range spec.After {
+			switch tasks := s.builder.Tasks(id); {
+			case d.Job != s.Number(id) || !jobspec.TaskByTask(spec, d):
+			case tasks == 0:
+				d.Kind = tuttiv1.Dependency_KIND_AFTER_OK
+			default:
+				d.Indices = fmt.Sprint("0-", tasks-1)
+			}
+		}
+	}
+	if first := s.Number(line.Singleton); first != 0 && core.GroupOf(first) != line.Group(s.site) {
+		spec.After = append(spec.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_SINGLETON, Job: first})
 	}
 }
 
@@ -125,7 +145,7 @@ func (s *Sim) askAbout(line *trace.Line) {
 			s.builder.Changed(line, e)
 		})
 	case kind == trace.KindUpdate:
-		request := line.Change(number)
+		request := line.Change(s.builder.Number)
 		request.Key = s.newKey()
 		exchange(s, group, admin, request, func(_ *tuttiv1.UpdateResponse, e record.Exchange) { s.builder.Changed(line, e) })
 	default:

@@ -1,6 +1,7 @@
 package trace
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,12 +21,25 @@ type Gates struct {
 	AfterOK    []string `json:"afterok,omitempty"`
 	AfterAny   []string `json:"afterany,omitempty"`
 	AfterNotOK []string `json:"afternotok,omitempty"`
+	AfterCorr  []string `json:"aftercorr,omitempty"`
+	// Singleton is the id of the same user's earlier job whose name this one takes. It waits for all the earlier ones with that.
+	Singleton   string `json:"singleton,omitempty"`
+	KeepWaiting bool   `json:"keep_waiting,omitempty"`
 	// Held belongs to update lines too.
 	Held *bool `json:"held,omitempty"`
 }
 
 // After returns the ids of all the jobs that are depended on.
-func (g *Gates) After() []string { return slices.Concat(g.AfterOK, g.AfterAny, g.AfterNotOK) }
+func (g *Gates) After() []string {
+	after := slices.Concat(g.AfterOK, g.AfterAny, g.AfterNotOK, g.AfterCorr)
+	if g.Singleton != "" {
+		after = append(after, g.Singleton)
+	}
+	return after
+}
+
+// IDOf returns the id in the trace of a job or a task's array. A singleton has it as its comment.
+func IDOf(job *tuttiv1.Summary) string { return cmp.Or(job.Comment, job.Name) }
 
 // StartsHeld reports whether the job is submitted held.
 func (g *Gates) StartsHeld() bool { return g.Held != nil && *g.Held }
@@ -41,7 +55,7 @@ func TaskName(array string, index int) string { return array + "_" + strconv.Ito
 // Needs returns the ids of the jobs whose numbers must be known to send the line.
 func (l *Line) Needs() []string {
 	if subject := l.Subject(); subject != "" {
-		return []string{subject}
+		return append(l.After(), subject)
 	}
 	return l.After()
 }
@@ -58,22 +72,36 @@ func (l *Line) Number(number func(id string) uint64) uint64 {
 
 // Submission is Spec with the job's dependencies. It is nil if number does not know one.
 func (l *Line) Submission(zero core.Time, number func(id string) uint64) *tuttiv1.JobSpec {
+	if slices.ContainsFunc(l.After(), func(id string) bool { return number(id) == 0 }) {
+		return nil
+	}
 	spec := l.Spec(zero)
-	for kind, ids := range [][]string{
-		tuttiv1.Dependency_KIND_AFTER_OK: l.AfterOK, tuttiv1.Dependency_KIND_AFTER_ANY: l.AfterAny, tuttiv1.Dependency_KIND_AFTER_NOT_OK: l.AfterNotOK,
-	} {
-		for _, id := range ids {
-			if number(id) == 0 {
-				return nil
-			}
-			spec.After = append(spec.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_Kind(kind), Job: number(id)})
-		}
+	spec.After = l.dependencies(number)
+	if l.Singleton != "" {
+		spec.Name, spec.Comment = l.Singleton, l.ID
+		spec.After = append(spec.After, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_KIND_SINGLETON})
 	}
 	return spec
 }
 
+func (g *Gates) dependencies(number func(id string) uint64) (after []*tuttiv1.Dependency) {
+	for kind, ids := range [][]string{
+		tuttiv1.Dependency_KIND_AFTER_OK: g.AfterOK, tuttiv1.Dependency_KIND_AFTER_ANY: g.AfterAny,
+		tuttiv1.Dependency_KIND_AFTER_NOT_OK: g.AfterNotOK, tuttiv1.Dependency_KIND_AFTER_CORR: g.AfterCorr,
+	} {
+		for _, id := range ids {
+			after = append(after, &tuttiv1.Dependency{Kind: tuttiv1.Dependency_Kind(kind), Job: number(id)})
+		}
+	}
+	return after
+}
+
 // Change returns the request for an update line. With no other key, it sets the priority.
-func (l *Line) Change(number uint64) *tuttiv1.UpdateRequest {
+func (l *Line) Change(numberOf func(id string) uint64) *tuttiv1.UpdateRequest {
+	number := l.Number(numberOf)
+	if l.NewAfter {
+		return &tuttiv1.UpdateRequest{Id: number, After: &tuttiv1.Dependencies{After: l.dependencies(numberOf)}}
+	}
 	if state, ok := jobspec.StateNamed(l.Settle); ok {
 		return &tuttiv1.UpdateRequest{Id: number, Settle: state}
 	}
@@ -102,6 +130,9 @@ func checkGates(l *Line, earlier map[string]*Line) error {
 			return errors.New(`a job with dependencies needs an "at" of 0 or more`)
 		}
 	}
+	if first := earlier[l.Singleton]; first != nil && (first.User != l.User || first.Singleton != "") {
+		return fmt.Errorf(`"singleton" must name the first of its own user's jobs with that name, and %q is not`, l.Singleton)
+	}
 	return nil
 }
 
@@ -116,6 +147,8 @@ func checkSubject(l, subject *Line) error {
 		return fmt.Errorf(`%q is an array, so its status needs a "task"`, subject.ID)
 	case (l.Requeue || l.Limit != 0) && (l.Update == "" || l.Held != nil || l.Priority != 0 || l.Settle != "" || l.Requeue && l.Limit != 0):
 		return errors.New(`"requeue" and "limit" are each for an update with no other change`)
+	case l.NewAfter && (l.Update == "" || l.Held != nil || l.Priority != 0 || l.Settle != "" || l.Requeue || l.Limit != 0):
+		return errors.New(`"new_after" is for an update with no other change`)
 	case l.Update != "" && l.Held != nil && l.Priority != 0:
 		return errors.New(`an update has "held" or "priority", not both`)
 	case l.Settle != "" && (l.Update == "" || l.Held != nil || l.Priority != 0 || l.Settle != "completed" && l.Settle != "failed"):

@@ -100,6 +100,8 @@ type Line struct {
 	Rerun bool `json:"rerun,omitempty"`
 	// Requeue is an update's only change, and so is Limit.
 	Requeue bool `json:"requeue,omitempty"`
+	// NewAfter is another, which gives the job the line's dependencies in place of its own.
+	NewAfter bool `json:"new_after,omitempty"`
 	// Task narrows a cancel, status or update to one task of an array.
 	Task *int `json:"task,omitempty"`
 	// Piece narrows a cancel to one piece of a running workflow.
@@ -240,7 +242,7 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Key: l.ID, Name: l.ID, User: l.User, Account: l.Account, Priority: l.Priority,
 		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart, Book: l.Book,
-		Held: l.StartsHeld(), NoRequeue: l.NoRequeue, Grace: l.Grace,
+		Held: l.StartsHeld(), KeepWaiting: l.KeepWaiting, NoRequeue: l.NoRequeue, Grace: l.Grace,
 	}
 	if l.Tasks > 0 {
 		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", l.Tasks-1), Throttle: l.Throttle}

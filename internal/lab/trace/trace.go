@@ -84,7 +84,7 @@ func (t *Trace) Uncoupled() *Trace {
 // The trace must have been checked against the site.
 func (l *Line) Group(s *site.Site) int {
 	switch f := l.Facility(s); {
-	case len(l.Pieces) == 1 && !HasChoice(l.Pieces) && !l.Book && f == s.FacilityOf(s.Cluster(l.Pieces[0].Cluster).Group):
+	case len(l.Pieces) == 1 && !HasChoice(l.Pieces) && !l.Book && l.Singleton == "" && f == s.FacilityOf(s.Cluster(l.Pieces[0].Cluster).Group):
 		return s.Cluster(l.Pieces[0].Cluster).Group
 	case l.Hosts() != "":
 		cluster, _ := home(s, l.Hosts())
