@@ -3,6 +3,7 @@ package scenarios
 import (
 	"testing"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -16,11 +17,10 @@ func TestAKindOfNodeThatIsNeverUsedKeepsNoJobAtTheEpilogsLimit(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := stageOf(t, config, sim.Options{}, &trace.Line{Prologs: trace.Prologs{Prolog: "a[1-3]", Epilog: []float64{1, 1}}})
-	long := job("long", "tom", 15*minute, on("a", 1))
-	long.Limit = 15 * minute
 	s.send(0, job("lesson", "tom", 1, on("a", 1)))
-	s.send(minute, long)
-	s.send(2*minute, job("wide", "tom", 10, on("a", 3)))
+	s.RunUntil(minute)
+	zero := s.Zero().Seconds()
+	ask[*tuttiv1.MaintainResponse](s, "a", &tuttiv1.MaintainRequest{Window: &tuttiv1.Window{Name: "m", From: zero + 10*minute, Until: zero + hour}})
 	short := job("short", "tom", 10, on("a", 1))
 	short.Limit = minute
 	s.send(7*minute, short)

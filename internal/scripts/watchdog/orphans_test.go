@@ -149,6 +149,7 @@ func TestAMachineIsUnfitWhileADaemonThatHasJustShedEveryMarkMayBeLeft(t *testing
 
 func TestAStrangersDaemonLeavesAMachineFit(t *testing.T) {
 	r := newRig(t, "sleep 600")
+	r.scripts.takeCgroup("")
 	r.scripts.Start(r.order)
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
 	stranger := exec.CommandContext(t.Context(), "setsid", "--fork", "sh", "-c", "echo $$ >pids; exec sleep 60")
