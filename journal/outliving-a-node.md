@@ -35,7 +35,29 @@ Here n is the nodes of one kind that such pieces have, and utilisation is that o
 requeued, so one replacement that does not come spoils all before it. That is why the first policy looks good at 950 nodes: it was requeued early, and its wait kept nodes idle.
 
 We expected a full cluster to need spares. A mixed one does not, since backfill leaves 3% of it idle. A packed one does, and the first pool (commit 85e34dad)
-was too small: a second node failed before the pool had been refilled. It also began at 128 nodes, and now begins at 64, where the idle node is 1.6% of the piece.
+was too small: a second node failed before the pool had been refilled. It also began at 128 nodes, and then at 64.
+
+### Narrow pieces, and the order
+
+A second reader tried narrower pieces, among jobs of 12 to 24 hours. Each figure is again from one run.
+
+| Pieces, and their cluster | Pool from | Replaced | Within 300 s | Attempts lost | Utilisation |
+| --- | --- | --- | --- | --- | --- |
+| 16 of 200, among one-node jobs | 64 | 15 | 7 | 3 | 99.49% |
+| | **8** | 28 | 28 | 0 | 99.03% |
+| 8, 16 and 24 of 200, among jobs of up to 16 | 64 | 11 | 10 | 3 | 97.60% |
+| | **8** | 20 | 20 | 0 | 97.15% |
+| 8, 16 and 24 of 1,000, among one-node jobs | 64 | 14 | 14 | 0 | 99.66% |
+| | **8** | 15 | 15 | 0 | 99.56% |
+| 256 and 128 of 1,000, among one-node jobs, losing 1 to 4 at once | either | 26 | 17 | 0 | 99.83% |
+| the same among jobs of up to 32, with prologs of 10 to 140 s | either | 40 | 37 | 0 | 98.80% |
+
+So the pool begins at 8, in a kind of at least 64. It then costs at most 1.6% of the kind, and an eighth of what its pieces pay for. Nodes that fail together still miss 300 s
+on a packed cluster: the slowest took 611 s. Covering four at once would cost this cluster 0.3 points more, and any number can fail.
+
+The pool also broke the order. A piece of 64 nodes that was backfilled beside a reserved start of the other 136 took one of those, and delayed that job until its own end.
+The audit missed it, since it takes the pool off the room that it expects. Now a run counts only once the entries that it overtook have started. That list is not saved: a new leader
+presumes that it overtook every older entry near the front that could not have had its place. Giving the pool its job's present rank was simpler, but the owner of a wide run ranks last.
 
 Three options were weighed only on paper. Spares inside each job cost as much for each job as the pool does for all. Stopping a lower job throws away another user's work.
 Taking a node from a hold breaks a promised start.

@@ -215,14 +215,19 @@ func (j *job) passed(run *record.Run) float64 {
 
 // standingBy bounds the nodes that a cluster keeps idle at some time, for running jobs that replace their lost ones.
 func (h *history) standingBy(line *timeline, now float64) int {
-	const from, each = 64, 512
-	nodes := 0
+	const among, from, each = 64, 8, 512
+	nodes, large := 0, 0
+	for _, kind := range h.kinds[line.cluster] {
+		if kind.Nodes >= among {
+			large++
+		}
+	}
 	for _, s := range line.runs.at(now) {
 		if t := s.item; t.job.onNodeLoss(t.Run) == trace.Replace {
 			nodes += nodesOf(t.Run)
 		}
 	}
-	return min(nodes/from, len(h.kinds[line.cluster])) + nodes/each
+	return min(nodes/from, large) + nodes/each
 }
 
 // dropped reports whether a run's piece may have gone on without it by some time.

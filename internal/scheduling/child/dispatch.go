@@ -58,6 +58,7 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 			return append(left, starts[i:]...)
 		}
 		j := c.jobs.get(s.Entry.ID)
+		c.planner.NoteOvertaken(s.Entry)
 		if j.standIn != nil || c.lobby.Stays(j.ID) || !c.start(j, s) {
 			left = append(left, s)
 		}

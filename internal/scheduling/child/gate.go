@@ -65,7 +65,11 @@ func (b *book) nodesToArm(h *hold, now core.Time) [][]int32 {
 	if h.Row.Phase == preparing {
 		return h.preparedNodes()
 	}
-	return b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now)
+	takes := b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now)
+	if takes != nil {
+		b.planner.NoteOvertaken(b.planner.Part(h.id.Job))
+	}
+	return takes
 }
 
 func (b *book) armHold(h *hold, takes [][]int32) {

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -15,11 +16,12 @@ import (
 	"tutti/internal/scheduling/planner"
 )
 
-// A lot keeps one node idle once runs that replace their lost nodes have standbyFrom of it, and one more for
-// each standbyEach. journal/outliving-a-node.md has what that gains and costs.
+// A lot of at least standbyAmong nodes keeps one idle once runs that replace their lost nodes have standbyFrom
+// of it, and one more for each standbyEach. journal/outliving-a-node.md has what that gains and costs.
 const (
-	standbyFrom = 64
-	standbyEach = 512
+	standbyAmong = 64
+	standbyFrom  = 8
+	standbyEach  = 512
 )
 
 // recountPause is the least time between two counts of those runs.
@@ -31,10 +33,14 @@ type mender struct {
 	runs  map[fleet.RunID]*occupant
 	short []*occupant
 	// kept is what they keep from the queue, and priority the highest of theirs. Stale is set if they have changed since.
-	kept     planner.Span
+	kept     []planner.Span
 	priority int64
 	stale    bool
-	recount  timers.Timer
+	// counted is when that was worked out, for so many lots. Partial is set if a run was left out, having overtaken another.
+	counted core.Time
+	lots    int
+	partial bool
+	recount timers.Timer
 }
 
 // follow takes any change to a run.
@@ -66,31 +72,46 @@ func (c *Child) mend() {
 		}
 	}
 	m.short = slices.DeleteFunc(m.short, func(o *occupant) bool { return o.run.Wants() == 0 })
-	if m.stale && !m.recount.Pending() || m.kept.Take != nil && len(m.kept.Take) != len(c.fleet.Free()) {
-		m.count(len(c.fleet.Free()))
+	now := c.env.Now()
+	switch rested := now.Sub(m.counted).Abs() >= recountPause; {
+	case rested && (m.stale || m.partial) || m.lots != len(c.fleet.Free()):
+		m.count(c.planner, now)
+	case m.stale && !m.recount.Pending():
 		c.after(&m.recount, recountPause, func() {})
 	}
 	c.planner.KeepForRuns(m.kept, m.priority)
 }
 
 // count keeps each lot's standby nodes, and one more for each that is wanted.
-func (m *mender) count(lots int) {
-	m.kept, m.priority, m.stale = planner.Span{Take: make([]int32, lots)}, -core.KeptPriority, false
-	nodes := make([]int32, lots)
+func (m *mender) count(p *planner.Planner, now core.Time) {
+	inherited := m.lots == 0
+	m.kept, m.priority, m.stale, m.counted, m.lots, m.partial = nil, -core.KeptPriority, false, now, len(p.Capacity()), false
+	p.ForgetOvertaken()
+	nodes, wanted, until := make([]int32, m.lots), make([]int32, m.lots), make([]int64, m.lots)
 	for o := range maps.Values(m.runs) {
+		if inherited && !p.Overtook(o.run.ID.Job) {
+			p.PresumeOvertaken(planner.Span{Job: o.run.ID.Job, From: cmp.Or(o.run.Status.Started, int64(now)), Until: int64(o.until), Take: o.take})
+		}
+		overtook := p.Overtook(o.run.ID.Job)
+		m.priority, m.partial = max(m.priority, o.priority()), m.partial || overtook
 		for lot, n := range o.take {
-			nodes[lot] += n
+			if n > 0 && !overtook {
+				nodes[lot], until[lot] = nodes[lot]+n, max(until[lot], int64(o.until))
+			}
 		}
-		m.kept.Until, m.priority = max(m.kept.Until, int64(o.until)), max(m.priority, o.priority())
-	}
-	for lot, n := range nodes {
-		if n >= standbyFrom {
-			m.kept.Take[lot] = 1 + n/standbyEach
+		if wants := o.run.Wants(); wants > 0 && planner.Total(o.take) > 0 {
+			lot := slices.Index(o.take, slices.Max(o.take))
+			wanted[lot], until[lot] = wanted[lot]+wants, max(until[lot], int64(o.until))
 		}
 	}
-	for _, o := range m.short {
-		if planner.Total(o.take) > 0 {
-			m.kept.Take[slices.Index(o.take, slices.Max(o.take))] += o.run.Wants()
+	for lot, n := range wanted {
+		if nodes[lot] >= standbyFrom && p.Capacity()[lot] >= standbyAmong {
+			n += 1 + nodes[lot]/standbyEach
+		}
+		if n > 0 {
+			take := make([]int32, m.lots)
+			take[lot] = n
+			m.kept = append(m.kept, planner.Span{Until: until[lot], Take: take})
 		}
 	}
 }

@@ -20,6 +20,8 @@ type Entry struct {
 	// oneNeed is the memory of most entries' Needs, which a pass then finds without a cache miss.
 	oneNeed [1]plan.Need
 	Nodes   int32
+	// replaces is set if any of its pieces replaces its lost nodes.
+	replaces bool
 	// Since is the version of the queue from which the entry has had its present place.
 	Since uint64
 
@@ -48,6 +50,7 @@ func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefo
 	for _, piece := range pieces {
 		e.Needs = append(e.Needs, plan.Need{Nodes: piece.Nodes, Classes: cluster.Matching(piece)})
 		e.Nodes += piece.Nodes
+		e.replaces = e.replaces || piece.OnNodeLoss == tuttiv1.NodeLoss_NODE_LOSS_REPLACE
 	}
 	e.Cost, e.margins = fairshare.Cost(e.Nodes, limit), stageIn(pieces)
 }

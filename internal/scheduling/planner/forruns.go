@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/plan"
 )
 
@@ -11,10 +12,9 @@ import (
 
 // KeepForRuns replaces the nodes that are kept idle for running jobs of some priority. They are kept only while no
 // entry has a higher one. Like a hold's spares they may overbook the plan, and refuse no hold.
-func (p *Planner) KeepForRuns(kept Span, priority int64) {
-	var spans []Span
-	if !kept.empty() && p.index.topPriority() <= priority {
-		spans = []Span{kept}
+func (p *Planner) KeepForRuns(spans []Span, priority int64) {
+	if spans != nil && p.index.topPriority() > priority {
+		spans = nil
 	}
 	if !slices.EqualFunc(spans, p.forRuns, func(a, b Span) bool { return a.Until == b.Until && slices.Equal(a.Take, b.Take) }) {
 		swap(p.padded, p.forRuns, spans)
@@ -22,6 +22,53 @@ func (p *Planner) KeepForRuns(kept Span, priority int64) {
 		p.Replan()
 	}
 }
+
+// NoteOvertaken comes before a queued entry, which may be nil, is given its nodes. Backfill has shown that those
+// delay no higher entry. One more might, so none is kept for it until they have started.
+func (p *Planner) NoteOvertaken(e *Entry) {
+	if e != nil && e.replaces {
+		until := int64(p.env.Now()) + e.Length
+		p.notePassed(e.ID, e, func(other *Entry) bool {
+			return other.NotBefore < until && slices.ContainsFunc(other.family.lots, func(lot int32) bool { return slices.Contains(e.family.lots, lot) })
+		})
+	}
+}
+
+// PresumeOvertaken does the same for a run that an earlier leader started. It overtook no entry that could have had its place.
+func (p *Planner) PresumeOvertaken(run Span) {
+	p.notePassed(run.Job, nil, func(other *Entry) bool {
+		var had int32
+		for _, lot := range other.family.lots {
+			had += run.Take[lot]
+		}
+		return had > 0 && int64(other.Submitted) <= run.From && other.NotBefore < run.Until && (other.Nodes > had || other.Length > run.Until-run.From)
+	})
+}
+
+func (p *Planner) notePassed(job uint64, last *Entry, rival func(*Entry) bool) {
+	delete(p.passed, job)
+	var walk fairshare.Walk[*Entry]
+	walk.Reset(p.Tree)
+	for item, left := walk.Next(), mostDisplacers; item != nil && item.Value != last && left > 0; item, left = walk.Next(), left-1 {
+		if !item.Held && rival(item.Value) {
+			p.passed[job] = append(p.passed[job], item.Value)
+		}
+	}
+}
+
+// ForgetOvertaken drops the entries that wait no longer, as far as Overtook needs.
+func (p *Planner) ForgetOvertaken() {
+	for job, entries := range p.passed { //nolint:gocritic // each is by itself
+		if i := slices.IndexFunc(entries, func(e *Entry) bool { return e.Queued() && !e.Held }); i < 0 {
+			delete(p.passed, job)
+		} else {
+			p.passed[job] = entries[i:]
+		}
+	}
+}
+
+// Overtook reports whether a job has overtaken an entry that still waited then.
+func (p *Planner) Overtook(job uint64) bool { return p.passed[job] != nil }
 
 // LotsFor lists the lots whose nodes would meet a need, best first.
 func (p *Planner) LotsFor(need plan.Need) []int32 { return p.lots.Needs([]plan.Need{need})[0].Classes }

@@ -72,6 +72,8 @@ type Planner struct {
 	parts    parts
 	holds    holds
 	absences absences
+	// passed has, for each job that replaces its lost nodes, the entries that it has overtaken.
+	passed map[uint64][]*Entry
 
 	pace     pace
 	trial    trial
@@ -94,6 +96,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		holds:    holds{armedByJob: map[uint64]*Hold{}},
 		surveyor: surveyor{clusters: len(s.Clusters)},
 		absences: absences{row: &rows.ChildAbsences{}},
+		passed:   map[uint64][]*Entry{},
 	}
 	p.pace.divide(len(cluster.Classes))
 	p.Queue = &Queue{
