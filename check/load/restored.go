@@ -32,7 +32,8 @@ func AfterRestore(ctx context.Context, config Config, restore record.Call) (err 
 	queue, err := p.admin.client.List(p.living, client.Filter{})
 	for _, job := range queue {
 		call := record.Call{Op: record.Release, Rerun: true, Via: record.Go, ID: job.GetId(), Name: fmt.Sprint("restored", job.GetId())}
-		if job.GetLimit() > 60 || job.GetName() == distantName || strings.HasPrefix(job.GetName(), duetPrefix) {
+		distant := job.GetName() == distantName || strings.HasPrefix(job.GetName(), "r-") && strings.HasSuffix(job.GetName(), "p3") // See waitingRound.
+		if job.GetLimit() > 60 || distant || strings.HasPrefix(job.GetName(), duetPrefix) {
 			call.Op = record.Cancel
 		}
 		if job.GetName() != record.BallastName {
