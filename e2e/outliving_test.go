@@ -190,6 +190,19 @@ func TestRestartsOutlastChangesOfLeader(t *testing.T) {
 	s.finish(s.submit(s.spec(4, time.Minute, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
 }
 
+func TestALongGraceDelaysNoRestartAfterALoss(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	spec := s.stepSpec(time.Hour, `[ $TUTTI_RESTARTS ] || srun sh -c 'setsid sh -c "trap \"\" TERM; echo up > up.$SLURMD_NODENAME; exec sleep 600" & wait'`)
+	spec.Grace, spec.Pieces[0].Nodes, spec.Pieces[0].OnNodeLoss = new(300.0), 2, tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	nodes := s.nodesNow(id)
+	s.read("up." + nodes[1])
+	s.lose(nodes[0])
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 || job.Ended > job.Summary.Start+60 {
+		t.Error(job)
+	}
+}
+
 func TestAJobThatAwaitsAReplacementCanBeCancelled(t *testing.T) {
 	s := newSiteFrom(t, machines("5s"))
 	spec := s.spec(4, time.Hour, "exec sleep 600")

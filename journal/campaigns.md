@@ -17,6 +17,8 @@ No simulated job has wishes, so only real scripts could show that.
 
 Only a foreseen stop has the whole grace. A failure or a loss keeps 5 s, so promise 1's 30 s for a lone piece, and every fence, stand as they were.
 The explorer found that a machine which died during a long grace was charged only up to the limit.
+A grace was first cut at the fence as that stood at the stop. So the short fence of a piece that outlives its nodes was lengthened by the grace, and with 5 minutes a silent machine's
+replacement waited over 8. Now renewals go on through a long grace, which follows them, and no fence depends on it. A restart after a loss had the whole grace too, and now has 5 s.
 The excess over 5 s is part of an entry's tail. A step's supervisor needs no new field: it holds back its own SIGKILL while its watchdog is stopping the job.
 
 ## More time

@@ -26,12 +26,13 @@ func (s *stage) strike(id string, at float64, how string, length float64) *strin
 	return &node
 }
 
-// replacements returns the runs that took the place of others.
-func (r result) replacements(id string) []record.Run {
-	return slices.DeleteFunc(r.runs(id), func(run record.Run) bool { return run.Replaces == "" })
+// replacements returns the runs of "w" that took the place of others.
+func (r result) replacements() []record.Run {
+	return slices.DeleteFunc(r.runs("w"), func(run record.Run) bool { return run.Replaces == "" })
 }
 
-func (r result) wantOutlived(id string, end float64) {
+func (r result) wantOutlived(end float64) {
+	const id = "w"
 	r.t.Helper()
 	r.wantCompleted(id)
 	for _, run := range r.runs(id) {
@@ -80,8 +81,8 @@ func TestALostNodeIsReplacedAheadOfTheQueue(t *testing.T) {
 		s.wantHistory("w", "lost "+*lost, "replaced "+*lost+" with ")
 		s.wantCharge("w", 6*1000-100+float64(len(partners))*2*1000, 1)
 		r := s.finish(2000)
-		r.wantOutlived("w", 1000)
-		if got := r.replacements("w"); len(got) != 1 || got[0].Replaces != *lost || math.Abs(got[0].Start-200) > 1 {
+		r.wantOutlived(1000)
+		if got := r.replacements(); len(got) != 1 || got[0].Replaces != *lost || math.Abs(got[0].Start-200) > 1 {
 			t.Errorf("its replacements are %+v", got)
 		}
 		r.wantStart("next", 1000, 1003)
@@ -99,8 +100,8 @@ func TestAPieceContinuesWithFewerNodesUntilItHasNone(t *testing.T) {
 		s.RunUntil(1100)
 		s.wantCharge("w", 1100+float64(len(partners))*2*1000, 1)
 		r := s.finish(1400)
-		r.wantOutlived("w", 1000)
-		if !slices.ContainsFunc(r.runs("w"), func(run record.Run) bool { return run.Nodes == *lost && run.Outcome == record.NodeFailure }) || len(r.replacements("w")) > 0 {
+		r.wantOutlived(1000)
+		if !slices.ContainsFunc(r.runs("w"), func(run record.Run) bool { return run.Nodes == *lost && run.Outcome == record.NodeFailure }) || len(r.replacements()) > 0 {
 			t.Errorf("its runs are %+v", r.runs("w"))
 		}
 		if runs := r.runs("unlucky"); runs[len(runs)-1].Attempt != 2 {
@@ -118,8 +119,8 @@ func TestAReplacementWaitsForTheFenceOfASilentMachine(t *testing.T) {
 				s.send(0, job("w", "wendy", 500, outliving(trace.Replace, "a", nodes), on("b", 1)))
 				s.strike("w", 70, how, 400)
 				r := s.finish(520)
-				r.wantOutlived("w", 500)
-				if got := r.replacements("w"); len(got) != 1 || got[0].Start < 70+120 || got[0].Start > 70+240 {
+				r.wantOutlived(500)
+				if got := r.replacements(); len(got) != 1 || got[0].Start < 70+120 || got[0].Start > 70+240 {
 					t.Errorf("its replacements are %+v", got)
 				}
 			})
@@ -142,8 +143,8 @@ func TestAReplacementTakesNoNodeThatIsPromisedOrThatAHigherPriorityNeeds(t *test
 			s.strike("w", 100, "", hour)
 			r := s.finish(1100)
 			r.wantStart("rival", 300, 315)
-			r.wantOutlived("w", 1000)
-			if got := r.replacements("w"); len(got) != 1 || got[0].Start < 400 || got[0].Start > 420 {
+			r.wantOutlived(1000)
+			if got := r.replacements(); len(got) != 1 || got[0].Start < 400 || got[0].Start > 420 {
 				t.Errorf("its replacements are %+v", got)
 			}
 		})
@@ -177,8 +178,8 @@ func TestAReplacementOutlastsAChangeOfLeaderAtAnyStep(t *testing.T) {
 				s.RunUntil(70)
 				s.wantHistory("w", "lost "+*lost, "replaced "+*lost+" with ")
 				r := s.finish(75)
-				r.wantOutlived("w", 60)
-				if got := r.replacements("w"); len(got) != 1 || got[0].Start > 26 {
+				r.wantOutlived(60)
+				if got := r.replacements(); len(got) != 1 || got[0].Start > 26 {
 					t.Errorf("its replacements are %+v", got)
 				}
 			})
@@ -194,11 +195,75 @@ func TestAWideRunKeepsANodeAtHandOnAFullCluster(t *testing.T) {
 	}
 	s.strike("w", 100, "", 2*hour)
 	r := s.finish(5100)
-	r.wantOutlived("w", 5000)
-	if got := r.replacements("w"); len(got) != 1 || got[0].Start > 101 {
+	r.wantOutlived(5000)
+	if got := r.replacements(); len(got) != 1 || got[0].Start > 101 {
 		t.Errorf("its replacements are %+v", got)
 	}
 	r.wantStart("long48", 5, 6)
+}
+
+func TestANarrowRunKeepsOneToo(t *testing.T) {
+	s := newStage(t, 64, sim.Options{})
+	s.send(0, job("w", "wendy", 5000, outliving(trace.Replace, "a", 8), on("b", 1)))
+	for i := range 60 {
+		s.send(5, job(fmt.Sprint("long", i), "sam", 4000, on("a", 1)))
+	}
+	s.strike("w", 100, "", 2*hour)
+	r := s.finish(5100)
+	r.wantOutlived(5000)
+	r.wantStart("long54", 5, 6)
+}
+
+func TestTheNodeAtHandDelaysNoJobThatItsRunOvertook(t *testing.T) {
+	eachKind(t, func(t *testing.T, partners []trace.Piece) {
+		for _, failover := range []bool{false, true} {
+			t.Run(fmt.Sprint(failover), func(t *testing.T) {
+				s := newStage(t, 200, sim.Options{Full: failover})
+				s.send(0, job("first", "fay", 40, on("a", 100)))
+				s.send(1, job("high", "hal", 10, on("a", 136)))
+				s.send(2, job("low", "hal", 90, append([]trace.Piece{outliving(trace.Replace, "a", 64)}, partners...)...))
+				s.send(60, job("later", "lee", 10, on("a", 136)))
+				if failover {
+					s.At(20, func() { s.Inject(fault(trace.Kill, "a", trace.Leader, 5)) })
+				}
+				r := s.finish(120)
+				r.wantStart("low", 2, 6)
+				r.wantStart("high", 40, 42)
+				r.wantStart("later", 92, 102)
+			})
+		}
+	})
+}
+
+func TestALongGraceOutlastsTheShortFenceAndDelaysNoReplacement(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"cancel", "limit", "silence"} {
+		t.Run(how, func(t *testing.T) {
+			s := newStage(t, 4, sim.Options{Full: true})
+			w := job("w", "wendy", 1000, outliving(trace.Replace, "a", 2), on("b", 1))
+			if w.Grace = new(300.0); how != "cancel" {
+				w.Limit = 320
+			}
+			s.send(0, w)
+			end := w.Limit + 300
+			switch how {
+			case "cancel":
+				s.send(100, &trace.Line{Cancel: "w"})
+				end = 400
+			case "silence":
+				s.strike("w", 70, trace.Silences[0], hour)
+			}
+			r := s.finish(end + 10)
+			if got := r.replacements(); how == "silence" && (len(got) != 1 || got[0].Start > 70+240) {
+				t.Errorf("its replacements are %+v", got)
+			}
+			for _, run := range r.runs("w") {
+				if run.Outcome != record.NodeFailure && math.Abs(endOf(run)-end) > 3 {
+					t.Errorf("the run %+v should have ended at %.0f, not %.0f", run, end, endOf(run))
+				}
+			}
+		})
+	}
 }
 
 func expandList(t *testing.T, list string) []string {

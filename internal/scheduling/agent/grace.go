@@ -8,15 +8,17 @@ import (
 // windDown stops a running share without a script. It uses all of a grace that it has asked for, and otherwise none.
 func (a *Agent) windDown(s *share, at core.Time, outcome wire.Outcome) {
 	s.state.Outcome = outcome
-	if s.killAt = KillTime(s.order, s.state, s.fence, at); s.order.Task.GetGrace() == 0 || s.killAt <= at {
+	if s.killAt = KillTime(s.order, s.state, s.fence, at); s.order.Task.GetGrace() == 0 || s.graceEnds() <= at {
 		a.end(s, at, outcome)
 		return
 	}
 	s.state.Stopped = int64(at)
 	a.witness(s, wire.Witness_KIND_RUN_TOLD, at)
-	a.wakeAt(s, s.killAt)
+	a.awaitEnd(s)
 	a.mention(s)
 }
+
+func (s *share) graceEnds() core.Time { return min(s.killAt, s.fence.At) }
 
 // prolong lengthens a share's limit. That of a script is acknowledged only when its watchdog says that it has it.
 func (a *Agent) prolong(order *wire.ProlongShare) {

@@ -58,7 +58,7 @@ func (a *Agent) wake(s *share) {
 	now := a.env.Now()
 	switch {
 	case s.state.Stopped != 0:
-		a.end(s, s.killAt, s.state.Outcome)
+		a.end(s, s.graceEnds(), s.state.Outcome)
 	case s.state.Ran && s.readyAt() != core.Never:
 		a.setReady(s, s.readyAt())
 		a.awaitEnd(s)
@@ -94,6 +94,7 @@ func (a *Agent) wake(s *share) {
 
 func (a *Agent) awaitEnd(s *share) {
 	if s.state.Stopped != 0 {
+		a.wakeAt(s, s.graceEnds())
 		return
 	}
 	at, _, _ := s.fate()

@@ -50,10 +50,10 @@ func limitOf(order *wire.StartShare, state *wire.ShareState) int64 {
 	return max(order.Task.GetLimit(), state.Limit)
 }
 
-// KillTime returns when the grace ends of a share that was stopped at a time, with the outcome in its state. None
-// reaches past the fence, from which the job's next attempt may be running, and only the usual one past a lease.
+// KillTime returns when the grace ends of a share that was stopped at a time, with the outcome in its state. Only the usual
+// one reaches past a lease. The caller ends it at the fence, from which the job's next attempt may be running.
 func KillTime(order *wire.StartShare, state *wire.ShareState, fence Fence, stopped core.Time) core.Time {
-	end := min(stopped.Add(jobspec.Grace(order.Task, state.Outcome, state.Killed)), fence.At)
+	end := stopped.Add(jobspec.Grace(order.Task, state.Outcome, state.Killed))
 	if order.Lease == 0 {
 		return end
 	}

@@ -90,11 +90,12 @@ func (f *Fleet) surelyAfter(t core.Time, d time.Duration) core.Time {
 // slackFor covers a slow clock on the agent, and the time that a signal takes.
 func slackFor(d time.Duration) time.Duration { return time.Second + d/100 }
 
-// renewable reports whether the share should go on, and may need a renewal for that.
+// renewable reports whether the share should go on, if only for a long grace, and may need a renewal for that.
 func (s *share) renewable() bool {
 	r := s.run
 	outlastsFirst := core.StartDeadline+time.Duration(r.row.Task.Limit)+core.KillGrace+r.extraGrace() >= time.Duration(r.row.FirstFence)
-	return r.row.Fence != 0 && (outlastsFirst || s.headStart() > 0) && r.Status.Started != 0 && !r.decided() && !s.row.Kept
+	goesOn := !r.decided() || r.extraGrace() > 0
+	return r.row.Fence != 0 && (outlastsFirst || s.headStart() > 0) && r.Status.Started != 0 && goesOn && !s.row.Kept
 }
 
 // renewAgent renews an agent's shares, if that is due. An idle agent is sent nothing.

@@ -39,7 +39,7 @@ const (
 // its nodes outlasts only the silences after which those are not given up.
 func (f *Fleet) fenceFor(task *wire.Task) time.Duration {
 	if jobspec.Outlives(task.OnNodeLoss) {
-		return min(f.fence(), max(f.nodeTimeout, oldestRenewal)+renewalGap+jobspec.ExtraGrace(task.GetGrace()))
+		return min(f.fence(), max(f.nodeTimeout, oldestRenewal)+renewalGap)
 	}
 	return f.fence()
 }
@@ -158,8 +158,13 @@ func (f *Fleet) restart(r *Run, due int64) {
 	f.forShares(r, urgent, f.stopIfLeft)
 }
 
+// stopIfLeft allows a share all of its grace, unless its run has a loss to make good.
 func (f *Fleet) stopIfLeft(s *share) {
-	if s.hasLeft() {
+	switch {
+	case !s.hasLeft():
+	case s.run.Status.Changes.GetFeltUntil() == int64(core.Never):
+		f.sendKill(s.agent, s.row.Id, wire.Outcome_OUTCOME_NODE_FAILURE)
+	default:
 		f.sendKill(s.agent, s.row.Id, wire.Outcome_OUTCOME_CANCELLED)
 	}
 }

@@ -69,6 +69,9 @@ func (w *watchdog) keepFrozen() core.Time {
 // renew puts the fence off, and thaws the script if that is now ahead of it.
 func (w *watchdog) renew(granted agent.Fence) {
 	if w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
+		if w.state.FrozenAt == 0 && Now() < min(w.killAt, w.fence.At) {
+			w.fence.extend(granted) // Its grace goes on.
+		}
 		return
 	}
 	if now := Now(); granted.At > w.fence.granted && now >= w.nearFence() {

@@ -72,6 +72,19 @@ func TestARenewedScriptIsNotFrozen(t *testing.T) {
 	}
 }
 
+func TestAGraceEndsAtTheFenceAsThatIsLastRenewed(t *testing.T) {
+	r := newRig(t, ticking)
+	r.order.Task.Grace = new(int64(time.Hour))
+	r.startFenced(5 * time.Second)
+	r.kill()
+	r.await(func(s *wire.ShareState) bool { return s.Stopped != 0 })
+	fence := core.Time(r.order.Fence).Add(2 * time.Second)
+	r.renew(fence.Sub(Now()), 0)
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_CANCELLED); core.Time(end.Ended) < fence {
+		t.Errorf("it ended %v early", fence.Sub(core.Time(end.Ended)))
+	}
+}
+
 func TestAFrozenScriptDiesWithoutRunningAgain(t *testing.T) {
 	r := newRig(t, ticking)
 	pids := r.startFenced(4 * time.Second)

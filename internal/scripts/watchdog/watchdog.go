@@ -152,8 +152,8 @@ func (w *watchdog) step() core.Time {
 		w.finish()
 	case w.child != nil && w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED:
 		return min(w.enforce(), w.coordinate(), w.warn(), w.shareTiming())
-	case w.child != nil && now < w.killAt:
-		return min(w.announce(), w.killAt)
+	case w.child != nil && now < min(w.killAt, w.fence.At):
+		return min(w.announce(), w.killAt, w.fence.At)
 	case w.child != nil:
 		w.announce()
 		w.tree.kill()
