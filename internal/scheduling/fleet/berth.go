@@ -34,7 +34,9 @@ type Berth struct {
 	run  RunID
 	task *wire.Task
 	// nodes are in the order of joining, which is the order of preference. Some may have left since the last census.
-	nodes  []int32
+	nodes []int32
+	// named counts all that have been enlisted, in so many rounds.
+	named  int
 	rounds uint32
 	// script is the encoded one, if that is sent ahead.
 	script []byte
@@ -77,16 +79,29 @@ func (f *Fleet) CloseBerth(b *Berth) {
 
 // Enlist adds free nodes, which must be there, and has them run their prolog.
 func (f *Fleet) Enlist(b *Berth, take []int32) {
+	// Nodes that join while all the others are still in their prologs are no replacements, and belong to the same round.
+	if b.named == 0 || f.inProlog(b) < b.named {
+		b.rounds++
+	}
 	picked := f.inOrder(f.pickFree(b.run.Job, take, 0))
 	for _, n := range picked {
 		f.pool.nodes[n].step, f.pool.nodes[n].since = inProlog, f.env.Now()
 		f.berthNode(b, n)
 	}
-	b.rounds++
+	b.named += len(picked)
 	f.effort.named += len(picked)
 	job := f.describeJob(b.run, b.task, b.nodes)
 	job.Task = withoutScript(b.task)
 	f.sendPrepare(b, picked, &wire.PrepareNodes{Berth: b.id, Round: b.rounds, Job: job})
+}
+
+func (f *Fleet) inProlog(b *Berth) (count int) {
+	for _, n := range b.nodes {
+		if node := &f.pool.nodes[n]; node.berth == b && node.step == inProlog {
+			count++
+		}
+	}
+	return count
 }
 
 func (f *Fleet) describeJob(id RunID, task *wire.Task, nodes []int32) *wire.StartShare {
