@@ -127,6 +127,9 @@ func (j *job) firstMade(p *record.Promise) *record.Promise {
 func (h *history) stillLacksNodes(j *job, p *record.Promise) bool {
 	first, groups := j.firstMade(p), j.groups()
 	return slices.ContainsFunc(h.faults, func(o outage) bool {
+		if o.harm&unfit != 0 && o.until >= p.At-lag {
+			return false // Spares are for these, and lostToNodes judges whether any were left.
+		}
 		return o.does(nodeLost, groups) && first.At-lag <= o.from && o.from <= p.At && o.back >= p.Start-armAhead-lag
 	})
 }

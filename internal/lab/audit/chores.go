@@ -13,26 +13,34 @@ const prologLimit = 600
 // noteChores gives each job its prologs and stage-ins, and each cluster its margin.
 func (h *history) noteChores() {
 	h.margins = map[string]float64{}
-	for _, chores := range [][]record.Chore{h.Prepares, h.Stages, h.Epilogs} {
-		longest := map[string]float64{}
-		for _, c := range chores {
-			longest[c.Cluster] = max(longest[c.Cluster], prologLimit, or(c.End, c.Start)-c.Start)
-		}
-		for cluster, seconds := range longest {
-			h.margins[cluster] += 3 * seconds
-		}
-	}
+	prologs, epilogs, stages := longestOf(h.Prepares), longestOf(h.Epilogs), map[string]float64{}
 	for _, setting := range h.PrologSettings {
 		for _, node := range expand(setting.Prolog) {
-			h.margins[h.homes[node]] = max(h.margins[h.homes[node]], 6*prologLimit)
+			prologs[h.homes[node]] += 0
+			if setting.Epilog != nil {
+				epilogs[h.homes[node]] += 0
+			}
 		}
 	}
 	for _, s := range h.Submits {
 		for _, piece := range s.Pieces {
-			if piece.PrepareLimit > 0 {
-				h.margins[piece.Cluster] = max(h.margins[piece.Cluster], 6*prologLimit+piece.PrepareLimit)
+			for _, option := range piece.Options() {
+				if limit := max(piece.PrepareLimit, option.PrepareLimit); limit > 0 {
+					stages[option.Cluster] = max(stages[option.Cluster], limit)
+				}
 			}
 		}
+	}
+	// A plan allows twice the longest, or the limit while it has seen few, and is slow to lower that.
+	allowance := func(longest, limit float64) float64 { return 1.3*max(2*longest, cmp.Or(limit, prologLimit)) + lag }
+	for cluster, longest := range prologs {
+		h.margins[cluster] += allowance(longest, h.cluster(cluster).PrologLimit)
+	}
+	for cluster, longest := range epilogs {
+		h.margins[cluster] += allowance(longest, h.cluster(cluster).EpilogLimit)
+	}
+	for cluster, limit := range stages {
+		h.margins[cluster] += limit + lag
 	}
 	for _, chores := range [][]record.Chore{h.Prepares, h.Stages} {
 		for i := range chores {
@@ -42,10 +50,25 @@ func (h *history) noteChores() {
 	}
 }
 
-// prepares reports whether nodes are prepared on any of the clusters. A plan then allows for that, by a
-// margin that only the scheduler knows, and which h.margins bounds.
-func (h *history) prepares(clusters ...string) bool {
-	return slices.ContainsFunc(clusters, func(cluster string) bool { return h.margins[cluster] > 0 })
+// longestOf has each cluster on which there was such a chore, with the longest that succeeded.
+func longestOf(chores []record.Chore) map[string]float64 {
+	longest := map[string]float64{}
+	for _, c := range chores {
+		if longest[c.Cluster] += 0; c.OK {
+			longest[c.Cluster] = max(longest[c.Cluster], or(c.End, c.Start)-c.Start)
+		}
+	}
+	return longest
+}
+
+// cluster returns what the record says of one, which may be nothing.
+func (h *history) cluster(name string) record.Cluster {
+	if h.Site != nil {
+		if i := slices.IndexFunc(h.Site.Clusters, func(c record.Cluster) bool { return c.Name == name }); i >= 0 {
+			return h.Site.Clusters[i]
+		}
+	}
+	return record.Cluster{}
 }
 
 // turn returns when a job first had nodes, to be prepared or to start on, or never.
@@ -185,17 +208,34 @@ func (h *history) choreOutages() (all faults) {
 	return all
 }
 
-// lostInPreparing reports whether a promise may have been lost to its own nodes or prologs: one of those failed, or
-// took longer than any before the promise was made, or its machine went silent.
+// lostInPreparing reports whether a promise may have been lost to its own nodes or prologs: more of those failed than it
+// is to have spares for, or one took far longer than any before the promise was made, or its stage-in failed or lost a node.
+// That no spare was free is for lostToNodes to say.
 func (h *history) lostInPreparing(j *job, p *record.Promise) bool {
-	return slices.ContainsFunc(j.chores, func(c *record.Chore) bool {
-		if c.Attempt != p.Attempt {
-			return false
+	failed := map[string]int{}
+	for _, c := range j.chores {
+		if c.Attempt != p.Attempt || c.Start > p.Start+window {
+			continue
 		}
 		changed := slices.ContainsFunc(h.PrologSettings, func(s record.PrologSetting) bool {
 			return s.At >= 0 && s.At <= c.Start && s.Takes[1] > 0 && h.slowerThanEarlier(c, j.firstMade(p).At)
 		})
-		return !c.OK || changed || h.faults.on(&record.Run{Cluster: c.Cluster, Nodes: c.Nodes}).during(c.Start-lag, p.Start+window, silent|nodeLost, []string{c.Cluster})
+		nodes, groups := &record.Run{Cluster: c.Cluster, Nodes: c.Nodes}, []string{c.Cluster}
+		harm := silent
+		if h.stagesIn(&use{id: j.id, cluster: c.Cluster}) {
+			harm |= nodeLost // Spares have staged nothing.
+		}
+		if changed || h.faults.on(nodes).during(c.Start-lag, p.Start+window, harm, groups) {
+			return true
+		}
+		for _, node := range expand(c.Nodes) {
+			if nodes.Nodes = node; h.faults.on(nodes).during(c.Start-lag, p.Start+window, nodeLost, groups) {
+				failed[c.Cluster]++
+			}
+		}
+	}
+	return h.stageFailed(j, p.Start+window) || slices.ContainsFunc(j.groups(), func(cluster string) bool {
+		return failed[cluster] > 0 && (!j.described() || float64(failed[cluster]) > 2+j.nodesOn(cluster)/100)
 	})
 }
 
@@ -213,7 +253,7 @@ func (h *history) slowerThanEarlier(c *record.Chore, by float64) bool {
 // healthOutages has a sickness take its nodes away where there is a health check to find it.
 func (h *history) healthOutages(f record.Fault) (all faults) {
 	for _, node := range expand(f.NodeSick) {
-		if h.Site != nil && slices.ContainsFunc(h.Site.Clusters, func(c record.Cluster) bool { return c.Health && c.Name == h.homes[node] }) {
+		if h.cluster(h.homes[node]).Health {
 			all = append(all, outage{from: f.At, until: f.At, back: f.At + f.For + rerun, group: h.homes[node], harm: nodeLost | unfit, nodes: []string{node}})
 		}
 	}

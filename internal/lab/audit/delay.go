@@ -22,9 +22,6 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 	if lines == nil {
 		v.skip("delays by backfill, since the record does not describe the site and each job")
 	}
-	if len(h.margins) > 0 {
-		v.skip("delays by backfill where nodes are prepared, or jobs have long graces or new limits, since only the passes say what was allowed for that")
-	}
 	budget, delayed := firstBudget, map[*job]bool{}
 	samples := slices.SortedStableFunc(slices.Values(h.Passes), func(a, b record.Pass) int { return cmp.Compare(a.At, b.At) })
 	checkSamples := func(until float64) {
@@ -35,7 +32,7 @@ func (h *history) checkDelays(v *Verdict) (judged int) {
 	for _, low := range starts {
 		checkSamples(low.Start)
 		budget += budgetPerStart
-		if budget < 0 || !decidedAtOnce(low) {
+		if budget < 0 || low.late || !decidedAtOnce(low) {
 			continue
 		}
 		line := lines[low.Cluster]
@@ -92,11 +89,17 @@ func decidedAtOnce(t *tenant) bool {
 // block only the starts that would overlap it, wherever it lies.
 func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant) float64 {
 	now, needs := low.Start, h.needs(high)
-	if needs == nil || h.prepares(high.groups()...) || high.workflow && h.faults.during(now-jointAge-cleanUp, now+lag, down|cut, high.groups()) {
+	if needs == nil || high.workflow && h.faults.during(now-jointAge-cleanUp, now+lag, down|cut, high.groups()) {
 		return never
 	}
 	room, blocked := max(now, or(high.submit.Begin, now)), 0.0
-	block := func(length float64) { blocked += length + high.longest() + 2*padding }
+	margin := 0.0
+	for _, n := range needs {
+		margin = max(margin, h.margins[n.cluster])
+	}
+	// Nodes may be tidying for a margin, and each job is planned with one.
+	room = max(room, now+margin)
+	block := func(length float64) { blocked += length + high.longest() + 2*(padding+margin) }
 	for _, n := range needs {
 		line := lines[n.cluster]
 		room = max(room, h.roomAt(line, n, low))
@@ -123,6 +126,9 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 			block(u.For)
 		}
 	}
+	if high.workflow {
+		room += margin // A part waits for its partners' leads.
+	}
 	return room + blocked + padding
 }
 
@@ -139,7 +145,7 @@ func (h *history) roomAt(line *timeline, n need, low *tenant) float64 {
 		}
 		free -= h.takenBy(t, n)
 		if free < n.nodes {
-			return max(room, t.latestEnd(low.Start)+padding)
+			return max(room, t.latestEnd(low.Start)+padding+h.margins[n.cluster])
 		}
 	}
 	return room

@@ -12,7 +12,7 @@ import (
 
 // checkIdleness looks, without the scheduler's samples, for a job that waited while its
 // reserved start was now. It plans a cluster's queue in each lull, if the cluster has one
-// kind of node, no recent fault, no upkeep, no prologs and no workflow. It returns how many lulls it planned.
+// kind of node, no recent fault, no upkeep and no workflow. It returns how many lulls it planned.
 func (h *history) checkIdleness(v *Verdict) (planned int) {
 	if !slices.ContainsFunc(slices.Collect(maps.Values(h.kinds)), func(kinds []record.Kind) bool { return len(kinds) == 1 }) {
 		return 0
@@ -20,7 +20,7 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 	lines, _ := h.newTimelines()
 	for _, cluster := range slices.Sorted(maps.Keys(lines)) {
 		line, keptUp := lines[cluster], func(u record.Upkeep) bool { return u.Cluster == cluster }
-		if len(h.kinds[cluster]) > 1 || h.prepares(cluster) || slices.ContainsFunc(h.Upkeep, keptUp) {
+		if len(h.kinds[cluster]) > 1 || slices.ContainsFunc(h.Upkeep, keptUp) {
 			continue
 		}
 		idled, bookings := map[*job]bool{}, h.bookingsOn(cluster)
@@ -30,16 +30,27 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 			}
 			queue := h.rankedQueue(line, now)
 			planned += min(1, len(queue))
-			// The plan must not hang on a tie between two times.
-			j := h.firstToStart(line, queue, now, grace, 0)
-			if j != nil && !idled[j] && j == h.firstToStart(line, queue, now, grace-1, 0) && j == h.firstToStart(line, queue, now, grace+1, 0) &&
-				j == h.firstToStart(line, queue, now, grace, h.keptInDoubt(j, cluster, now)+int32(h.standingBy(line, now))) {
+			if j := h.dueAt(line, queue, now); j != nil && !idled[j] {
 				idled[j] = true
 				v.blame(j, "was waiting at %v, though it fitted beside every job that ranks higher", moment(now))
 			}
 		}
 	}
 	return planned
+}
+
+// dueAt returns a job of a ranked queue that any plan must start now, or nil.
+func (h *history) dueAt(line *timeline, queue []*job, now float64) *job {
+	if h.margins[line.cluster] > 0 {
+		return h.dueWithAnyMargins(line, queue, now)
+	}
+	// The plan must not hang on a tie between two times.
+	j := h.firstToStart(line, queue, now, grace, 0)
+	if j != nil && j == h.firstToStart(line, queue, now, grace-1, 0) && j == h.firstToStart(line, queue, now, grace+1, 0) &&
+		j == h.firstToStart(line, queue, now, grace, h.keptInDoubt(j, line.cluster, now)+int32(h.standingBy(line, now))) {
+		return j
+	}
+	return nil
 }
 
 // keptInDoubt counts the nodes that workflows which may outrank a job keep on a cluster: their pieces there have
@@ -80,6 +91,11 @@ func (h *history) lulls(cluster string) (moments []float64) {
 			events = append(events, a.firstStart, a.lastStart, a.firstEnd, a.lastEnd)
 		}
 	}
+	for _, c := range h.Chores() {
+		if c.Cluster == cluster {
+			events = append(events, c.Start, or(c.End, h.closed))
+		}
+	}
 	slices.Sort(events)
 	for i, next := range events[1:] {
 		if next <= h.closed && next-events[i] > 2*(lag+blur) {
@@ -98,7 +114,7 @@ func (h *history) rankedQueue(line *timeline, now float64) (ranked []*job) {
 	if len(waiting) == 0 || line.holds.count(now) > 0 || slices.ContainsFunc(h.faults, away) {
 		return nil
 	}
-	waiting = slices.DeleteFunc(waiting, func(j *job) bool { return j.sent() > now || !j.waitedAfter(now) })
+	waiting = slices.DeleteFunc(waiting, func(j *job) bool { return j.sent() > now || !j.waitedAfter(now) || j.beingPrepared(now) })
 	if slices.ContainsFunc(waiting, func(j *job) bool { return j.workflow || !h.surelyQueued(line, j, now) || h.needs(j) == nil }) {
 		return nil
 	}

@@ -47,7 +47,7 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 	shortest, longest := j.limits(nil)
 	spares := (1 + nodes/256) * (armAhead + window)
 	if margin := r.margins[r.cluster]; margin > 0 {
-		spares += (3*nodes + 4*float64(len(j.submit.Pieces))) * margin
+		spares += (3*nodes + 4*float64(len(j.submit.Pieces))) * (margin + padding)
 	}
 	for _, a := range j.attempts {
 		if a.firstStart <= r.now+lag && a.lastEnd >= r.now-lag {

@@ -14,7 +14,11 @@ func (h *history) lostToNodes(j *job, p *record.Promise) bool {
 		needs = h.needs(j)
 	}
 	return slices.ContainsFunc(h.faults, func(o outage) bool {
-		if !o.does(nodeLost, j.groups()) || o.from < p.At-lag || o.from > p.Start+window || o.back < p.Start-armAhead-lag {
+		known := o.from
+		if o.harm&unfit != 0 {
+			known = o.until
+		}
+		if !o.does(nodeLost, j.groups()) || known < p.At-lag || o.from > p.Start+window || o.back < p.Start-armAhead-lag {
 			return false
 		}
 		return needs == nil || o.nodes == nil || slices.ContainsFunc(needs, func(n need) bool {
@@ -27,7 +31,8 @@ func (h *history) lostToNodes(j *job, p *record.Promise) bool {
 // leftFor returns how many nodes a promise surely still had on a cluster just after some failed, if every
 // other hold came first, and every run lasted to its limit.
 func (h *history) leftFor(j *job, p *record.Promise, n need, failed float64) int {
-	from, until := p.Start-armAhead, p.Start+j.submit.Limit+padding
+	margin := h.margins[n.cluster]
+	from, until := p.Start-armAhead-margin, p.Start+j.submit.Limit+padding+margin
 	var away []string
 	for _, o := range h.faults {
 		if o.does(nodeLost|silent, []string{n.cluster}) && o.from <= p.Start+window && o.back >= from-lag {
@@ -51,9 +56,14 @@ func (h *history) leftFor(j *job, p *record.Promise, n need, failed float64) int
 			}
 		}
 		held += int(most)
+		for _, c := range other.chores {
+			if other != j && c.Cluster == n.cluster && c.Start <= p.Start && failed <= c.Start+h.margins[n.cluster] {
+				away = append(away, expand(c.Nodes)...)
+			}
+		}
 		for _, a := range other.attempts {
 			for _, run := range a.runs {
-				if run.Start <= failed+lag && endOf(run) >= failed-cleanUp && (!other.described() || run.Start+other.submit.Limit+padding > from) {
+				if run.Start <= failed+lag && endOf(run) >= failed-cleanUp-margin && (!other.described() || run.Start+other.submit.Limit+padding+margin > from) {
 					away = append(away, expand(run.Nodes)...)
 				}
 			}

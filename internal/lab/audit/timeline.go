@@ -52,6 +52,8 @@ type timeline struct {
 	cluster string
 	runs    parade[*tenant]
 	holds   parade[*record.Hold]
+	// tidying has the number of nodes of each epilog.
+	tidying parade[float64]
 	// queues has the jobs that may be waiting, by the highest priority that each ever had.
 	queues map[int64]*parade[*job]
 	levels []int64 // the highest first
@@ -61,7 +63,7 @@ type timeline struct {
 	endingAt float64
 }
 
-// A tenant is a run with its job.
+// A tenant is a run with its job. It starts when its nodes begin to be prepared.
 type tenant struct {
 	*record.Run
 	job *job
@@ -69,6 +71,10 @@ type tenant struct {
 	order int
 	// Its limit is between shortest and longest.
 	shortest, longest float64
+	// late is set if it was given its nodes at some earlier time, which the record does not show.
+	late bool
+	// keptUntil is set for nodes that were only prepared. Those may be kept until then, and surely are for no time.
+	keptUntil float64
 	// byKind counts its nodes, once that is needed.
 	byKind []int
 }
@@ -108,22 +114,22 @@ func (h *history) newTimelines() (lines map[string]*timeline, starts []*tenant) 
 			return nil, nil
 		}
 		h.enter(lines, j)
-		for _, a := range j.attempts {
-			for _, run := range a.runs {
-				shortest, longest := j.limits(run)
-				starts = append(starts, &tenant{Run: run, job: j, shortest: shortest - j.passed(run), longest: longest - j.passed(run)})
-			}
-		}
+		starts = append(starts, h.tenantsOf(j)...)
 	}
 	starts = slices.DeleteFunc(starts, func(t *tenant) bool { return lines[t.Cluster] == nil })
 	slices.SortStableFunc(starts, func(a, b *tenant) int { return cmp.Compare(a.Start, b.Start) })
 	for i, t := range starts {
 		t.order = i
-		heard := endOf(t.Run) + lag
+		heard := max(endOf(t.Run), t.keptUntil) + lag
 		if h.faults.during(t.Start, heard, down|silent, []string{t.Cluster}) {
 			heard += rerun
 		}
 		lines[t.Cluster].runs.add(t, t.Start, heard+jointAge)
+	}
+	for _, c := range h.Epilogs {
+		if line := lines[c.Cluster]; line != nil {
+			line.tidying.add(float64(len(expand(c.Nodes))), c.Start, or(c.End, never))
+		}
 	}
 	for _, line := range lines {
 		line.close()
@@ -157,6 +163,7 @@ func (h *history) enter(lines map[string]*timeline, j *job) {
 func (t *timeline) close() {
 	t.runs.close()
 	t.holds.close()
+	t.tidying.close()
 	t.levels = slices.Sorted(maps.Keys(t.queues))
 	slices.Reverse(t.levels)
 	for _, queue := range t.queues {

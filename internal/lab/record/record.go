@@ -89,6 +89,9 @@ type Cluster struct {
 	Facility string `json:"facility,omitempty"`
 	// Health is set if it has a health check.
 	Health bool `json:"health,omitempty"`
+	// PrologLimit and EpilogLimit are how long those may take, if the record says.
+	PrologLimit float64 `json:"prolog_limit,omitempty"`
+	EpilogLimit float64 `json:"epilog_limit,omitempty"`
 	// Without Kinds, the nodes are taken to be alike.
 	Kinds []Kind `json:"kinds,omitempty"`
 }

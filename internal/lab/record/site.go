@@ -31,6 +31,7 @@ func describeCluster(c *site.Cluster) Cluster {
 		names, byClass[node.Class] = append(names, node.Name), append(byClass[node.Class], node.Name)
 	}
 	described := Cluster{Name: c.Name, Nodes: len(names), Names: hostlist.Compress(names), Health: c.Health.Set()}
+	described.PrologLimit, described.EpilogLimit = c.Prolog.Limit.Seconds(), c.Epilog.Limit.Seconds()
 	for i, class := range c.Classes {
 		described.Kinds = append(described.Kinds, Kind{hostlist.Compress(byClass[i]), trace.Piece{
 			Cluster: c.Name, Nodes: int32(class.Count), CPUs: int32(class.CPUs), Memory: trace.Size(class.Memory),
