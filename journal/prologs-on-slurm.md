@@ -38,7 +38,11 @@ A prolog of 15 minutes lost one start, and the next workflow none.
 **The cost.** On an idle cluster the pilots are ready after one prolog, and T then moves forward. So the first T there is about ten minutes after the real start, which misses the goal of five. It allows for a job that overruns, two epilogs and a second prolog.
 Leaving out the overrun and the first epilog on nodes that are idle now would save 190 s of that. It is not built, since a lead would then differ by node and by time. Where a partner cannot move forward, the prepared nodes wait for the first T.
 
-A start that is lost to a slow prolog first added a long time to the record. One hang would then have counted for hundreds of starts, so the kind is now timed afresh from the first guess, unless that was too short as well.
+A start that is lost to a slow prolog first added a long time to the record. One hang would then have counted for hundreds of starts, so the kind was timed afresh from the first guess, unless that was too short as well.
+The exception was the usual case, since a lead has two prologs: one hang on a new site took the model's notice from 689 s to 3,577 s for good. Now twice the time that was lost is only a guess, which the next timed prolog replaces.
+
+A new leader took a pilot that it had yet to hear for one in its prolog. With a fixed start and prologs of 140 s, a failover 300 s before T raised later notices from 581 s to 729 s. One 90 or 30 s before T dismissed a ready pilot as hung, and lost the start.
+The explorer missed it, since a seed with faults may give starts up. A pilot that an earlier leader heard is now judged only by its own word.
 
 ## Stage-in
 

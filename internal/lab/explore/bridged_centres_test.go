@@ -87,3 +87,32 @@ func TestAStageInOnSlurmEndsBeforeTheStartOrFailsItsWorkflow(t *testing.T) {
 		t.Errorf("it is %v", job.Summary)
 	}
 }
+
+// A new leader has yet to hear from a pilot that has long been at its gate. That is no prolog that hangs, or that was slow.
+func TestAFailoverAtTheGateCostsNoStartAndTeachesNothing(t *testing.T) {
+	r, c := quietBridgedRun(t)
+	c.Prolog = func() time.Duration { return 140 * time.Second }
+	var usual float64
+	for range 8 {
+		_, usual = r.runOne(t, c, nil)
+	}
+	for _, before := range []float64{300, 90, 30} {
+		job, _ := r.runOne(t, c, func(spec *tuttiv1.JobSpec) {
+			spec.Begin, spec.FixedStart = r.clock.Now().Seconds()+900, true
+			r.sim.At(r.sim.Now()+900-before, func() { r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 5, Target: c.Name, Who: trace.Leader}) })
+		})
+		if _, notice := r.runOne(t, c, nil); job.Attempt != 1 || notice > usual {
+			t.Errorf("after a failover %g s before T the notice went from %.0f s to %.0f s, and the history is %v", before, usual, notice, job.History)
+		}
+	}
+}
+
+func TestAPrologThatHangsOnANewSiteLengthensOnlyTheNextLead(t *testing.T) {
+	r, c := quietBridgedRun(t)
+	c.Prolog = func() time.Duration { return 20 * time.Second }
+	c.Sicken(1, slurmsim.Hangs, 24*time.Hour)
+	job, guess := r.runOne(t, c, nil)
+	if _, notice := r.runOne(t, c, nil); job.Attempt != 2 || notice > guess+5 {
+		t.Errorf("the notice went from %.0f s to %.0f s, after %v", guess, notice, job.History)
+	}
+}

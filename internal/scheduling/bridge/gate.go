@@ -117,8 +117,9 @@ func (h *hold) lateness() trouble {
 			return trouble{why: "Slurm refused its job: " + p.failure.Error()}
 		case j != nil && j.State < Running:
 			return trouble{why: fmt.Sprintf("Slurm did not start its job %d in time (%s)", j.ID, j.Reason)}
-		case j != nil && h.view.Prologs > 0 && !p.timed:
-			return trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time, on %s", j.ID, cmp.Or(short(p.latest.GetMissing()), p.row.Status.Nodes))}
+		case j != nil && h.view.Prologs > 0 && p.unprepared():
+			node := short(p.latest.GetMissing())
+			return trouble{why: fmt.Sprintf("the prolog of its Slurm job %d did not end in time, on %s", j.ID, cmp.Or(node, p.row.Status.Nodes)), node: node}
 		case j != nil && p.latest.GetMissing() != "":
 			node := short(p.latest.Missing)
 			return trouble{why: fmt.Sprintf("its Slurm job %d had no word from %s in time: is tutti installed there?", j.ID, node), node: node}

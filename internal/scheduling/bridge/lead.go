@@ -24,29 +24,52 @@ type allowance struct {
 	guessed bool
 }
 
-// learned has the allowances that are no guesses, by the descriptions of kinds.
-type learned struct{ prologs, epilogs map[string]time.Duration }
-
-func (s *shared) learned() learned {
-	return learned{allowancesOf(s.state.Prologs), allowancesOf(s.state.Epilogs)}
+// An estimate is what a kind's times call for. It is only the least to allow, unless one was timed.
+type estimate struct {
+	time.Duration
+	timed bool
 }
 
-func allowancesOf(kinds map[string]*rows.Times) map[string]time.Duration {
-	all := map[string]time.Duration{}
+// or returns the time to allow, given the first guess.
+func (e estimate) or(guess time.Duration) time.Duration {
+	if e.timed {
+		return e.Duration
+	}
+	return max(e.Duration, guess)
+}
+
+// learned has estimates by the descriptions of kinds.
+type learned struct{ prologs, epilogs map[string]estimate }
+
+func (s *shared) learned() learned {
+	return learned{estimatesOf(s.state.Prologs), estimatesOf(s.state.Epilogs)}
+}
+
+func estimatesOf(kinds map[string]*rows.Times) map[string]estimate {
+	all := map[string]estimate{}
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
-		all[kind] = leads.Allowance(kinds[kind], margin, firstGuess).Round(time.Second)
+		times := kinds[kind]
+		all[kind] = estimate{max(leads.Allowance(times, margin, firstGuess), leads.Longest(times)).Round(time.Second), times.Count > 0}
 	}
 	return all
 }
 
-// learn adds a time to those of some kinds.
-func (s *shared) learn(times *map[string]*rows.Times, kinds []string, took time.Duration) {
-	if *times == nil {
-		*times = map[string]*rows.Times{}
+func timesOf(all *map[string]*rows.Times, kind string) *rows.Times {
+	if *all == nil {
+		*all = map[string]*rows.Times{}
 	}
+	(*all)[kind] = cmp.Or((*all)[kind], &rows.Times{})
+	return (*all)[kind]
+}
+
+// learn adds a time to those of some kinds. It takes the place of a doubt.
+func (s *shared) learn(all *map[string]*rows.Times, kinds []string, took time.Duration) {
 	for _, kind := range kinds {
-		(*times)[kind] = cmp.Or((*times)[kind], &rows.Times{})
-		if leads.Add((*times)[kind], took, true) {
+		times := timesOf(all, kind)
+		if times.Count == 0 {
+			times.Longest = 0
+		}
+		if leads.Add(times, took, true) {
 			s.saveState()
 		}
 	}
@@ -58,16 +81,11 @@ func (l learned) allowances(s *Scan) []allowance {
 	}
 	all := make([]allowance, len(s.Classes))
 	for i, class := range s.Classes {
-		prolog, timed := l.prologs[class.String()]
-		if all[i].guessed = !timed; s.Prologs > 0 && timed {
-			all[i].prolog = prolog
-		} else {
-			all[i].prolog = time.Duration(s.Prologs) * firstGuess
+		if prolog := l.prologs[class.String()]; s.Prologs > 0 {
+			all[i].prolog, all[i].guessed = prolog.or(time.Duration(s.Prologs)*firstGuess), !prolog.timed
 		}
-		if epilog, timed := l.epilogs[class.String()]; s.Epilog && timed {
-			all[i].epilog = epilog
-		} else if s.Epilog {
-			all[i].epilog = firstGuess
+		if s.Epilog {
+			all[i].epilog = l.epilogs[class.String()].or(firstGuess)
 		}
 	}
 	return all
@@ -144,14 +162,19 @@ func (v *view) kindsOf(nodes []int32) (kinds []string) {
 	return kinds
 }
 
+// unprepared reports whether a pilot is known not to have been at its gate. One that only an earlier leader has heard may have.
+func (p *piece) unprepared() bool {
+	return !p.timed && !p.latest.GetReady() && (p.latest != nil || p.row.Incarnation == 0)
+}
+
 // timeProlog learns from a pilot that has just come to its gate. One that got there unwatched says nothing.
 func (b *book) timeProlog(p *piece) {
 	j, now := p.job(), b.env.Now()
 	switch {
 	case b.view.Prologs == 0 || p.timed || j == nil:
-	case !p.latest.GetReady() || j.State != Running:
+	case p.unprepared() || j.State != Running:
 		p.unready = now
-	default:
+	case p.latest.GetReady():
 		if p.timed = true; now <= p.unready.Add(2*callGap) {
 			b.learn(&b.state.Prologs, b.view.kindsOf(j.Nodes), now.Sub(j.Start))
 		}
@@ -164,21 +187,18 @@ func (b *book) timeLateness(h *hold, t trouble) {
 		return
 	}
 	for _, p := range h.pieces {
-		if j := p.job(); j != nil && j.State == Running && !p.timed && b.view.Prologs > 0 && b.fresh() {
+		if j := p.job(); j != nil && j.State == Running && p.unprepared() && b.view.Prologs > 0 && b.fresh() {
 			b.doubt(b.view.kindsOf(j.Nodes), 2*b.env.Now().Sub(j.Start))
 		}
 	}
 }
 
-// doubt has some kinds' prologs allowed at least so long. One that only hung must not count for hundreds of starts, so
-// they are timed afresh if the first guess is enough.
+// doubt has some kinds' prologs timed afresh, and allowed at least so long until then. One that only hung must not count for hundreds of starts.
 func (b *book) doubt(kinds []string, least time.Duration) {
-	if least > firstGuess {
-		b.learn(&b.state.Prologs, kinds, least)
-		return
-	}
 	for _, kind := range kinds {
-		delete(b.state.Prologs, kind)
+		times := timesOf(&b.state.Prologs, kind)
+		times.Reset()
+		times.Longest = int64(least)
 	}
 	b.saveState()
 }
@@ -209,7 +229,7 @@ func (c *clerk) learnEpilogs(next *view) {
 // hangs reports whether a pilot's prolog has taken so long that a second try on the spares is the better chance.
 func (b *book) hangs(p *piece) bool {
 	h, j := p.hold, p.job()
-	if j == nil || j.State != Running || p.timed || p.latest.GetReady() || p.row.Retries > 0 || b.view.Prologs == 0 || !b.fresh() {
+	if j == nil || j.State != Running || !p.unprepared() || p.row.Retries > 0 || b.view.Prologs == 0 || !b.fresh() {
 		return false
 	}
 	a, now := b.view.allowance(h.row.Part), b.env.Now()
