@@ -44,8 +44,6 @@ type bridgedRun struct {
 	rough bool
 	// plain keeps Slurm's default settings. Limited is set if some Slurm limits its users' jobs, and crashed once one has crashed.
 	plain, limited, crashed bool
-	// longestEpilog is in seconds. Slurm lists a job until that is over.
-	longestEpilog float64
 	// outageEnds is when its long outage does, in seconds. mayLoseEnds is set if Slurm may have lost a receipt.
 	outageEnds  float64
 	mayLoseEnds bool
@@ -128,7 +126,7 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	if err = errors.Join(r.sim.Err(), err); err != nil {
 		return err
 	}
-	r.sim.RunUntil(r.sim.Now() + 30 + r.longestEpilog)
+	r.sim.RunUntil(r.sim.Now() + 30)
 	r.checkNothingIsLeft()
 	for i, w := range r.workflows {
 		r.judge(w, finals[i])

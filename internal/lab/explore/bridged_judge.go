@@ -74,7 +74,7 @@ func (run *pieceRun) timeToLeave() time.Duration {
 func (r *bridgedRun) checkReleased(w *bridgedWorkflow) {
 	for _, c := range r.slurms {
 		for _, left := range c.Leftovers() {
-			if _, label, _ := strings.Cut(left, " "); strings.HasPrefix(label, fmt.Sprint(w.id, "-")) && !c.KeptByPrograms(label, 0) {
+			if _, label, _ := strings.Cut(left, " "); strings.HasPrefix(label, fmt.Sprint(w.id, "-")) {
 				r.fail("%s still had the %s, 30 s after its workflow was cancelled", c.Name, left)
 			}
 		}

@@ -94,12 +94,17 @@ func (c *Cluster) isTidying(t *task) bool {
 	return c.now() < t.tidied
 }
 
-// KeptByPrograms reports whether a job, or one in a reservation, is in an epilog or was in a prolog within some time. Nobody can cut those short.
-func (c *Cluster) KeptByPrograms(label string, within time.Duration) bool {
+// PreparedLately reports whether a job, or one in a reservation, was in a prolog within some time. A reaper leaves such a job, since it is running.
+func (c *Cluster) PreparedLately(label string, within time.Duration) bool {
 	return slices.ContainsFunc(c.tasks, func(t *task) bool {
 		j := c.bySerial(t.serial)
-		return j != nil && (j.Label == label && t.tidied != 0 || strings.HasPrefix(j.Label, label) && t.prepared > c.now().Add(-within))
+		return j != nil && strings.HasPrefix(j.Label, label) && t.prepared > c.now().Add(-within)
 	})
+}
+
+// inEpilog reports whether a job has ended, and is listed only for its epilog, which nobody can cut short.
+func (c *Cluster) inEpilog(j job) bool {
+	return j.State == bridge.Completing && slices.ContainsFunc(c.tasks, func(t *task) bool { return t.serial == j.serial && t.tidied != 0 })
 }
 
 func (c *Cluster) countRunning(user string) (count int) {

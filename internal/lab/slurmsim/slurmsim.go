@@ -282,7 +282,7 @@ func (c *Cluster) behead(t *task) {
 	}
 }
 
-// Leftovers lists the bridge's reservations, and its jobs that are not over.
+// Leftovers lists the bridge's reservations, and its jobs that are not over, but for an epilog.
 func (c *Cluster) Leftovers() (labels []string) {
 	for _, r := range c.reservations {
 		if r.Label != "" {
@@ -290,7 +290,7 @@ func (c *Cluster) Leftovers() (labels []string) {
 		}
 	}
 	for _, j := range c.jobs {
-		if j.Label != "" && j.State != bridge.Over {
+		if j.Label != "" && j.State != bridge.Over && !c.inEpilog(j) {
 			labels = append(labels, "job "+j.Label)
 		}
 	}
