@@ -122,7 +122,7 @@ func (c *Client) Get(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
 	return c.get(ctx, &tuttiv1.GetRequest{Id: id})
 }
 
-// Peek is Get without the estimate of a queued job's start, so it needs no planning.
+// Peek is Get without the estimate of a queued job's start, so it needs no planning. Why it waits is then as last saved.
 func (c *Client) Peek(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
 	return c.get(ctx, &tuttiv1.GetRequest{Id: id, SkipEstimates: true})
 }

@@ -78,17 +78,21 @@ func TestBridgeStartsOnNodesThatSmallJobsShareAndInAnotherPartition(t *testing.T
 // newAccountedSite has limits of each sort: one job's, a user's, an ancestor's and a budget.
 func newAccountedSite(t *testing.T) *bridgedSite {
 	s := newBridgedSite(t, true, slurmlocal.Accounting, "AccountingStorageEnforce=safe,qos", "DisableRootJobs=YES", `PartitionName=dear Nodes=ALL TRESBillingWeights="CPU=100"`)
-	for _, words := range []string{
+	s.addToAccounts(2,
 		"add qos short MaxWall=5 MaxJobsPerUser=1", "add qos wide MinTRESPerJob=node=3",
 		"add account science GrpTRES=node=2 GrpTRESMins=billing=500", "add account ocean parent=science", "add account land",
-		"add user " + owner + " account=land,ocean DefaultAccount=land qos=normal,short,wide",
-	} {
+		"add user "+owner+" account=land,ocean DefaultAccount=land qos=normal,short,wide")
+	return s
+}
+
+// addToAccounts runs sacctmgr, and waits until the controller knows so many of the owner's associations.
+func (s *bridgedSite) addToAccounts(associations int, commands ...string) {
+	for _, words := range commands {
 		s.slurm(ash, append([]string{"sacctmgr", "--immediate"}, strings.Fields(words)...)...)
 	}
 	s.eventually("the controller to know the user", func() bool {
-		return strings.Count(s.slurm(ash, "scontrol", "show", "assoc_mgr", "flags=assoc"), "UserName="+owner) == 2
+		return strings.Count(s.slurm(ash, "scontrol", "show", "assoc_mgr", "flags=assoc"), "UserName="+owner) == associations
 	})
-	return s
 }
 
 // charged returns a workflow whose piece on ash has some nodes, and an account, partition and QOS.
@@ -142,6 +146,34 @@ func TestBridgeShowsALimitOfSlurmsAccountingBeforeItPromises(t *testing.T) {
 		t.Errorf("the piece said %q", said)
 	}
 	s.nothingLeft()
+}
+
+func TestBridgeAgreesWithSlurmOnWhichLimitApplies(t *testing.T) {
+	s := newBridgedSite(t, true, slurmlocal.Accounting, "AccountingStorageEnforce=safe,qos", "PartitionName=small Nodes=ALL")
+	s.addToAccounts(2, "add qos part MaxWall=2", "add qos loose MaxWall=9", "add qos over MaxWall=9 Flags=OverPartQOS", "add qos some MaxJobsPerAccount=5",
+		"add account land MaxWall=2", "add account shut MaxJobs=0", "add user "+owner+" account=land,shut DefaultAccount=land qos=normal,loose,over,some")
+	s.slurm(ash, "scontrol", "update", "PartitionName=small", "QOS=part")
+	check(t, s.kill(ash, trace.AllReplicas)()) // The bridge reads Slurm's settings afresh.
+	for payer, want := range map[[3]string]tuttiv1.State{
+		{"land", "batch", "normal"}: tuttiv1.State_STATE_FAILED, {"land", "batch", "loose"}: tuttiv1.State_STATE_PROMISED,
+		{"land", "small", "loose"}: tuttiv1.State_STATE_FAILED, {"land", "small", "over"}: tuttiv1.State_STATE_PROMISED,
+		{"shut", "batch", "normal"}: tuttiv1.State_STATE_FAILED, {"shut", "batch", "some"}: tuttiv1.State_STATE_PROMISED,
+	} {
+		plain := s.slurm(ash, "sbatch", "--parsable", "--uid="+owner, "-A", payer[0], "-p", payer[1], "-q", payer[2], "--time=3", "--chdir=/", "--output=/dev/null", "--wrap=true")
+		var slurms string
+		s.eventually("Slurm's own answer", func() bool {
+			slurms = s.slurm(ash, "squeue", "--noheader", "--states=all", "--jobs="+plain, "--format=%T %r")
+			return strings.HasPrefix(slurms, "COMPLETED") || strings.HasSuffix(slurms, "Limit")
+		})
+		s.slurm(ash, "scancel", plain)
+		spec := s.charged("true", 1, payer[0], payer[1], payer[2])
+		spec.Begin = float64(time.Now().Add(time.Hour).Unix())
+		job := s.await(s.submit(spec).Id, "an answer", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING })
+		if job.Summary.State != want || strings.HasSuffix(slurms, "Limit") != (want == tuttiv1.State_STATE_FAILED) {
+			t.Errorf("under %v Slurm's job is %s, and the workflow %v; want %v", payer, slurms, job.Summary, want)
+		}
+		must(s.client.Cancel(s.ctx, job.Summary.Id))(t)
+	}
 }
 
 func TestBridgeWaitsOutTheSilenceOfAPieceThatMayNotRunAgain(t *testing.T) {

@@ -11,7 +11,8 @@
 | A probe that may start | It may start. |
 | **Do the sums from `scontrol show assoc_mgr`** | Chosen. The probe shows which account and QOS Slurm gave it. |
 
-A table has the 17 kinds of limit. The order among two QOSes and the associations is from Slurm's manual, and is tested only on canned output, as is the later versions' way of naming a user.
+A table has the 17 kinds of limit. The order among two QOSes and the associations is from Slurm's manual. Giving the same 17 requests to a real Slurm and to the bridge showed two wrong refusals. A QOS's `MaxJobsPerAccount` hides an association's `MaxJobs`, which is now known. The flag `PartitionTimeLimit` is not.
+The later versions' way of naming a user is tested only on canned output.
 Reading 20,000 associations takes 26 ms, off the loop, at each scan while any workflow waits. Slurm's own time to print so many was not measured. A cluster that enforces no limits pays nothing.
 
 A part has no turn until each limit has room now. Promising the end of the job that fills it was the other option, but that job's owner often has another waiting, which would take the room first. Backfill plans no such job either.

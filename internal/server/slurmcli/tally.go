@@ -2,6 +2,7 @@ package slurmcli
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -67,7 +68,7 @@ func (t tally) limits(holders []holder) (limits []bridge.Limit) {
 			field := kind.ofAssociation
 			if h.isQOS {
 				field = kind.ofQOS
-			} else if h.isAncestor && !strings.HasPrefix(field, "Grp") {
+			} else if h.isAncestor && !strings.HasPrefix(field, "Grp") || setForAccounts(holders, field) {
 				continue
 			}
 			for entry := range strings.SplitSeq(h.fields[field], ",") {
@@ -79,6 +80,14 @@ func (t tally) limits(holders []holder) (limits []bridge.Limit) {
 		}
 	}
 	return limits
+}
+
+// setForAccounts reports whether a QOS sets an association's limit on jobs for each account, which hides it just as one for each user does.
+func setForAccounts(holders []holder, field string) bool {
+	return strings.HasSuffix(field, "Jobs") && slices.ContainsFunc(holders, func(h holder) bool {
+		_, _, _, set := readEntry(h.fields[field+"PA"])
+		return set
+	})
 }
 
 // readEntry reads a limit such as 4, 4(1), node=4(1) or node=N(1).
