@@ -24,7 +24,7 @@ func (h *history) checkPieces(v *Verdict, j *job, a *attempt) {
 		piece, work := j.submit.Pieces[*run.Piece], j.workEnded(a)
 		if ready := j.needsMet(a, piece); run.Begun != nil && (a.short || *run.Begun < max(ready, a.lastStart)-blur) {
 			v.blame(j, "began piece %d at %v, before all had started and those that it needs were ready", *run.Piece, moment(*run.Begun))
-		} else if len(piece.Needs) > 0 && !a.short && ready < never && late(run, min(or(run.Begun, never), a.brokenAt(), endOf(run), work), max(ready, a.lastStart)) {
+		} else if len(piece.Needs) > 0 && !a.short && ready < never && late(run, min(or(run.Begun, never), a.brokenAt(), endOf(run), work), max(ready, a.lastStart, run.Start)) {
 			v.blame(j, "could have begun piece %d at %v, and had it wait", *run.Piece, moment(ready))
 		}
 		if !piece.Service || j.cancelsPiece(run) {
@@ -32,7 +32,7 @@ func (h *history) checkPieces(v *Verdict, j *job, a *attempt) {
 		}
 		if run.Outcome == record.Completed && endOf(run) < work-record.MergeWithin.Seconds() {
 			v.blame(j, "stopped its service, piece %d, at %v, before the others had ended", *run.Piece, moment(endOf(run)))
-		} else if work < never && late(run, or(run.Told, endOf(run)), work+j.gracesBefore(*run.Piece)) {
+		} else if work < never && !j.lostWork(a) && late(run, or(run.Told, endOf(run)), work+j.gracesBefore(*run.Piece)) {
 			v.blame(j, "had only services left at %v, and piece %d ran until %v", moment(work), *run.Piece, moment(endOf(run)))
 		}
 	}
@@ -105,4 +105,11 @@ func (j *job) workEnded(a *attempt) float64 {
 		return never
 	}
 	return ended
+}
+
+// lostWork reports whether the work ended with a node, of which nobody need have heard. The rules for a lost piece's partners then hold.
+func (j *job) lostWork(a *attempt) bool {
+	return slices.ContainsFunc(a.runs, func(run *record.Run) bool {
+		return !j.isService(run) && run.Outcome == record.NodeFailure && endOf(run) == j.workEnded(a)
+	})
 }

@@ -35,13 +35,17 @@ func (r *Record) CountedRuns() []Run {
 			attempts[attempt{run.ID, run.Attempt}] = append(attempts[attempt{run.ID, run.Attempt}], &runs[i])
 		}
 	}
+	completed := map[string]bool{}
+	for _, final := range r.Finals {
+		completed[final.ID] = final.State == Completed
+	}
 	for key, all := range attempts {
-		excuse(all, pieces[key.id], cancels[key.id], key.number == last[key.id])
+		excuse(all, pieces[key.id], cancels[key.id], key.number == last[key.id] && completed[key.id])
 	}
 	return runs
 }
 
-func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, last bool) {
+func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, completed bool) {
 	over, done := math.Inf(-1), math.Inf(-1)
 	for _, run := range runs {
 		over = max(over, run.endOr(math.Inf(1)))
@@ -49,7 +53,7 @@ func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, last bool) {
 	for _, run := range runs {
 		cancelled := func(c Cancel) bool {
 			return *c.Piece == *run.Piece && c.Due <= over && c.Replied >= run.Start &&
-				(run.Outcome == Cancelled || c.Answer == OK && c.Replied < *run.End && c.Due > run.Start || last && othersCompleted(runs, run, pieces))
+				(run.Outcome == Cancelled || c.Answer == OK && c.Replied < *run.End && c.Due > run.Start || completed && othersCompleted(runs, run, pieces))
 		}
 		switch {
 		case run.End != nil && run.Outcome != Completed && slices.ContainsFunc(cancels, cancelled):
