@@ -199,3 +199,33 @@ func TestPiecesOfAWorldNumberTheirRanksTogether(t *testing.T) {
 		s.Errorf("the other step printed %q", got)
 	}
 }
+
+func TestAScriptWaitsForAServiceThatStartsAgain(t *testing.T) {
+	s := newSiteWithPrograms(t, machines("5s"), "", map[string]string{"prolog": noted("")})
+	id := s.submitFile("",
+		`name = "db" | service = true | on_node_loss = "replace" | ready = "test -e up.${TUTTI_RESTARTS:-0}"
+		command = "echo >began.${TUTTI_RESTARTS:-0}; exec sleep 600"`,
+		`name = "input" | ready = "test -e written" | command = "until test -e written; do sleep 0.05; done"`,
+		`name = "model" | needs = ["db", "input"] | command = "ls up.* >seen; until test -e finish; do sleep 0.05; done"`)
+	isReady := func(job *tuttiv1.Job) bool { return len(job.Runs) > 0 && job.Runs[0].Ready }
+	s.touch("up.0")
+	s.lose(s.await(id, "the service", isReady).Runs[0].Nodes)
+	s.read("began.1")
+	s.touch("written")
+	job := s.await(id, "the input", func(job *tuttiv1.Job) bool { return job.Runs[1].Ready })
+	if isReady(job) || !strings.Contains(job.Summary.Reason, "model waits for db") {
+		t.Fatalf("the service is not back, and the job is %v", job)
+	}
+	// A signal that its script would trap must not end a piece that waits.
+	s.wantTyped(fmt.Sprintf("tutti signal INT %d+model && tutti exec %[1]d+db -- printenv TUTTI_RESTARTS && tutti exec %[1]d+model -- printenv TUTTI_PIECE_NAME", id), "1\nmodel")
+	s.touch("up.1")
+	if seen := s.read("seen"); seen != "up.0\nup.1" {
+		t.Errorf("the model saw %q", seen)
+	}
+	s.wantTyped(fmt.Sprintf("tutti restart-piece %d+db", id), "restarting")
+	s.read("began.2")
+	s.touch("finish")
+	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 {
+		t.Error(job)
+	}
+}

@@ -39,7 +39,10 @@ func (f *Fleet) sendCues(s *share) {
 
 // hearReadiness takes it from the share with the script or, if there is none, from any.
 func (f *Fleet) hearReadiness(s *share, state *wire.ShareState) {
-	if was := s.run.Status; (s.row.Lead || !s.run.row.Scripted) && (state.Ready && !was.Ready || state.LastWords != "" && was.LastWords == "") {
+	if s.run.row.Scripted && (!s.row.Lead || s.hasLeft()) {
+		return
+	}
+	if was := s.run.Status; state.Ready && !was.Ready || state.LastWords != "" && was.LastWords == "" {
 		status := f.revise(s.run)
 		status.Ready, status.LastWords = was.Ready || state.Ready, state.LastWords
 	}

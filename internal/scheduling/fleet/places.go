@@ -63,6 +63,9 @@ func (f *Fleet) announce(r *Run) {
 
 func (f *Fleet) noteAwaited(r *Run) {
 	changes, awaits := f.revise(r).Changes, f.awaits(r)
+	if r.row.RestartBy != 0 { // A piece that still waits must not begin before the next script is ready.
+		r.Status.Ready, r.Status.LastWords = false, ""
+	}
 	if awaits != changes.Awaits {
 		changes.Awaits, changes.Version = awaits, changes.Version+1
 	}

@@ -55,8 +55,9 @@ func (c *cued) add(cues *wire.Cues) bool {
 func hasEnded(run *wire.RunStatus) bool { return run.GetEnded() != 0 }
 
 // wasReady counts a completion, since a piece that exits before it is ready fails. Word of its end may have come alone.
+// A cancel is taken only from one that is ready or not needed, and stands if its script had just been lost.
 func wasReady(run *wire.RunStatus) bool {
-	return run.GetReady() || run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && !run.Released
+	return run.GetReady() || wasCancelled(run) || run.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && !run.Released
 }
 
 // awaited returns those of the pieces that one needs which are not known to have been ready.
@@ -147,7 +148,8 @@ func (p *Parent) mayCancelPiece(w *workflow, piece int) error {
 	if err := p.checkReach(w.id); err != nil {
 		return err
 	}
-	if needing := slices.DeleteFunc(jobspec.NeededBy(w.spec.Pieces, piece), w.isCancelled); len(needing) > 0 && !wasReady(runs[piece]) {
+	waitsNoMore := func(i int) bool { return w.isCancelled(i) || runs[i] != nil && !runs[i].Waiting }
+	if needing := slices.DeleteFunc(jobspec.NeededBy(w.spec.Pieces, piece), waitsNoMore); len(needing) > 0 && !wasReady(runs[piece]) {
 		return connect.Errorf(connect.CodeFailedPrecondition, "%s would wait for ever without %s, so it was not cancelled; cancel that first, or the whole job", w.list(needing), label)
 	}
 	return nil

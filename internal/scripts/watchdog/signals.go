@@ -150,7 +150,7 @@ func (s *signaller) deliver(signal *tuttiv1.Signal, first int) []stat {
 				chosen = append(chosen, p)
 			}
 		}
-	} else if p, err := statOf(first); err == nil && s.scripted && p.parent == os.Getpid() {
+	} else if p, err := statOf(first); err == nil && s.scripted && p.parent == os.Getpid() && roleOf(first) != launcherRole {
 		chosen = []stat{p}
 	}
 	for _, p := range chosen {
@@ -193,7 +193,8 @@ type role int
 const (
 	ownersRole role = iota
 	supervisorRole
-	helperRole // it calls or serves a step
+	helperRole   // it calls or serves a step
+	launcherRole // it waits to turn into the script, whose traps are not yet set
 )
 
 func roleOf(pid int) role {
@@ -205,6 +206,8 @@ func roleOf(pid int) role {
 	switch program, verb := filepath.Base(args[0]), args[1]; {
 	case program == "tutti" && verb == "watchdog" && args[2] == step.SupervisorWord:
 		return supervisorRole
+	case verb == "watchdog" && args[3] == launchWord && isTutti(pid, program):
+		return launcherRole
 	case program == "srun", program == "tutti-pmix", isTutti(pid, program) && slices.Contains([]string{"watchdog", "run"}, verb):
 		return helperRole
 	}
