@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -35,7 +36,7 @@ func (c *Client) completed(ctx context.Context, spec *tuttiv1.JobSpec) (*tuttiv1
 	if !jobspec.Singleton(spec) {
 		return spec, nil
 	}
-	jobs, err := c.List(ctx, Filter{User: cmp.Or(spec.User, c.User()), Schedulers: c.AllClusters(ctx), SkipEstimates: true})
+	jobs, err := c.List(ctx, Filter{User: cmp.Or(spec.User, c.User()), Schedulers: c.AllClusters(ctx), SkipEstimates: true, stopping: true})
 	named := map[uint64]bool{}
 	for _, job := range jobs {
 		if id := cmp.Or(job.ArrayId, job.Id); job.Name == spec.Name && !named[id] {
@@ -51,9 +52,10 @@ func (c *Client) checkCircle(ctx context.Context, id uint64, after []*tuttiv1.De
 	if err != nil {
 		return err
 	}
+	walk := circleWalk{Client: c, own: own.Summary, namesakes: map[string][]*tuttiv1.Summary{}}
 	seen := map[uint64]bool{0: true}
 	for _, first := range after {
-		for line := []uint64{first.GetJob()}; len(line) > 0; line = line[1:] {
+		for line := []uint64{walk.standsFor(first.GetJob())}; len(line) > 0; line = line[1:] {
 			if seen[line[0]] {
 				continue
 			}
@@ -62,16 +64,62 @@ func (c *Client) checkCircle(ctx context.Context, id uint64, after []*tuttiv1.De
 			if err != nil {
 				return err
 			}
-			if line[0] == id || line[0] == own.Summary.ArrayId && line[0] == first.Job || job.Summary.ArrayId == id {
+			if line[0] == id || job.Summary.ArrayId == id {
 				return refusal(connect.CodeInvalidArgument, "job %d cannot wait for job %d, which cannot end before it does", id, first.Job)
 			}
-			if !jobspec.Finished(job.Summary.State) && !jobspec.Underway(job.Summary.State) {
-				line = append(line, job.Summary.ArrayId)
-				for _, d := range job.Spec.GetAfter() {
-					line = append(line, d.Job)
-				}
+			awaited, err := walk.awaitedBy(ctx, job)
+			if err != nil {
+				return err
 			}
+			line = append(line, awaited...)
 		}
 	}
 	return nil
+}
+
+// A circleWalk follows dependencies in search of one job.
+type circleWalk struct {
+	*Client
+	own *tuttiv1.Summary
+	// namesakes has, for each owner of a singleton, the parent's jobs that have not been followed.
+	namesakes map[string][]*tuttiv1.Summary
+}
+
+// standsFor takes a wait for a task's whole array as one for that task.
+func (w *circleWalk) standsFor(id uint64) uint64 {
+	if id != 0 && id == w.own.ArrayId {
+		return w.own.Id
+	}
+	return id
+}
+
+func (w *circleWalk) awaitedBy(ctx context.Context, job *tuttiv1.Job) (ids []uint64, err error) {
+	s := job.Summary
+	if jobspec.Finished(s.State) || jobspec.Underway(s.State) && s.ArrayId != s.Id {
+		return nil, nil
+	}
+	ids = append(ids, s.ArrayId)
+	for _, d := range job.Spec.GetAfter() {
+		if jobspec.TaskByTask(job.Spec, d) {
+			ids = append(ids, d.Job)
+		} else {
+			ids = append(ids, w.standsFor(d.Job))
+		}
+	}
+	if !jobspec.Singleton(job.Spec) {
+		return ids, nil
+	}
+	others, listed := w.namesakes[s.User]
+	if !listed {
+		others, err = w.List(ctx, Filter{User: s.User, Schedulers: []string{site.ParentName}, SkipEstimates: true, Partial: true})
+	}
+	w.namesakes[s.User] = slices.DeleteFunc(others, func(other *tuttiv1.Summary) bool {
+		id := cmp.Or(other.ArrayId, other.Id)
+		if other.Name != s.Name || id >= s.Id {
+			return false
+		}
+		ids = append(ids, w.standsFor(id))
+		return true
+	})
+	return ids, err
 }

@@ -31,6 +31,8 @@ type Filter struct {
 	Partial bool
 	// Clusters, if any are named, does so for the workflows that can use none of them.
 	Clusters []string
+
+	stopping bool
 }
 
 // List returns the unfinished jobs: workflows, and then each cluster's. The
@@ -141,6 +143,7 @@ func (c *Client) gather(ctx context.Context, names []string,
 func (s *scheduler) list(ctx context.Context, filter Filter, ids []uint64) ([]*tuttiv1.Summary, error) {
 	response, err := call(ctx, s, reads, api.List, &tuttiv1.ListRequest{
 		User: filter.User, SkipEstimates: filter.SkipEstimates, Ids: ids, Pieces: filter.Pieces, Partial: filter.Partial, Clusters: filter.Clusters,
+		Stopping: filter.stopping,
 	})
 	if !refusedAs(err, connect.CodeInvalidArgument) || len(ids) < 2 {
 		return response.GetJobs(), err

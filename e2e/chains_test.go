@@ -94,3 +94,33 @@ func TestAChainGoesOnFromASecondTryAtASegment(t *testing.T) {
 		s.wantFrom(s.visitor("after", "--to", "none", next), 1, "too late")
 	}
 }
+
+func TestASingletonWaitsForACancelledNamesakeToStop(t *testing.T) {
+	s := newSite(t)
+	old := s.spec(1, time.Minute, "trap '' TERM; echo old >> order; "+untilEnd+"; echo saved >> order")
+	old.Name, old.Grace = "model", new(60.0)
+	next := s.spec(1, time.Minute, "echo new >> order")
+	next.Name, next.After = "model", []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_SINGLETON}}
+	cancelled := s.submit(old).Id
+	s.read("order")
+	must(s.client.Cancel(s.ctx, cancelled))(t)
+	job := s.submit(next)
+	if job.Cause != tuttiv1.Cause_CAUSE_DEPENDENCY {
+		t.Errorf("it does not wait: %v", job)
+	}
+	s.touch("end")
+	if s.finish(job.Id, tuttiv1.State_STATE_COMPLETED); s.read("order") != "old\nsaved\nnew" {
+		t.Errorf("they wrote %q", s.read("order"))
+	}
+}
+
+func TestACircleIsRefusedThroughASingletonOrAnArray(t *testing.T) {
+	s := newSite(t)
+	s.wantTyped(`submit="tutti submit -q -M ash -t 1m --command true"
+		first=$($submit --hold --name chain --after singleton) && again=$($submit --name chain --after singleton) &&
+		tutti after --to $again $first; echo singleton $?
+		array=$($submit --hold --array 1-2) && report=$($submit --after $array) &&
+		tutti after --to $report ${array}_2; echo task $?
+		tutti after --to ${array}_1 ${array}_2; echo sibling $?
+		tutti exec $array -- true`, "singleton 2", "task 2", "sibling 0", "name one task")
+}

@@ -170,3 +170,21 @@ func TestOutputIsFollowedWithNoSharedFolder(t *testing.T) {
 	}
 	s.wantFrom(s.apart(s.visitor("output", id)), 0, "\n500000\n")
 }
+
+func TestACommandReachesAJobBehindRelaysUntilItsVisitorIsRevoked(t *testing.T) {
+	sh, s := newOperatedSite(t, strings.Replace(machines("2m"), "nodes_per_agent = 1", "nodes_per_agent = 1\nagents_per_relay = 4", 1))
+	job := s.running(s.spec(4, time.Hour, untilEnd))
+	for _, node := range must(hostlist.Expand(job.Runs[0].Nodes))(t) {
+		s.wantFrom(s.visitor("exec", job.Summary.Id, "--node", node, "--", "printenv", "TUTTI_NODE"), 0, node)
+	}
+	sh.run(0, "credential", "ops", "--admin")
+	visit := s.visitor("exec", job.Summary.Id, "--credential", sh.home+"/ops.pem", "--", "sh", "-c", "echo > inside; exec tee typed")
+	in := must(visit.StdinPipe())(t)
+	check(t, visit.Start())
+	s.read("inside")
+	sh.run(0, "revoke", "ops")
+	must(io.WriteString(in, "too late\n"))(t)
+	s.wantFrom(s.visitor("exec", job.Summary.Id, "--", "sh", "-c", "sleep 2; test ! -s typed"), 0, "")
+	check(t, visit.Process.Kill())
+	_ = visit.Wait()
+}

@@ -254,7 +254,7 @@ const (
 	// Each task of an array waits until the other array's task with its index has completed. Otherwise it is KIND_AFTER_OK.
 	Dependency_KIND_AFTER_CORR Dependency_Kind = 4
 	// With no job, this waits for the end of the owner's earlier jobs with the same name at the parent, to which it must
-	// be sent. The sender adds one with a job for each such that a cluster has, as the Go client does.
+	// be sent. The sender adds one with a job for each such that a cluster lists with stopping, as the Go client does.
 	Dependency_KIND_SINGLETON Dependency_Kind = 5
 )
 
@@ -2976,7 +2976,9 @@ type ListRequest struct {
 	// Without it, the whole listing is refused.
 	Partial bool `protobuf:"varint,60,opt,name=partial,proto3" json:"partial,omitempty"`
 	// Clusters, if any are named, has workflows that can use none of them listed as with partial.
-	Clusters      []string `protobuf:"bytes,100,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	Clusters []string `protobuf:"bytes,100,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	// Stopping has a cluster add the finished jobs of which something may still be running.
+	Stopping      bool `protobuf:"varint,300,opt,name=stopping,proto3" json:"stopping,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3051,6 +3053,13 @@ func (x *ListRequest) GetClusters() []string {
 		return x.Clusters
 	}
 	return nil
+}
+
+func (x *ListRequest) GetStopping() bool {
+	if x != nil {
+		return x.Stopping
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -6268,7 +6277,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\".\n" +
 	"\vGetResponse\x12\x1f\n" +
-	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"\xa8\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\r.tutti.v1.JobR\x03job\"\xc5\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12%\n" +
 	"\x0eskip_estimates\x18\x02 \x01(\bR\rskipEstimates\x12\x10\n" +
@@ -6276,7 +6285,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06pieces\x18\n" +
 	" \x01(\bR\x06pieces\x12\x18\n" +
 	"\apartial\x18< \x01(\bR\apartial\x12\x1a\n" +
-	"\bclusters\x18d \x03(\tR\bclusters\"5\n" +
+	"\bclusters\x18d \x03(\tR\bclusters\x12\x1b\n" +
+	"\bstopping\x18\xac\x02 \x01(\bR\bstopping\"5\n" +
 	"\fListResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\"\n" +
 	"\x0eDetailsRequest\x12\x10\n" +

@@ -84,7 +84,7 @@ func (l *lister) visit(j *job) {
 }
 
 func (l *lister) addView(j *job) {
-	if len(l.request.Ids) > 0 || !jobspec.Finished(j.row.State) {
+	if len(l.request.Ids) > 0 || l.request.Stopping && l.jobs.get(j.ID) != nil || !jobspec.Finished(j.row.State) {
 		l.add(l.viewOf(j.row, l.jobs.get(j.ID)))
 	}
 }

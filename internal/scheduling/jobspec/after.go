@@ -8,12 +8,13 @@ import (
 	"strings"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 )
 
 // MaxAfter is the most dependencies that a job may have.
 const MaxAfter = 1000
 
-// maxChanged is the most that a change may give it, or that each task may have. Those are not counted against its owner's share of memory.
+// maxChanged is the most that a change may give it, which are not counted against its owner's share of memory, or that each task may have.
 const maxChanged = 16
 
 // NeverMet begins the reason of a job that keeps waiting in vain.
@@ -112,7 +113,9 @@ func CheckNewAfter(request *tuttiv1.UpdateRequest) error {
 		return fmt.Errorf("a change may give a job at most %d dependencies, not %d", maxChanged, len(after))
 	case request.Held != nil || request.Priority != nil || request.Limit != nil || request.Settle != 0:
 		return errors.New("new dependencies go with no other change")
-	case slices.ContainsFunc(after, func(d *tuttiv1.Dependency) bool { return d.GetKind() > tuttiv1.Dependency_KIND_AFTER_NOT_OK }):
+	case slices.ContainsFunc(after, func(d *tuttiv1.Dependency) bool {
+		return d.GetKind() > tuttiv1.Dependency_KIND_AFTER_NOT_OK || d.GetIndices() != ""
+	}):
 		return errors.New("aftercorr and singleton can be given only at submission")
 	case slices.ContainsFunc(after, func(d *tuttiv1.Dependency) bool { return d.GetJob() == request.Id }):
 		return errors.New("a job cannot wait for itself")
@@ -125,6 +128,9 @@ func checkCounterparts(spec *tuttiv1.JobSpec) error {
 	count := 0
 	for _, d := range spec.After {
 		if !TaskByTask(spec, d) {
+			if d.GetIndices() != "" {
+				return fmt.Errorf("the dependency on job %d takes no indices, which are for an array's aftercorr", d.Job)
+			}
 			continue
 		}
 		if count++; count > maxChanged {
@@ -144,6 +150,9 @@ func checkAfter(after []*tuttiv1.Dependency) error {
 	for _, d := range after {
 		if d.GetKind() <= 0 || int(d.Kind) >= len(kindWords) || d.Failed {
 			return fmt.Errorf("the dependency on job %d needs a kind: after ok, after any or after not ok", d.GetJob())
+		}
+		if d.Kind == tuttiv1.Dependency_KIND_SINGLETON && d.Job != 0 && core.GroupOf(d.Job) == core.ParentGroup {
+			return fmt.Errorf("a singleton does not name job %d, since the parent finds its own jobs", d.Job)
 		}
 	}
 	return nil

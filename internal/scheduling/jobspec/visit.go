@@ -21,6 +21,9 @@ func VisitOf(s *site.Site, job *tuttiv1.Job, request *tuttiv1.VisitRequest, user
 	if index < 0 || index >= len(pieces) {
 		return nil, connect.Errorf(connect.CodeInvalidArgument, "the pieces of job %d are numbered from 0 to %d", summary.Id, len(pieces)-1)
 	}
+	if summary.ArrayId == summary.Id {
+		return nil, connect.Errorf(connect.CodeInvalidArgument, "job %d is an array: name one task, as in %[1]d_4", summary.Id)
+	}
 	if index >= len(job.Runs) || job.Runs[index].Nodes == "" || !request.Files && !Underway(summary.State) {
 		return nil, cannotVisit("job %d is not running: it is %s", summary.Id, Word(summary.State))
 	}

@@ -56,7 +56,14 @@ func listWeight(texts []string) (weight int) {
 
 // arrayWeight is that of an array itself, which keeps the scripts and dependencies of its tasks.
 func (l *Lobby) arrayWeight(spec *tuttiv1.JobSpec) int {
-	return Weight(l.group, jobspec.TaskSpec(spec)) + piecesWeight(spec.Pieces) + 2*len(spec.After)*dependencyWeight + len(spec.Array.Indices)
+	weight := Weight(l.group, jobspec.TaskSpec(spec)) + piecesWeight(spec.Pieces) + 2*len(spec.After)*dependencyWeight + len(spec.Array.Indices)
+	indices, _ := jobspec.Indices(spec.Array.Indices) // the spec has been checked
+	for _, d := range spec.After {
+		if jobspec.TaskByTask(spec, d) {
+			weight += len(d.Indices) + len(indices)*dependencyWeight
+		}
+	}
+	return weight
 }
 
 // countArray adds an array to its owner's weight, or with a sign of -1 takes it off.

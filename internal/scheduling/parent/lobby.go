@@ -119,7 +119,9 @@ func (p host) SetTicket(id uint64, ticket *rows.Ticket) {
 	if leaves {
 		p.agreeing.dropRound(w)
 		p.agreeing.dropFallback(w)
-		if w.decided() {
+		if w.decided() && len(ticket.After) > 0 {
+			p.running.giveUp(w, "it was set to wait for other jobs")
+		} else if w.decided() {
 			p.running.giveUp(w, "it was held")
 		}
 		for _, pt := range w.parts {
