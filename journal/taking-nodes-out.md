@@ -63,11 +63,11 @@ reach its size and 16 more, nor could one on a small kind of node. And a held jo
 | --- | --- |
 | Count for each array | A loop of `sbatch` does the same harm. |
 | Clear a user's count at any prolog of theirs that passes | One sound job now and then hides a bad array. So a pass clears only its own job's or array's failures. |
-| Return the nodes at once | A sick rack would then take the whole queue in seconds. They return at their next check, so a bad task costs at most what a job of a minute does. |
+| Return the nodes at their next check, so that a sick rack cannot take a user's whole queue in seconds | Built first. On real processes, 100 bad tasks kept 40 nodes from a sound job for over 200 s, a minute for each wave. That harms everyone, to spare one user a release. |
 | Keep those nodes only from that user | The plan counts nodes, and cannot tell users apart. |
 | **Count for each user, hold, and let the nodes off** | It cannot tell a sick rack from a bad user at first. The rack shows once it fails for someone else, and that is not counted. |
 
-After the same array, a job for all 64 nodes now starts within a minute of its submission, where it had waited out their 10 minutes. Our first try missed the node that replaces a failed one just before its job is held:
+After the same array, a job for all 64 nodes now starts within 5 s of its submission, where it had waited out their 10 minutes. Our first try missed the node that replaces a failed one just before its job is held:
 it fails with no berth, so each node now remembers whom it was prepared for.
 
 **The epilog's first guess.** The outside check was given `epilog_limit = "3s"` after its first run. That run broke no promise: it ended before a start that was rightly 10 minutes off, since a smaller guess could lose a new site's first workflow.

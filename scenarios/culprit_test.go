@@ -36,14 +36,20 @@ func TestManyJobsOfOneUserWhosePrologsFailDoNotEmptyTheCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := newStage(t, 64, sim.Options{})
 			s.send(0, prolog("a[1-64]", 1, 2))
-			s.send(0, &trace.Line{NodeSick: "a[1-64]", How: "prolog", For: 4 * minute})
+			s.send(0, &trace.Line{NodeSick: "a[1-64]", How: "prolog", For: 20})
 			for i := range max(1, 100-tasks) {
 				line := job(fmt.Sprint("j", i), "jo", 10, on("a", 1))
 				line.Tasks = tasks
 				s.send(1, line)
 			}
-			s.send(4*minute, job("other", "wendy", 10, on("a", 64)))
-			s.finish(10*minute).wantStart("other", 4*minute, 5*minute)
+			s.RunUntil(20)
+			for _, j := range ask[*tuttiv1.ListResponse](s, "a", &tuttiv1.ListRequest{}).Jobs {
+				if j.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+					t.Fatalf("one is %v", j)
+				}
+			}
+			s.send(s.Now(), job("other", "wendy", 10, on("a", 64)))
+			s.finish(10*minute).wantStart("other", 20, 25)
 		})
 	}
 }

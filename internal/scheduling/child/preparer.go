@@ -220,6 +220,9 @@ func (r *preparer) fill() {
 			if forSpares {
 				lacks, home = p.lacks(), p.onlyHome()
 			}
+			if p.want > 0 && r.fleet.Culprit(p.berth, p.piece, p.want) != "" {
+				r.stir(p) // Its review holds it.
+			}
 			if lacks <= 0 || p.isStirred {
 				continue
 			}

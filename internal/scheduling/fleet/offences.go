@@ -112,13 +112,17 @@ func (f *Fleet) rests(node int32) bool {
 	return now < core.Time(max(record.Least, record.Switching)) || long > 0 && now < core.Time(record.At).Add(long)
 }
 
-// letOff clears the records of nodes whose prologs failed through no fault of theirs. They return at their next check.
+// letOff clears the records of nodes whose prologs failed through no fault of theirs. They return once they have passed a check.
 func (f *Fleet) letOff(nodes []int32) {
+	if len(nodes) == 0 {
+		return
+	}
 	for _, n := range nodes {
 		record := f.offencesOf(n)
 		record.Count, record.Least = 0, 0
 		f.env.Put(offenceKey(n), record)
 	}
+	f.byAgent(nodes, func(p *peer, _ []int32) { f.sendCheck(p, nil) })
 }
 
 // pardon clears the records of the unfit among some nodes, which an admin has taken charge of.
