@@ -55,6 +55,9 @@ A second reader tried narrower pieces, among jobs of 12 to 24 hours. Each figure
 So the pool begins at 8, in a kind of at least 64. It then costs at most 1.6% of the kind, and an eighth of what its pieces pay for. Nodes that fail together still miss 300 s
 on a packed cluster: the slowest took 611 s. Covering four at once would cost this cluster 0.3 points more, and any number can fail.
 
+One run of 128 nodes, on a cluster with many promised workflows, lost two nodes within 4 minutes. The next to come free were promised, so after 20 minutes it threw away 103 hours of work.
+A run now waits for a tenth of the time that it has had, if that is longer.
+
 The pool also broke the order. A piece of 64 nodes that was backfilled beside a reserved start of the other 136 took one of those, and delayed that job until its own end.
 The audit missed it, since it takes the pool off the room that it expects. Now a run counts only once the entries that it overtook have started. That list is not saved: a new leader
 presumes that it overtook every older entry near the front that could not have had its place. Giving the pool its job's present rank was simpler, but the owner of a wide run ranks last.

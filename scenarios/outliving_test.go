@@ -166,6 +166,13 @@ func TestALossStandsIfNoReplacementComesInTwentyMinutes(t *testing.T) {
 	})
 }
 
+func TestALongRunWaitsLongerForAReplacement(t *testing.T) {
+	s := newStage(t, 4, sim.Options{})
+	s.send(0, job("w", "wendy", 20*hour, outliving(trace.Replace, "a", 4), on("b", 1)))
+	s.strike("w", 10*hour, "", 3500)
+	s.finish(21 * hour).wantOutlived(20 * hour)
+}
+
 func TestAReplacementOutlastsAChangeOfLeaderAtAnyStep(t *testing.T) {
 	t.Parallel()
 	for _, group := range []string{"a", parent} {

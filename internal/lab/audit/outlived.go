@@ -12,13 +12,16 @@ import (
 
 // Bounds, in seconds.
 const (
-	// replaceWithin is how long after a loss a piece may wait for a replacement.
-	replaceWithin = 20 * 60
 	// shortOutage is the least for which such a piece is out of touch before it is frozen.
 	shortOutage = 2 * 60
 	// renewalGap is how much longer its scheduler may take to be sure of that.
 	renewalGap = 90
 )
+
+// patience returns for how long an attempt waits for the replacement of a node that it lost at some time.
+func (a *attempt) patience(lost float64) float64 {
+	return min(max(20*60, (lost-a.lastStart)/10), 4*60*60)
+}
 
 func (j *job) onNodeLoss(run *record.Run) string {
 	if !j.described() {
@@ -178,6 +181,12 @@ func (h *history) endsAttempt(j *job, a *attempt, run *record.Run, lost, end flo
 	if h.faults.on(run).during(lost, lost+lag, silent, []string{run.Cluster}) {
 		stopped = max(end, lost+h.frozenAfter(j, run)+renewalGap)
 	}
+	if i := slices.Index(j.attempts, a) + 1; left == 0 && !j.workflow {
+		// No run shows for how long it waited.
+		if end = h.closed; i < len(j.attempts) {
+			end = j.attempts[i].firstStart
+		}
+	}
 	atLimit := stopped >= a.firstStart+j.shortest(nil)-lag
 	switch onLoss := j.onNodeLoss(run); {
 	case onLoss == "", lost <= a.lastStart+lag, gone > 2*had+3:
@@ -185,7 +194,7 @@ func (h *history) endsAttempt(j *job, a *attempt, run *record.Run, lost, end flo
 	case left == 0 && (onLoss == trace.Continue || j.submit.NoRequeue || atLimit):
 		return true
 	default:
-		return onLoss == trace.Replace && replaced < nodesOf(run) && end >= lost+replaceWithin-2*lag
+		return onLoss == trace.Replace && replaced < nodesOf(run) && end >= lost+a.patience(lost)-2*lag
 	}
 }
 
@@ -193,7 +202,7 @@ func (h *history) endsAttempt(j *job, a *attempt, run *record.Run, lost, end flo
 func (h *history) awaitsNodes(j *job, a *attempt, at float64) bool {
 	return slices.ContainsFunc(a.runs, func(run *record.Run) bool {
 		lost := h.lostAt(run)
-		return j.onNodeLoss(run) == trace.Replace && lost != never && at <= h.faults.deadline(lost+h.nodeTimeout, replaceWithin, down|cut, j.groups())
+		return j.onNodeLoss(run) == trace.Replace && lost != never && at <= h.faults.deadline(lost+h.nodeTimeout, a.patience(lost), down|cut, j.groups())
 	})
 }
 

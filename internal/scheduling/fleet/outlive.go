@@ -26,7 +26,10 @@ const (
 )
 
 const (
-	// A run waits for a recruit until mendPatience after the loss, and for at least leastPatience after it has heard of that.
+	// A run waits for a recruit for mendPatience after the loss, and for at least leastPatience after it has heard of that.
+	// One that has more to lose waits for a patienceShare of the time that it has run, up to mostPatience.
+	patienceShare = 10
+	mostPatience  = 4 * time.Hour
 	mendPatience  = 20 * time.Minute
 	leastPatience = 10 * time.Minute
 	// feltFor is how long after a run is whole again a script may still fail for its loss.
@@ -97,13 +100,14 @@ func (f *Fleet) outlive(s *share, loss *wire.End) bool {
 	f.noteMisfire(s)
 	f.leave(s, leftLost)
 	if hadScript && !r.over() {
-		f.restart(r, f.dueAfter(loss.At))
+		f.restart(r, f.dueAfter(r, loss.At))
 	}
 	return true
 }
 
-func (f *Fleet) dueAfter(lost int64) int64 {
-	return max(lost+int64(mendPatience), int64(f.env.Now().Add(leastPatience)))
+func (f *Fleet) dueAfter(r *Run, lost int64) int64 {
+	patience := min(max(mendPatience, time.Duration(lost-r.Status.Started)/patienceShare), mostPatience)
+	return max(lost+int64(patience), int64(f.env.Now().Add(leastPatience)))
 }
 
 // noteLoss records one that the run outlives.
@@ -116,7 +120,7 @@ func (f *Fleet) noteLoss(s *share, loss *wire.End) {
 	r.row.Spare -= int32(len(s.row.Nodes))
 	if r.replaces() && !r.over() {
 		for _, node := range s.row.Nodes {
-			r.row.Vacancies = append(r.row.Vacancies, &rows.FleetVacancy{Node: node, Due: f.dueAfter(loss.At)})
+			r.row.Vacancies = append(r.row.Vacancies, &rows.FleetVacancy{Node: node, Due: f.dueAfter(r, loss.At)})
 		}
 	}
 	if r.mending() || r.row.Scripted && s.row.Lead {
@@ -142,7 +146,7 @@ func (f *Fleet) leave(s *share, why rows.FleetLeave) {
 func (f *Fleet) restartByOwner(r *Run) {
 	if r.script != nil && !r.row.Task.NoRequeue && r.Status.Started != 0 && !r.over() && r.row.RestartBy == 0 {
 		f.tellOf(r, f.env.Now(), "stopped its script, to start it again")
-		f.restart(r, f.dueAfter(int64(f.env.Now())))
+		f.restart(r, f.dueAfter(r, int64(f.env.Now())))
 	}
 }
 

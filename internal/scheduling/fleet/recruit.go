@@ -317,7 +317,7 @@ func (s *share) signals() *wire.Signals {
 
 // redateChanges is redateRun for the times by which a run waits for recruits, and counts theirs.
 func (f *Fleet) redateChanges(r *Run, move func(...*int64)) {
-	latest := int64(f.env.Now().Add(mendPatience))
+	latest := f.dueAfter(r, int64(f.env.Now()))
 	r.row.RestartBy = min(r.row.RestartBy, latest)
 	for _, v := range r.row.Vacancies {
 		v.Due = min(v.Due, latest)
