@@ -28,7 +28,7 @@ One message carries the parent's whole mind, and is repeated while a report diff
 The explorer found a job that was extended although a window had been booked over it, since the added time lay past the window. That is now refused.
 A bridge refuses: Slurm's backfill may have planned on the old end, and we could not tell whose start would be lost.
 
-## Left open
+## Counted twice
 
-Seed 70437463658499 breaks the audit's rule on standings. A workflow is in its grace for a requeue, and it seems that both its run and its part,
-which waits again, count against its owner. The audit also skips its rules on idleness and delay where jobs have long graces or new limits.
+Seed 70437463658499 found a workflow in its grace for a requeue, whose run and whose waiting part both counted in full against its owner. So it could lose its place
+for as long as the grace lasted. Once the part waits again, the run counts only for the time that it has had.

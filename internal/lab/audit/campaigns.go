@@ -56,8 +56,12 @@ func (j *job) mayConcern(u *record.Update, a *attempt) bool {
 }
 
 // recalled reports whether a person may have asked for another run during an attempt.
-func (j *job) recalled(a *attempt) bool {
-	return slices.ContainsFunc(j.updates, func(u *record.Update) bool { return u.Requeue && j.mayConcern(u, a) })
+func (j *job) recalled(a *attempt) bool { return j.recalledBy(a, never) }
+
+func (j *job) recalledBy(a *attempt, at float64) bool {
+	return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+		return u.Requeue && u.Answer != record.Refused && u.Sent <= at && j.mayConcern(u, a)
+	})
 }
 
 // checkRequeues checks that each request stops at most one attempt, and that another follows one that was granted.

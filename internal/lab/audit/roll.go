@@ -157,15 +157,17 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		}
 		ended := a.lastEnd < r.now-cleanUp
 		inFull = inFull || !ended
-		if a.lastEnd < r.now+lag {
-			u.most += nodes * (a.lastEnd - a.firstStart + lag)
+		// A workflow that is stopped to run again counts for the time that it has had, and in full once more.
+		recalled := j.workflow && j.recalledBy(a, r.now+lag)
+		if a.lastEnd < r.now+lag || recalled {
+			u.most += nodes * (min(a.lastEnd, r.now+lag) - a.firstStart + lag)
 		}
 		ran := nodes
 		if j.chooses() {
 			ran = float64(a.nodesOn(r.cluster))
 		}
 		switch {
-		case a.short || a.lastStart > r.now-lag:
+		case a.short || a.lastStart > r.now-lag || recalled:
 		case r.faults.during(a.firstStart, r.now, silent, []string{r.cluster}) && r.mayBeGivenUp(j, a, r.now+lag):
 		case a.firstEnd > r.now+lag && !j.uncoupled:
 			u.least += ran * math.Ceil(shortest)

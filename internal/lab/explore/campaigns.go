@@ -3,6 +3,7 @@ package explore
 import (
 	"slices"
 
+	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
 )
 
@@ -26,9 +27,7 @@ func addCampaigns(t *trace.Trace, d dice) *trace.Trace {
 		}
 		if d.chance(limits) {
 			job.Limit = max(job.Limit, 8)
-			if job.Limit < 200 { // A seed lasts for minutes, in which usage hardly decays.
-				job.Runtime = new(pick(d, *job.Runtime, job.Limit+d.seconds(1, 30)))
-			}
+			job.Runtime = new(pick(d, *job.Runtime, job.Limit+d.seconds(1, 30)))
 			lines = append(lines, &trace.Line{At: later(), Update: job.ID, Limit: job.Limit + d.seconds(3, 25)})
 		}
 	}
@@ -61,4 +60,14 @@ func endsWithNewLimits(job *trace.Line, lines []*trace.Line) (ends []string) {
 		}
 	}
 	return ends
+}
+
+// requeuesOf counts the requests for another run of a job that may have been granted.
+func requeuesOf(played *record.Record, id string) (count uint32) {
+	for _, u := range played.Updates {
+		if u.ID == id && u.Requeue && u.Answer != record.Refused {
+			count++
+		}
+	}
+	return count
 }

@@ -7,6 +7,12 @@ import (
 	"tutti/internal/lab/record"
 )
 
+func TestAWorkflowInItsGraceForARequeueCountsInFullOnlyOnce(t *testing.T) {
+	if err := Run(70437463658499, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestFixedSeedsWithCampaignsKeepEveryPromise(t *testing.T) {
 	var requeues, limits int
 	Many(t.Context(), campaignSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {

@@ -130,7 +130,7 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.seed&outlivingSeeds != 0 {
 		r.addOutliving(dice{rand.New(rand.NewPCG(r.seed, 43))})
 	}
-	if r.seed&campaignSeeds != 0 && r.seed&focusedSeeds == 0 && !hasRelays(r.seed) {
+	if r.seed&campaignSeeds != 0 && r.seed&focusedSeeds == 0 {
 		r.trace = addCampaigns(r.trace, dice{rand.New(rand.NewPCG(r.seed, 43))})
 	}
 	if log == nil {

@@ -94,7 +94,7 @@ func (r *run) playLostRelays(options sim.Options, log io.Writer) (*record.Record
 	if err != nil {
 		return played, err
 	}
-	if i := slices.IndexFunc(played.Runs, func(run record.Run) bool { return run.Attempt > 1 }); i >= 0 {
+	if i := slices.IndexFunc(played.Runs, func(run record.Run) bool { return run.Attempt > 1+requeuesOf(played, run.ID) }); i >= 0 {
 		err = fmt.Errorf("%s had to be tried again, though none of its nodes was lost", played.Runs[i].ID)
 	}
 	return played, err

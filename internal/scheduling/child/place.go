@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/planner"
@@ -68,10 +69,23 @@ func (h *hold) isLast(now core.Time) bool {
 // A timeout settles nothing, since a machine that is yet to be heard may turn it into a loss.
 func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
 	if !h.placeSettled && h.mayRetry(outcome) && !h.isLast(b.env.Now()) {
+		b.refundRest(h)
 		b.planner.Requeue(&h.Hold)
 		b.link.Requeued()
 	}
 	h.placeSettled = h.placeSettled || outcome != wire.Outcome_OUTCOME_TIMEOUT
+}
+
+// refundRest counts the runs only for the time that they have had. Their part is about to count in
+// full again, and would lose its place to their limit for as long as a grace lasts.
+func (b *book) refundRest(h *hold) {
+	for _, run := range h.runs {
+		if o := b.occupancy.runs[run.ID]; o != nil && o.owner != nil && run.Status.Started != 0 {
+			cost := min(o.cost, fairshare.Cost(o.nodes, max(0, b.env.Now().Sub(core.Time(run.Status.Started)))))
+			o.owner.AddRunning(cost - o.cost)
+			o.cost = cost
+		}
+	}
 }
 
 // Partners takes the parent's word of the attempt's other clusters.
