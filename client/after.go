@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -111,7 +110,7 @@ func (w *circleWalk) awaitedBy(ctx context.Context, job *tuttiv1.Job) (ids []uin
 	}
 	others, listed := w.namesakes[s.User]
 	if !listed {
-		others, err = w.List(ctx, Filter{User: s.User, Schedulers: []string{site.ParentName}, SkipEstimates: true, Partial: true})
+		others, err = w.List(ctx, Filter{User: s.User, Schedulers: []string{"parent"}, SkipEstimates: true, Partial: true})
 	}
 	w.namesakes[s.User] = slices.DeleteFunc(others, func(other *tuttiv1.Summary) bool {
 		id := cmp.Or(other.ArrayId, other.Id)
