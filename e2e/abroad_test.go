@@ -326,3 +326,37 @@ func TestARestoredHostWaitsForItsAdminAndNothingRunsAgainByItself(t *testing.T) 
 	home.run(0, "cancel", fmt.Sprint(id))
 	home.finish(home.submit(home.across(coast, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
 }
+
+func TestARestoredHomeEndsWhatItDoesNotKnowAndRunsNothingTwiceAtOnce(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 3*time.Minute)
+	road := join(home, coast, 0)
+	coast.offer(home)
+	remote := func(script string) *tuttiv1.JobSpec {
+		spec := home.across(coast, "", script)
+		spec.Pieces = spec.Pieces[1:]
+		return spec
+	}
+	// The first run ignores SIGTERM, and has the lock until it is dead.
+	spec := remote("exec 9> lock; flock -n 9 || exit 9; [ -e first ] && exit; trap '' TERM; echo $$ > first; sleep 600")
+	spec.Held = true
+	known := home.submit(spec).Id
+	home.run(0, "backup", "home.zip")
+	home.run(0, "release", fmt.Sprint(known))
+	unknown := home.submit(remote("echo $$ > second; exec sleep 600")).Id
+	scripts := pids{coast.read("first"), coast.read("second")}
+
+	road.cut.Store(true)
+	check(t, home.Down())
+	home.run(0, "restore", "home.zip")
+	home.Site = must(launch.Up(home.ctx, launch.Options{Dir: string(home.Folder), Test: true}))(t)
+	road.cut.Store(false)
+	home.run(0, "release", fmt.Sprint(known))
+	home.run(0, "partner", "resume", "coast")
+	home.finish(known, tuttiv1.State_STATE_COMPLETED)
+	home.eventually("the old scripts to end", func() bool { return !scripts[:1].alive() && !scripts[1:].alive() })
+	if next := home.finish(home.submit(remote("true")).Id, tuttiv1.State_STATE_COMPLETED); next.Summary.Id <= unknown {
+		t.Errorf("the id %d follows %d", next.Summary.Id, unknown)
+	}
+	coast.eventually("the guests to end", func() bool { return len(coast.guests()) == 0 })
+}

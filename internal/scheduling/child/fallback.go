@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -49,11 +50,11 @@ func (b *book) dropFallback(job uint64) {
 	}
 }
 
-// fallBack returns the claim that was kept for a start, or nil. It is not checked against
+// fallBack returns the claim that was kept for the same part and start, or nil. It is not checked against
 // the plan, which may still count the failed attempt's own runs.
 func (b *book) fallBack(m *wire.Hold) *planner.Claim {
 	h := b.fallbacks[m.Part.Job]
-	if h == nil || !h.released() || h.Row.Fallback.Start != m.Start {
+	if h == nil || !h.released() || h.Row.Fallback.Start != m.Start || !jobspec.Within(m.Part, h.Row.Part) || !jobspec.Within(h.Row.Part, m.Part) {
 		return nil
 	}
 	claim := proto.CloneOf(h.Row.Fallback)

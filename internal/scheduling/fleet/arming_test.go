@@ -327,3 +327,20 @@ func TestAnAgentThatOnlySeemsInTouchMayStillConfirmAStart(t *testing.T) {
 	w.pass(time.Second)
 	w.wantEnded(job1, wire.Outcome_OUTCOME_COMPLETED)
 }
+
+// Two sites' clocks may be 0.25 s apart each way, which a workflow across them takes from its deadline.
+func TestAPieceOfAWorkflowAcrossSitesHasHalfASecondLessToStart(t *testing.T) {
+	for _, test := range []struct {
+		abroad bool
+		late   time.Duration
+		starts bool
+	}{{false, 3600 * time.Millisecond, true}, {true, 3400 * time.Millisecond, true}, {true, 3600 * time.Millisecond, false}} {
+		w := newWorld(t, newCluster(2, 2, 1))
+		w.arm(&wire.Task{Limit: oneHour.Limit, Runtime: oneHour.Runtime, Abroad: test.abroad}, 4)
+		w.pass(core.ArmAhead + test.late)
+		w.letGo()
+		if w.pass(10 * time.Second); len(w.starts()) > 0 != test.starts {
+			t.Errorf("%+v: its starts are %v", test, w.starts())
+		}
+	}
+}

@@ -3,6 +3,7 @@ package hosting
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -47,15 +48,18 @@ type attempt struct {
 	// tentative and committed are revisions, or zero.
 	tentative, committed uint32
 	doubt                core.Time
-	released             bool
+	// named is set once it has had nodes, and went once it has had go.
+	released, named, went bool
+	// overhead is that of its last hold's quote.
+	overhead time.Duration
 	// report is the child's last, or nil.
 	report *wire.Report
 }
 
 func (a *attempt) ended() bool { return a.report.GetPhase() == wire.Phase_PHASE_ENDED }
 
-// binds reports whether the attempt has nodes, or a claim on some, that it has not been told to give up.
-func (a *attempt) binds() bool { return !a.released && !a.ended() }
+// binds reports whether the attempt has a claim that it has not been told to give up, or may be running, if only in its grace.
+func (a *attempt) binds() bool { return (!a.released || a.went) && !a.ended() }
 
 func (g *guest) attemptNumbers() []uint32 { return slices.Sorted(maps.Keys(g.attempts)) }
 
@@ -81,7 +85,11 @@ func (g *guest) save() {
 // follow takes the child's report.
 func (g *guest) follow(report *wire.Report) {
 	if a := g.attempts[report.Attempt]; a != nil {
+		if report.Phase == wire.Phase_PHASE_ENDED && a.named && !a.ended() {
+			g.linger(costOf(g.row.Part), a.overhead)
+		}
 		a.report, a.committed = report, max(a.committed, report.Revision)
+		a.named, a.went = a.named || report.Progress != "", a.went || report.Phase == wire.Phase_PHASE_GOING
 	}
 	if report.Phase == wire.Phase_PHASE_ENDED {
 		g.charge(report)

@@ -4,12 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/crossing"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -38,20 +36,23 @@ func (g *guest) hold(sent *wire.Hold) bool {
 	case m.Revision == 0, m.Revision == ^uint32(0), m.Start > int64(g.env.Now().Add(farthestStart)):
 		return false
 	case a != nil:
-		if !a.binds() || a.tentative != 0 || m.Revision <= a.committed || m.FallsBack {
+		if a.released || a.ended() || a.tentative != 0 || m.Revision <= a.committed || m.FallsBack {
 			return false
 		}
 		part, m.Tasks = g.row.Part, nil
-	case m.Attempt <= g.lastCharged(), g.bound() != 0, len(g.attempts) >= mostAttempts, !g.vetTasks(part, m.Tasks):
+	case m.Attempt <= g.lastCharged():
+		// A home that was restored from a backup counts its attempts again.
+		g.reportEnded(g.row.HomeJob, m.Attempt)
 		return false
-	case m.FallsBack:
-		// The child has only the room that the same part had.
-		if !sameNodes(g.row.Part, part) {
+	case g.bound() != 0, len(g.attempts) >= mostAttempts, g.overdrawn(), g.affords(g, part, false) != nil, !g.vetTasks(part, m.Tasks):
+		return false
+	}
+	// The child gives a fallback only to the part that had it.
+	var quote *wire.Quote
+	if !m.FallsBack {
+		if quote = g.useQuote(part, m.Start); quote == nil {
 			return false
 		}
-	}
-	if !m.FallsBack && !g.useQuote(part, m.Start) {
-		return false
 	}
 	if a == nil {
 		m.Part, a = g.queue(part).part, &attempt{}
@@ -59,47 +60,36 @@ func (g *guest) hold(sent *wire.Hold) bool {
 	} else {
 		m.Part = part
 	}
-	a.tentative = m.Revision
+	a.tentative, a.overhead = m.Revision, max(a.overhead, time.Duration(quote.GetOverhead()))
 	g.passAfter(g, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: m}})
 	return true
 }
 
-// useQuote reports whether the child has lately offered a part a start. A child checks only that the nodes
+// useQuote returns the quote in which the child has lately offered a part a start, or nil. A child checks only that the nodes
 // are free, so a hold without a quote could pass jobs of higher rank.
-func (g *guest) useQuote(part *wire.Part, start int64) bool {
+func (g *guest) useQuote(part *wire.Part, start int64) *wire.Quote {
 	var nodes int32
 	for _, piece := range part.Pieces {
 		nodes += piece.Nodes
 	}
 	for _, w := range sorted(g.ways) {
-		if w.quote == nil || g.env.Now() >= w.expires || !within(part, w.part) {
+		if w.quote == nil || g.env.Now() >= w.expires || !jobspec.Within(part, w.part) {
 			continue
 		}
 		if step, _ := slices.BinarySearch(w.quote.From, start+1); step > 0 && w.quote.Room[step-1] >= nodes {
+			quote := w.quote
 			w.quote = nil
-			return true
+			return quote
 		}
 	}
-	return false
+	return nil
 }
-
-// within reports whether a part is the one that was asked about, with a size for each range.
-func within(part, asked *wire.Part) bool {
-	sized := func(piece, ranged *tuttiv1.Piece) bool {
-		alike := proto.CloneOf(piece)
-		alike.Nodes, alike.MaxNodes = ranged.Nodes, ranged.MaxNodes
-		return proto.Equal(alike, ranged) && ranged.Nodes <= piece.Nodes && max(piece.Nodes, piece.MaxNodes) <= max(ranged.Nodes, ranged.MaxNodes)
-	}
-	return part.Limit == asked.Limit && slices.EqualFunc(part.Pieces, asked.Pieces, sized)
-}
-
-func sameNodes(a, b *wire.Part) bool { return within(a, b) && within(b, a) }
 
 // dropTentative follows an abort or a refusal. The child then knows nothing of an attempt that had no other claim.
 func (g *guest) dropTentative(number uint32) {
 	a := g.attempts[number]
 	a.tentative = 0
-	if a.committed == 0 && a.binds() {
+	if a.committed == 0 && !a.released && !a.ended() {
 		delete(g.attempts, number)
 	}
 }

@@ -35,6 +35,8 @@ type home struct {
 	users map[string]*tuttiv1.Offer_User
 	links []*link
 	used  use
+	// lingering is the node-seconds of attempts that have ended, and whose nodes may not be free yet.
+	lingering int64
 
 	presence presence
 	// lostAt is when it was last present, and lapse fires a lease after that.

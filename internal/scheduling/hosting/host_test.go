@@ -223,17 +223,21 @@ func TestScrambledOrdersHarmNobodyElse(t *testing.T) {
 	}
 }
 
-// anyOrder is most often about the attempt.
 func (s scrambler) anyOrder() *wire.ToChild {
 	order := &wire.ToChild{}
-	kinds := order.ProtoReflect().Descriptor().Fields()
-	body := order.ProtoReflect().Mutable(kinds.Get(s.IntN(kinds.Len()))).Message()
+	s.fillAny(order.ProtoReflect(), 5000)
+	return order
+}
+
+// fillAny gives a message a body of any kind, which is most often about a job's first attempt.
+func (s scrambler) fillAny(m protoreflect.Message, id uint64) {
+	kinds := m.Descriptor().Fields()
+	body := m.Mutable(kinds.Get(s.IntN(kinds.Len()))).Message()
 	s.scramble(body, 0.4, 0)
 	if job, attempt := body.Descriptor().Fields().ByName("job"), body.Descriptor().Fields().ByName("attempt"); job != nil && s.IntN(4) != 0 {
-		body.Set(job, protoreflect.ValueOfUint64(5000))
+		body.Set(job, protoreflect.ValueOfUint64(id))
 		if attempt != nil {
 			body.Set(attempt, protoreflect.ValueOfUint32(1))
 		}
 	}
-	return order
 }

@@ -88,7 +88,13 @@ func (l *link) wrap(news *wire.News) *wire.Message {
 func (l *link) tell(m *wire.ToParent) { l.carry(l.env.Send, l.forHome(m)) }
 
 func (l *link) forHome(m *wire.ToParent) *wire.ToParent {
-	return crossing.Copy(l.rules, m, crossing.Conversion{Job: l.homeID})
+	m = crossing.Copy(l.rules, m, crossing.Conversion{Job: l.homeID})
+	for _, report := range append(m.GetInventory().GetReports(), m.GetReport()) {
+		if report.GetReason() != "" {
+			report.Reason = whyGivenUp(report.Reason)
+		}
+	}
+	return m
 }
 
 func (l *link) carry(send func(core.Peer, *wire.Message), m *wire.ToParent) {

@@ -2,11 +2,13 @@ package hosting
 
 import (
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/crossing"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // FromChild takes what a cluster says of guests, and returns what is left for the parent, or nil.
@@ -129,6 +131,14 @@ func discreet(quote *wire.Quote) string {
 		return "it cannot say when there will be room"
 	}
 	return "its nodes are not free sooner"
+}
+
+// whyGivenUp does the same for a report's, which may have a prolog's words, or name a maintenance window.
+func whyGivenUp(reason string) string {
+	if strings.HasPrefix(reason, jobspec.PrologsFailed) {
+		return jobspec.PrologsFailed + "many nodes, and passed on none: its site's admin can say why"
+	}
+	return "its site could not keep its nodes for the start"
 }
 
 // survey gives each home its own guests' openings.

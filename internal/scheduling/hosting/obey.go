@@ -73,14 +73,18 @@ func (l *link) obey(sent *wire.ToChild) {
 		if g := l.guestOf(m.GetJob()); g != nil && g.row.Id == m.GetJob() {
 			g.obey(order, m)
 		} else if sent.GetRelease() != nil || sent.GetCommit() != nil {
-			missing := &wire.Report{Job: crossing.Body(sent).(aboutAttempt).GetJob(), Attempt: m.GetAttempt(), Phase: wire.Phase_PHASE_ENDED}
-			l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Report{Report: missing}})
+			l.reportEnded(crossing.Body(sent).(aboutAttempt).GetJob(), m.GetAttempt())
 		}
 	case interface{ GetJob() uint64 }:
 		if m.GetJob() != 0 {
 			l.pass(order)
 		}
 	}
+}
+
+// reportEnded tells the home that an attempt of one of its jobs has nothing here, and never will.
+func (l *link) reportEnded(homeJob uint64, attempt uint32) {
+	l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Report{Report: &wire.Report{Job: homeJob, Attempt: attempt, Phase: wire.Phase_PHASE_ENDED}}})
 }
 
 // watch answers a part that is refused with a nudge, so that the home asks and hears why.
@@ -221,8 +225,10 @@ func (g *guest) allows(a *attempt, about aboutAttempt) bool {
 			return false
 		}
 		meeting := m.Meeting
-		return meeting != nil && len(meeting.Ports) <= jobspec.MaxPieces && !slices.ContainsFunc(meeting.Ports, badPort) &&
+		sound := meeting != nil && len(meeting.Ports) <= jobspec.MaxPieces && !slices.ContainsFunc(meeting.Ports, badPort) &&
 			jobspec.CheckWords(meeting.Leads...) == nil && jobspec.CheckWords(meeting.Rendezvous) == nil
+		a.went = a.went || sound
+		return sound
 	case *wire.SignalPart:
 		for i, signals := range m.OfPieces {
 			if !soundSignals(signals) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 )
 
@@ -21,10 +22,10 @@ type use struct {
 
 func (u use) minus(v use) use { return use{u.nodeSeconds - v.nodeSeconds, u.parts - v.parts} }
 
-// costOf counts a limit as an hour at least. So the quota also bounds the nodes that holds can keep idle.
+// costOf counts a limit and its grace as an hour at least. So the quota also bounds the nodes that holds can keep idle.
 func costOf(part *wire.Part) (nodeSeconds int64) {
 	for _, piece := range part.Pieces {
-		nodeSeconds += int64(max(piece.Nodes, piece.MaxNodes)) * max(hour, (part.Limit+int64(time.Second)-1)/int64(time.Second))
+		nodeSeconds += int64(max(piece.Nodes, piece.MaxNodes)) * max(hour, (part.Limit+part.Grace+int64(time.Second)-1)/int64(time.Second))
 	}
 	return nodeSeconds
 }
@@ -56,4 +57,17 @@ func (o *home) affords(g *guest, part *wire.Part, isNew bool) error {
 		return fmt.Errorf("your site has %d unfinished parts there, which is the limit", o.used.parts)
 	}
 	return nil
+}
+
+// linger counts an attempt that had nodes for as long after its end as their prologs and epilogs may take.
+func (o *home) linger(nodeSeconds int64, overhead time.Duration) {
+	if overhead > 0 {
+		o.lingering += nodeSeconds
+		o.timers.Set(&timers.Timer{}, o.env.Now().Add(overhead), func() { o.lingering -= nodeSeconds })
+	}
+}
+
+// overdrawn reports whether new holds must wait. A home could otherwise keep every node busy with the prologs of holds that it gives up.
+func (o *home) overdrawn() bool {
+	return float64(o.lingering)/hour > o.partnership.Offer.GetNodeHours()
 }

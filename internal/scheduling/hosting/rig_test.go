@@ -46,6 +46,10 @@ type rig struct {
 	// toChild and toHome have all that the parent has sent to those.
 	toChild []*wire.ToChild
 	toHome  []*wire.News
+	// overhead is put in the child's quotes, as if its nodes had prologs.
+	overhead time.Duration
+	// abroad has what it has sent to the partner, until a test takes that.
+	abroad []*wire.Message
 }
 
 type machine struct {
@@ -134,6 +138,12 @@ func (r *rig) wait(d time.Duration) {
 }
 
 func (r *rig) deliver(from core.Peer, sent coretest.Sent) {
+	if quote := sent.Message.GetToParent().GetQuote(); quote != nil {
+		quote.Overhead = int64(r.overhead)
+	}
+	if sent.To == homePeer {
+		r.abroad = append(r.abroad, sent.Message)
+	}
 	if news := sent.Message.GetToPartner().GetNews(); news != nil {
 		r.toHome, r.opening = append(r.toHome, news), news.Opening
 	} else if order := sent.Message.GetToChild(); order != nil {

@@ -137,10 +137,12 @@ func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus)
 }
 
 // stagger lengthens a pause at random. A parent cannot leave another home's unseen holds out of a quote, so two homes
-// that each take one cluster first would otherwise keep in step, and both be refused for ever.
+// that each take one cluster first would otherwise keep in step, and both be refused for ever. It grows with the failed
+// rounds, each of which keeps room on every cluster, since a partner may go on refusing.
 func (g *registry) stagger(w *workflow) time.Duration {
 	if !jobspec.Crosses(w.asked.Pieces) {
 		return 0
 	}
-	return time.Duration(g.env.Random() % uint64(retryPause))
+	const mostGrowth = 32
+	return time.Duration(g.env.Random() % (uint64(retryPause) * uint64(min(max(w.rounds/maxRounds, 1), mostGrowth))))
 }

@@ -69,6 +69,7 @@ type partner struct {
 	clock     clock
 	// leaving is pending during the farewell.
 	leaving timers.Timer
+	meter   meter
 }
 
 // New returns a desk with no partnerships. The caller runs the timers.
@@ -135,7 +136,7 @@ func (p *partner) save() { p.env.Put(core.NumberKey(Table, uint64(p.row.Number))
 func (d *Desk) openSessions() {
 	var wanted []core.Partner
 	for _, p := range d.partners {
-		if row := p.row; row.State == tuttiv1.Partner_STATE_ACTIVE || p.leaving.Pending() {
+		if row := p.row; (row.State == tuttiv1.Partner_STATE_ACTIVE || p.leaving.Pending()) && !p.meter.shunned.Pending() {
 			wanted = append(wanted, core.Partner{Number: int(row.Number), Name: row.Name, Authority: row.Card.Authority, Addresses: row.Card.Addresses})
 		}
 	}
@@ -177,7 +178,11 @@ func (d *Desk) Receive(peer core.Peer, msg *wire.Message) *wire.ToParent {
 	if number == 0 {
 		return d.Host.FromChild(peer.Group, msg.GetToParent())
 	}
-	switch p := d.partners[number-1]; body := msg.GetToPartner().GetBody().(type) {
+	p := d.partners[number-1]
+	if !p.affords(msg.GetToPartner()) {
+		return nil
+	}
+	switch body := msg.GetToPartner().GetBody().(type) {
 	case *wire.ToPartner_Terms:
 		p.takeTerms(body.Terms)
 	case *wire.ToPartner_AskTime:

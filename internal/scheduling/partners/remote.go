@@ -3,6 +3,8 @@ package partners
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
@@ -139,10 +141,16 @@ func (r *remote) vet(m *wire.ToParent) bool {
 		news.Reason = cut(news.Reason)
 		return !unsound(news)
 	case *wire.Estimates:
+		for _, quote := range news.Quotes {
+			quote.Turn, quote.Reason = false, cut(quote.Reason)
+		}
 		return !slices.ContainsFunc(news.Quotes, unsound)
 	}
 	return true
 }
+
+// mostRunBytes is room for a few lists of a very wide piece's scattered nodes.
+const mostRunBytes = 1 << 20
 
 // cut bounds the text that a partner can have this site keep.
 func cut(text string) string {
@@ -156,11 +164,11 @@ func (r *remote) vetReport(report *wire.Report) {
 	report.Reason, report.Progress = cut(report.Reason), cut(report.Progress)
 	last := int32(-1)
 	for _, run := range report.Pieces {
-		if run.Piece <= last || !r.parent.MayRun(report.Job, run.Piece, r.cluster.Name) {
+		if run.Piece <= last || proto.Size(run) > mostRunBytes || !r.parent.MayRun(report.Job, run.Piece, r.cluster.Name) {
 			report.Pieces = nil
 			break
 		}
-		last, run.Detail = run.Piece, cut(run.Detail)
+		last, run.Detail, run.LastWords = run.Piece, cut(run.Detail), cut(run.LastWords)
 	}
 	// The host keeps a start by its own clock, which may have drifted or been put right since.
 	start, decided := r.parent.StartOf(report.Job, report.Attempt, report.Revision)

@@ -23,6 +23,8 @@ const (
 	// mostRemotes bounds the clusters that one partner has ever offered, and mostUsers the users of an offer.
 	mostRemotes = 128
 	mostUsers   = 10_000
+	// mostClusterBytes keeps the partnership's row to a few MiB.
+	mostClusterBytes = 32 << 10
 )
 
 // takeTerms saves what a partner offers, as far as it is sound. So a workflow can be checked and queued while the partner is away.
@@ -53,7 +55,7 @@ func (p *partner) takeTerms(sent *tuttiv1.Terms) {
 }
 
 func (p *partner) vetCluster(sent *tuttiv1.Terms_Cluster) *tuttiv1.Terms_Cluster {
-	if !site.ValidName(sent.Name) || len(sent.Kinds) > site.MaxClasses {
+	if !site.ValidName(sent.Name) || len(sent.Kinds) > site.MaxClasses || proto.Size(sent) > mostClusterBytes {
 		return nil
 	}
 	cluster := &tuttiv1.Terms_Cluster{Name: sent.Name, KeepsSlurm: sent.KeepsSlurm}

@@ -1,0 +1,159 @@
+package hosting_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// holdAttempt is hold for any attempt and start.
+func (r *rig) holdAttempt(p *wire.Part, attempt uint32, change func(*wire.Hold)) bool {
+	order := r.holdFor(p, &wire.Task{Grace: new(p.Grace)})
+	order.GetHold().Attempt = attempt
+	if change != nil {
+		change(order.GetHold())
+	}
+	for _, m := range r.order(order) {
+		if m.GetHeld().GetOk() {
+			return true
+		}
+	}
+	return false
+}
+
+// commit asks, holds and commits a start in 5 s, and returns that.
+func (r *rig) commit(p *wire.Part, attempt uint32) (start int64) {
+	r.Helper()
+	if !r.ask(p).Turn || !r.holdAttempt(p, attempt, func(m *wire.Hold) { start = m.Start }) {
+		r.Fatalf("no hold: %v", r.toHome)
+	}
+	r.order(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: p.Job, Attempt: attempt, Revision: 1}}})
+	return start
+}
+
+// start leaves an attempt running.
+func (r *rig) start(p *wire.Part, attempt uint32) {
+	r.Helper()
+	r.commit(p, attempt)
+	r.wait(4 * time.Second)
+	r.order(&wire.ToChild{Body: &wire.ToChild_Go{Go: &wire.Go{Job: p.Job, Attempt: attempt, Revision: 1, Meeting: &wire.Meeting{}}}})
+	r.wait(2 * time.Second)
+}
+
+func (r *rig) release(m *wire.Release) {
+	r.order(&wire.ToChild{Body: &wire.ToChild_Release{Release: m}})
+}
+
+func TestAGraceCountsAgainstTheQuota(t *testing.T) {
+	r := newRig(t, 2)
+	p := part(5000, 2)
+	p.Limit, p.Grace = int64(time.Hour), int64(time.Minute)
+	if q := r.ask(p); !strings.Contains(q.Reason, "quota of 2") {
+		t.Errorf("two nodes for an hour and a minute: %v", q)
+	}
+	p = part(6000, 2)
+	p.Grace = int64(time.Minute)
+	r.start(p, 1)
+	r.release(&wire.Release{Job: p.Job, Attempt: 1, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+	if r.ask(p); r.holdAttempt(p, 2, nil) {
+		t.Error("a guest that is still in its grace has as many nodes again")
+	}
+	r.wait(time.Minute)
+	r.commit(p, 2)
+}
+
+func TestAQuoteAllowsNoLongerGrace(t *testing.T) {
+	r := newRig(t, 100)
+	r.ask(part(5000, 2))
+	longer := part(5000, 2)
+	longer.Grace = int64(time.Minute)
+	if r.holdAttempt(longer, 1, nil) {
+		t.Error("it is held")
+	}
+}
+
+func TestAFallbackIsOnlyForThePartThatHadIt(t *testing.T) {
+	for nodes, want := range map[int32]bool{1: false, 2: true, 3: false} {
+		r := newRig(t, 100)
+		start := r.commit(part(5000, 2), 1)
+		r.release(&wire.Release{Job: 5000, Attempt: 1, Fallback: &wire.Fallback{Start: start, Until: start + int64(time.Minute)}})
+		p := part(5000, nodes)
+		r.order(&wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: p}}})
+		if held := r.holdAttempt(p, 2, func(m *wire.Hold) { m.Start, m.FallsBack = start, true }); held != want {
+			t.Errorf("with %d nodes in the room of 2, held is %v", nodes, held)
+		}
+	}
+}
+
+func TestHoldsThatAreGivenUpInTheirPrologsTakeNoMoreThanTheQuota(t *testing.T) {
+	r := newRig(t, 1)
+	r.overhead = time.Minute
+	p := part(5000, 1)
+	for attempt := range uint32(2) {
+		r.commit(p, attempt+1)
+		r.wait(4 * time.Second)
+		r.release(&wire.Release{Job: p.Job, Attempt: attempt + 1})
+	}
+	if r.ask(p); r.holdAttempt(p, 3, nil) {
+		t.Error("a third node is held, while two may be busy")
+	}
+	r.wait(time.Minute)
+	r.commit(p, 3)
+}
+
+// A home that was restored from a backup asks for attempts that it has had.
+func TestAHoldForAnAttemptThatHasRunIsAnsweredWithItsEnd(t *testing.T) {
+	r := newRig(t, 100)
+	p := part(5000, 2)
+	r.start(p, 1)
+	r.release(&wire.Release{Job: p.Job, Attempt: 1})
+	r.wait(10 * time.Second)
+	r.order(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: p.Job, Attempt: 1}}})
+	r.ask(p)
+	if news := r.order(r.holdFor(p, &wire.Task{})); news[0].GetReport().GetPhase() != wire.Phase_PHASE_ENDED {
+		t.Errorf("the home will ask for it for ever: %v", news)
+	}
+}
+
+func TestAHomeIsNotToldWhatTookItsNodes(t *testing.T) {
+	r := newRig(t, 100)
+	r.commit(part(5000, 4), 1)
+	r.call(r.child, &tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{User: "olga", Priority: 9, Limit: 3600, Pieces: []*tuttiv1.Piece{{Cluster: "petrel", Nodes: 4}}}})
+	r.wait(time.Second)
+	r.parent.Disconnected(homePeer)
+	r.parent.Connected(homePeer)
+	r.send(&wire.ToPartner{Body: &wire.ToPartner_AskTime{AskTime: &wire.AskTime{Asked: 1}}})
+	r.wait(time.Second)
+	if told := fmt.Sprint(r.toHome); strings.Contains(told, "priority") || strings.Count(told, "could not keep") < 2 {
+		t.Errorf("it was told %s", told)
+	}
+}
+
+func TestAPartnerThatFloodsWithTermsOrInventoriesLosesItsSession(t *testing.T) {
+	inventory := &wire.News{Cluster: "petrel", Opening: 1, Body: &wire.News_News{News: &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{}}}}}
+	for _, m := range []*wire.ToPartner{{Body: &wire.ToPartner_Terms{Terms: &tuttiv1.Terms{}}}, {Body: &wire.ToPartner_News{News: inventory}}} {
+		r := newRig(t, 100)
+		sessions := func() []core.Partner { return r.machines[0].env.Partners }
+		for range 600 {
+			r.send(m)
+			r.wait(100 * time.Millisecond)
+		}
+		if len(sessions()) != 1 {
+			t.Fatal("ten a second were too many")
+		}
+		for range 1000 {
+			r.send(m)
+		}
+		if len(sessions()) != 0 {
+			t.Errorf("it may send %v without end", m)
+		}
+		if r.wait(10 * time.Second); len(sessions()) != 1 {
+			t.Error("it may not come back")
+		}
+	}
+}
