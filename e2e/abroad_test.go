@@ -152,7 +152,7 @@ func TestOneWorkflowStartsOnThreeSites(t *testing.T) {
 	coast.offer(home)
 	hill.offer(home)
 
-	const report = `command = 'date +%s.%N > started; echo "$(id -un) $HOME ${SECRET-unset} $DATA $TUTTI_RENDEZVOUS" > seen'`
+	const report = `command = 'date +%s.%N > started; echo $TUTTI_HOME_JOB_ID > id; echo "$(id -un) $HOME ${SECRET-unset} $DATA $TUTTI_RENDEZVOUS" > seen'`
 	file := fmt.Sprintf(`limit = "1m"
 [[piece]]
 cluster = "ash"
@@ -183,6 +183,7 @@ env = {BASE = %[5]q}
 	home.sh.shows(hill.read("seen"), word)
 	job := must(home.client.Jobs(home.ctx, client.Search{}))(t)[0]
 	for piece, f := range []*facility{home, coast, hill} {
+		home.sh.shows(f.read("id"), fmt.Sprintf("^%d$", job.Id))
 		var started float64
 		must(fmt.Sscan(f.read("started"), &started))(t)
 		home.within(f.name+"'s start, by the true clock", timeOf(job.Start), timeOf(started), startWindow)

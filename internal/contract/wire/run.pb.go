@@ -249,6 +249,8 @@ type Task struct {
 	Restarts uint32 `protobuf:"varint,221,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	// Abroad says that its workflow is on more than one site, or not on its own.
 	Abroad bool `protobuf:"varint,300,opt,name=abroad,proto3" json:"abroad,omitempty"`
+	// HomeJob is a guest's id at its home.
+	HomeJob uint64 `protobuf:"varint,301,opt,name=home_job,json=homeJob,proto3" json:"home_job,omitempty"`
 	// Grace is the job's, if it has asked for one.
 	Grace         *int64 `protobuf:"varint,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -493,6 +495,13 @@ func (x *Task) GetAbroad() bool {
 		return x.Abroad
 	}
 	return false
+}
+
+func (x *Task) GetHomeJob() uint64 {
+	if x != nil {
+		return x.HomeJob
+	}
+	return 0
 }
 
 func (x *Task) GetGrace() int64 {
@@ -1471,7 +1480,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xb4\a\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xd0\a\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1507,6 +1516,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"onNodeLoss\x12\x1b\n" +
 	"\brestarts\x18\xdd\x01 \x01(\rR\brestarts\x12\x17\n" +
 	"\x06abroad\x18\xac\x02 \x01(\bR\x06abroad\x12\x1a\n" +
+	"\bhome_job\x18\xad\x02 \x01(\x04R\ahomeJob\x12\x1a\n" +
 	"\x05grace\x18\x98\x02 \x01(\x03H\x01R\x05grace\x88\x01\x01B\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_grace\"7\n" +

@@ -1,11 +1,13 @@
 package child
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -50,14 +52,18 @@ func (b *book) dropFallback(job uint64) {
 	}
 }
 
-// fallBack returns the claim that was kept for the same part and start, or nil. It is not checked against
+// fallBack returns the claim that was kept for a start and a part of that size, or nil. It is not checked against
 // the plan, which may still count the failed attempt's own runs.
 func (b *book) fallBack(m *wire.Hold) *planner.Claim {
 	h := b.fallbacks[m.Part.Job]
-	if h == nil || !h.released() || h.Row.Fallback.Start != m.Start || !jobspec.Within(m.Part, h.Row.Part) || !jobspec.Within(h.Row.Part, m.Part) {
+	if h == nil || !h.released() || h.Row.Fallback.Start != m.Start || !sameSize(m.Part, h.Row.Part) {
 		return nil
 	}
 	claim := proto.CloneOf(h.Row.Fallback)
 	claim.NoSpare = false
 	return claim
+}
+
+func sameSize(a, b *wire.Part) bool {
+	return a.Limit == b.Limit && a.Grace == b.Grace && slices.EqualFunc(a.Pieces, b.Pieces, func(a, b *tuttiv1.Piece) bool { return a.Nodes == b.Nodes })
 }

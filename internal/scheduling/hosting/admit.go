@@ -136,11 +136,11 @@ func (g *guest) queue(part *wire.Part) *way {
 }
 
 // vetTasks gives an order's tasks the guest's user and account, and reports whether they suit a part.
-func (l *link) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
+func (g *guest) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 	if len(tasks) != len(part.Pieces) {
 		return false
 	}
-	spec, last := l.specOf(proto.CloneOf(part)), int32(-1)
+	spec, last := g.specOf(proto.CloneOf(part)), int32(-1)
 	for i, task := range tasks {
 		limit := part.Limit
 		if len(part.Limits) > 0 {
@@ -148,19 +148,19 @@ func (l *link) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		}
 		spec.Name, spec.Array, spec.ExitCode, spec.Pieces[i].Script = task.Name, task.Array, task.ExitCode, task.Script
 		// Its folder is checked as that of any remote piece.
-		spec.Pieces[i].Cluster = l.partnership.Name + "/" + l.cluster.Name
+		spec.Pieces[i].Cluster = g.partnership.Name + "/" + g.cluster.Name
 		sized := len(task.Sizes) == 0 || len(task.Sizes) <= jobspec.MaxPieces && int(task.Piece) < len(task.Sizes)
 		outside := func(piece int32) bool { return piece < 0 || int(piece) >= len(task.Sizes) }
 		switch {
-		case len(task.World) > jobspec.MaxPieces, task.Script != nil && slices.ContainsFunc(task.World, outside), task.World != nil && l.cluster.Slurm != nil:
+		case len(task.World) > jobspec.MaxPieces, task.Script != nil && slices.ContainsFunc(task.World, outside), task.World != nil && g.cluster.Slurm != nil:
 			return false
 		case task.Piece <= last, task.Piece >= jobspec.MaxPieces, task.Limit <= 0, task.Limit > limit, task.GetGrace() < 0, task.GetGrace() > part.Grace, !sized, len(task.Where) > jobspec.MaxPath,
-			jobspec.CheckWords(task.Names...) != nil, strings.ContainsFunc(task.Where, unicode.IsControl), jobspec.CheckGuest(l.site, l.cluster, spec) != nil:
+			jobspec.CheckWords(task.Names...) != nil, strings.ContainsFunc(task.Where, unicode.IsControl), jobspec.CheckGuest(g.site, g.cluster, spec) != nil:
 			return false
 		}
 		spec.Pieces[i].Script, last = nil, task.Piece
 		task.User, task.Account, task.NoRequeue = part.User, part.Account, part.NoRequeue
-		task.Abroad, task.Features = true, part.Pieces[i].Features
+		task.Abroad, task.HomeJob, task.Features = true, g.row.HomeJob, part.Pieces[i].Features
 		if task.Script != nil {
 			task.Script.Guest = true
 		}

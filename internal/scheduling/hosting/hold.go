@@ -4,10 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/crossing"
-	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -47,7 +49,7 @@ func (g *guest) hold(sent *wire.Hold) bool {
 	case g.bound() != 0, len(g.attempts) >= mostAttempts, g.overdrawn(), g.affords(g, part, false) != nil, !g.vetTasks(part, m.Tasks):
 		return false
 	}
-	// The child gives a fallback only to the part that had it.
+	// The child gives a fallback only to a part of the size that had it.
 	var quote *wire.Quote
 	if !m.FallsBack {
 		if quote = g.useQuote(part, m.Start); quote == nil {
@@ -73,7 +75,7 @@ func (g *guest) useQuote(part *wire.Part, start int64) *wire.Quote {
 		nodes += piece.Nodes
 	}
 	for _, w := range sorted(g.ways) {
-		if w.quote == nil || g.env.Now() >= w.expires || !jobspec.Within(part, w.part) {
+		if w.quote == nil || g.env.Now() >= w.expires || !within(part, w.part) {
 			continue
 		}
 		if step, _ := slices.BinarySearch(w.quote.From, start+1); step > 0 && w.quote.Room[step-1] >= nodes {
@@ -83,6 +85,16 @@ func (g *guest) useQuote(part *wire.Part, start int64) *wire.Quote {
 		}
 	}
 	return nil
+}
+
+// within reports whether a part needs the room of one that was asked about, with a size for each range.
+func within(part, asked *wire.Part) bool {
+	sized := func(piece, ranged *tuttiv1.Piece) bool {
+		alike := proto.CloneOf(piece)
+		alike.Nodes, alike.MaxNodes = ranged.Nodes, ranged.MaxNodes
+		return proto.Equal(alike, ranged) && ranged.Nodes <= piece.Nodes && max(piece.Nodes, piece.MaxNodes) <= max(ranged.Nodes, ranged.MaxNodes)
+	}
+	return part.Limit == asked.Limit && part.Grace == asked.Grace && slices.Equal(part.Limits, asked.Limits) && slices.EqualFunc(part.Pieces, asked.Pieces, sized)
 }
 
 // dropTentative follows an abort or a refusal. The child then knows nothing of an attempt that had no other claim.

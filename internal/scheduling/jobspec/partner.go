@@ -66,13 +66,3 @@ func CheckWords(words ...string) error {
 	}
 	return nil
 }
-
-// Within reports whether a part needs the room of one that was asked about, with a size for each range.
-func Within(part, asked *wire.Part) bool {
-	sized := func(piece, ranged *tuttiv1.Piece) bool {
-		alike := proto.CloneOf(piece)
-		alike.Nodes, alike.MaxNodes = ranged.Nodes, ranged.MaxNodes
-		return proto.Equal(alike, ranged) && ranged.Nodes <= piece.Nodes && max(piece.Nodes, piece.MaxNodes) <= max(ranged.Nodes, ranged.MaxNodes)
-	}
-	return part.Limit == asked.Limit && part.Grace == asked.Grace && slices.Equal(part.Limits, asked.Limits) && slices.EqualFunc(part.Pieces, asked.Pieces, sized)
-}

@@ -3,6 +3,7 @@
 package jobenv
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -46,6 +47,10 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
 	}
 	own = append(own, ofNamedPieces(order)...)
+	if task.Abroad {
+		// A guest's TUTTI_JOB_ID must be its host's, where its commands would otherwise name another job.
+		own = append(own, fmt.Sprint("TUTTI_HOME_JOB_ID=", cmp.Or(task.HomeJob, order.Job)))
+	}
 	if task.Restarts > 0 {
 		own = append(own, fmt.Sprint("TUTTI_RESTARTS=", task.Restarts))
 	}
