@@ -350,7 +350,7 @@ func TestARestoredHomeEndsWhatItDoesNotKnowAndRunsNothingTwiceAtOnce(t *testing.
 	road.cut.Store(true)
 	check(t, home.Down())
 	home.run(0, "restore", "home.zip")
-	home.Site = must(launch.Up(home.ctx, launch.Options{Dir: string(home.Folder), Test: true}))(t)
+	home.Site = must(launch.Up(home.ctx, launch.Options{Dir: string(home.Folder)}))(t)
 	road.cut.Store(false)
 	home.run(0, "release", fmt.Sprint(known))
 	home.run(0, "partner", "resume", "coast")

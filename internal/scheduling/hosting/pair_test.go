@@ -56,6 +56,20 @@ func (p *pair) wait(d time.Duration) {
 	}
 }
 
+func TestAPartnerThatIsAwayHoldsUpNoListing(t *testing.T) {
+	p := newPair(t)
+	for _, cluster := range []string{"petrel", "home/petrel"} {
+		spec := &tuttiv1.JobSpec{User: "ana", Limit: 600, Pieces: []*tuttiv1.Piece{{Cluster: "petrel", Nodes: 1}, {Cluster: cluster, Nodes: 1}}}
+		coretest.Call(p.home.parent, "admin", &tuttiv1.SubmitRequest{Spec: spec})
+	}
+	p.wait(10 * time.Second)
+	p.home.parent.Disconnected(homePeer)
+	jobs := p.home.call(p.home.parent, &tuttiv1.ListRequest{}).(*tuttiv1.ListResponse).Jobs
+	if len(jobs) != 2 || jobs[0].State != tuttiv1.State_STATE_RUNNING || jobs[1].State != tuttiv1.State_STATE_UNKNOWN {
+		t.Errorf("the listing has %v", jobs)
+	}
+}
+
 func TestAHomeAsksLessOftenOfAHostThatRefusesEveryHold(t *testing.T) {
 	p := newPair(t)
 	p.garble = func(m *wire.ToPartner) []*wire.ToPartner {

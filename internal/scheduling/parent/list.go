@@ -24,13 +24,14 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	matching, others := p.listed(request, ids)
 	var lost []lostLink
 	for _, l := range p.links {
-		switch lags := p.lags(l); {
+		// A partner may be away for good, which must not cost everyone their listings.
+		switch lags, partial := p.lags(l), request.Partial || l.remote(); {
 		case l.open && !lags || !l.needed(matching):
-		case lags && (request.Partial || l.besides(matching, request)):
+		case lags && (partial || l.besides(matching, request)):
 			lost = append(lost, lostLink{l.cluster.Name, l.slowToSave(), p.env.LastHeard(l.peer())})
 		case lags:
 			return connect.NewError(connect.CodeUnavailable, l.slowToSave())
-		case request.Partial && p.env.Now() >= l.expected, l.besides(matching, request):
+		case partial && p.env.Now() >= l.expected, l.besides(matching, request):
 			lost = append(lost, lostLink{l.cluster.Name, l.outOfReach(), l.closedAt})
 		default:
 			return p.unreachable(call, l)
