@@ -1,6 +1,6 @@
 package plan
 
-// sums are the columns of one timeline with another's added, for as long as neither changes.
+// sums are the columns of one timeline with another's added. They catch up from the two journals.
 type sums struct {
 	columns []*column
 	// of has what each was made of.
@@ -8,8 +8,22 @@ type sums struct {
 }
 
 type summands struct {
-	other       *Timeline
-	edits, more uint64
+	other      *Timeline
+	own, added version
+}
+
+// A version is a place in a timeline's journal.
+type version struct {
+	era   uint64
+	edits int
+}
+
+// version begins the journal, if there is none.
+func (t *Timeline) version() version {
+	if t.journal == nil {
+		t.journal = []edit{}
+	}
+	return version{t.era, len(t.journal)}
 }
 
 // Adding one step in place costs about as much as copying stepsPerAdd.
@@ -17,15 +31,17 @@ const stepsPerAdd = 32
 
 // Beside runs look while some classes have another timeline's counts added. look must leave them as it found them, and not use Find.
 func (p *Pass) Beside(other *Timeline, classes []int32, look func()) {
+	edits := p.version().edits
 	if len(classes) == 0 {
 		look()
+		p.journal = p.journal[:edits]
 		return
 	}
-	class, edits := classes[0], p.edits
+	class := classes[0]
 	own, lent, more := p.own[class], p.columns[class], other.columns[class]
 	if steps := more.steps(); steps*stepsPerAdd < lent.steps() || steps == 1 {
 		p.addColumn(class, more, 1)
-		p.edits = edits
+		p.journal = p.journal[:edits]
 		p.Beside(other, classes[1:], look)
 		p.addColumn(class, more, -1)
 		p.Looks += steps - 1
@@ -35,7 +51,7 @@ func (p *Pass) Beside(other *Timeline, classes []int32, look func()) {
 		p.Beside(other, classes[1:], look)
 		p.own[class], p.columns[class] = own, lent
 	}
-	p.edits = edits
+	p.journal = p.journal[:edits]
 }
 
 func (p *Pass) addColumn(class int32, c *column, sign int32) {
@@ -54,12 +70,23 @@ func (p *Pass) sumOf(other *Timeline, class int32) *column {
 	for len(s.columns) <= int(class) {
 		s.columns, s.of = append(s.columns, &column{}), append(s.of, summands{})
 	}
-	if of := (summands{other, p.edits, other.edits}); s.of[class] != of {
-		s.of[class] = of
-		s.columns[class].setToSum(p.columns[class], other.columns[class], p.start)
-		p.Looks += s.columns[class].steps() / cellsPerLook
+	sum, was, now := s.columns[class], s.of[class], summands{other, p.version(), other.version()}
+	s.of[class] = now
+	behind := now.own.edits - was.own.edits + now.added.edits - was.added.edits
+	if was.other != other || was.own.era != now.own.era || was.added.era != now.added.era || behind*stepsPerAdd > sum.steps() {
+		sum.setToSum(p.columns[class], other.columns[class], p.start)
+		p.Looks += sum.steps() / cellsPerLook
+		return sum
 	}
-	return s.columns[class]
+	for _, edits := range [...][]edit{p.journal[was.own.edits:], other.journal[was.added.edits:]} {
+		for _, e := range edits {
+			if from := max(e.from, p.start); e.class == class && from < e.until {
+				sum.add(from, e.until, e.delta)
+				p.Looks++
+			}
+		}
+	}
+	return sum
 }
 
 func (c *column) steps() (n int) {

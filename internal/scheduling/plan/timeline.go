@@ -21,9 +21,18 @@ type Timeline struct {
 	start int64
 	// Each of columns is either the one in own, or borrowed from another timeline.
 	columns, own []*column
-	// edits counts the changes.
-	edits uint64
+	// era counts the changes that no edit describes. Once journal is not nil, it has the edits of this era.
+	era     uint64
+	journal []edit
 }
+
+// An edit is a call of Add.
+type edit struct {
+	class, delta int32
+	from, until  int64
+}
+
+func (t *Timeline) beginEra() { t.era, t.journal = t.era+1, t.journal[:0] }
 
 // NewTimeline returns a timeline on which every node is always free.
 func NewTimeline(capacity []int32) *Timeline {
@@ -51,7 +60,7 @@ func (t *Timeline) Clone() *Timeline {
 // borrow makes t equal to src for as long as src does not change. Each class is copied
 // only when t first changes it.
 func (t *Timeline) borrow(src *Timeline) {
-	t.edits++
+	t.beginEra()
 	t.lots, t.start, t.columns = src.lots, src.start, append(t.columns[:0], src.columns...)
 	for len(t.own) < len(t.columns) {
 		t.own = append(t.own, &column{})
@@ -66,7 +75,6 @@ func (t *Timeline) Detach() {
 }
 
 func (t *Timeline) writable(class int) *column {
-	t.edits++
 	c := t.own[class]
 	if t.columns[class] != c {
 		c.copyFrom(t.columns[class])
@@ -78,6 +86,7 @@ func (t *Timeline) writable(class int) *column {
 
 // Resize changes a class's capacity at all times.
 func (t *Timeline) Resize(class int, delta int32) {
+	t.beginEra()
 	c := t.writable(class)
 	for b := range c.bounds {
 		c.bounds[b].shift(delta)
@@ -94,8 +103,12 @@ func (t *Timeline) Release(from, until int64, take []int32) { t.add(from, until,
 // Add changes one class's count over [from, until).
 func (t *Timeline) Add(class int32, from, until int64, delta int32) {
 	from = max(from, t.start)
-	if from < until {
-		t.writable(int(class)).add(from, until, delta)
+	if from >= until {
+		return
+	}
+	t.writable(int(class)).add(from, until, delta)
+	if t.journal != nil {
+		t.journal = append(t.journal, edit{class, delta, from, until})
 	}
 }
 

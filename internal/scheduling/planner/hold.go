@@ -198,6 +198,9 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 	for _, o := range way {
 		p.clearAway(o, pt.Priority)
 	}
+	if h == nil {
+		p.heldFirst()
+	}
 	p.singleOut(pt)
 	p.become(pt, offered)
 	p.ReplanSoon()

@@ -10,10 +10,9 @@ import (
 
 // The policy for moving a hold earlier.
 const (
-	// A pass looks for holds to move this many times as deep as the front, and for moveWork. It goes
-	// deeper only for one that could start now, or is urgent. Surveys find the rest.
-	moveDepth = 4
-	moveWork  = sliceWork / 16
+	// A pass looks for holds to move in all the front, and for moveWork. It goes deeper only for one
+	// that could start now, or is urgent. Surveys find the rest.
+	moveWork = sliceWork / 8
 	// These bound how long a hold waits to nudge again after a failed move.
 	firstMoveRest   = keepFor / 4
 	longestMoveRest = time.Minute
@@ -193,7 +192,7 @@ func (p *pass) isUrgent(pt *part) bool { return pt.Priority > 0 || p.outranks(pt
 // seeksMoves reports whether the pass is within the depth at which holds may move.
 func (p *pass) seeksMoves() bool {
 	urgent := p.urgent > 0 && len(p.trail) < mostDisplacers && !p.planner.pace.hasty
-	near := p.ahead < moveDepth*p.frontWork || p.done() < moveWork || urgent
+	near := p.done() < moveWork || urgent
 	return p.movable > 0 && near && len(p.cutoffs) == 0
 }
 

@@ -62,6 +62,7 @@ type pace struct {
 
 	frontier frontier
 	fresh    freshening
+	courtesy courtesy
 
 	// quick is the pass that each batch may use. long is one that goes on from a copy, or nil,
 	// and nextLong is when it, or another, may.
@@ -90,7 +91,7 @@ func (c *pace) patience() time.Duration { return min(putOffFactor*c.wholeCost, l
 
 // replanLot is Replan for a change to one lot. It may change ranks, and so any lot's starts.
 func (p *Planner) replanLot(lot int32) {
-	if p.pace.wholeCost <= costlyPass {
+	if !p.pace.isCostly() {
 		p.Replan()
 		return
 	}
@@ -130,35 +131,43 @@ func (p *Planner) NextPass(now core.Time) core.Time {
 	if p.pace.long != nil {
 		next = min(next, p.pace.nextLong)
 	}
-	return max(now, next)
+	return max(now, next, p.pace.courtesy.end())
 }
 
 // passIfDue runs a slice of a pass, if one is called for. Asks do not wait for a rest to end:
 // they get a pass that goes only as far as they need.
 func (p *Planner) passIfDue(now core.Time) {
 	c := &p.pace
+	if c.courtesy.yields() {
+		return
+	}
 	if len(p.parts.asks) > 0 {
+		p.flushIfCostly()
 		p.beginPass(now, scope{quotes: true, focus: make([]bool, len(c.focus))})
 	}
 	due := (c.whole || c.focused) && now >= c.next
 	if due {
 		p.freshenIfDue(now)
 	}
-	switch {
-	case len(p.parts.asks) > 0:
-	case due && now >= p.freshAt():
-		var s scope
-		if c.whole {
-			p.timers.Stop(&c.later)
-		} else {
-			s.focus = slices.Clone(c.focus)
-		}
-		c.whole, c.focused, c.fresh.until = false, false, 0
-		clear(c.focus)
-		p.beginPass(now, s)
-	case c.long != nil && now >= c.nextLong:
-		p.resumePass(now)
+	due = due && now >= p.freshAt()
+	resume := c.long != nil && now >= c.nextLong
+	if len(p.parts.asks) > 0 || !due && !resume || !c.courtesy.lets(now) {
+		return
 	}
+	p.flushIfCostly()
+	if !due {
+		p.resumePass(now)
+		return
+	}
+	var s scope
+	if c.whole {
+		p.timers.Stop(&c.later)
+	} else {
+		s.focus = slices.Clone(c.focus)
+	}
+	c.whole, c.focused, c.fresh.until = false, false, 0
+	clear(c.focus)
+	p.beginPass(now, s)
 }
 
 // reviewHolds makes every change to the holds that a pass must see.

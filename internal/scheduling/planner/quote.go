@@ -53,7 +53,7 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 		case pt.hold == nil && p.inFront(pt), p.needsWholePlan(pt):
 			return true, true
 		case pt.hold != nil:
-			asking = true
+			asking = (p.done() < moveWork || !p.leaveToBackground(pt)) || asking
 		case mayStart:
 			// One open ask keeps the pass going, so the others can wait.
 			if len(p.cutoffs) > 0 {
@@ -244,6 +244,9 @@ func (p *Planner) dropAnsweredAsks() {
 		if pt.state == asked {
 			open = append(open, pt)
 			continue
+		}
+		if pt.state == pinned && pt.hold == nil {
+			p.expectStep()
 		}
 		if pt.ask.Dry {
 			pt.Dequeue()

@@ -1,0 +1,71 @@
+package planner
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+)
+
+// An agreement on a first start comes to the loop three times: to ask, to hold, and to hear that the hold is saved. A submitter
+// waits for each, so costly passes make way for them. See journal/the-slow-agreement.md.
+const (
+	// stepTime is how soon after one of those steps the next mostly comes.
+	stepTime = 3 * time.Millisecond
+	// mostCourtesy bounds how long a pass that is due waits for them.
+	mostCourtesy = 10 * time.Millisecond
+)
+
+type courtesy struct {
+	// The next step is expected by until. A pass has waited for that since dueAt, unless that is zero.
+	until, dueAt core.Time
+	// unsaved is set if this batch has placed a first hold, and yielded if the last one planned nothing for that reason.
+	unsaved, yielded bool
+}
+
+func (c *pace) isCostly() bool { return c.wholeCost > costlyPass }
+
+// expectStep follows a first quote whose turn has come, or a first hold.
+func (p *Planner) expectStep() {
+	if p.pace.isCostly() {
+		p.pace.courtesy.until = p.env.Now().Add(stepTime)
+	}
+}
+
+// heldFirst follows the choice of a first hold's nodes.
+func (p *Planner) heldFirst() {
+	p.expectStep()
+	p.pace.courtesy.unsaved = p.pace.isCostly()
+}
+
+// flushIfCostly comes before a pass, for which the answers so far need not wait.
+func (p *Planner) flushIfCostly() {
+	if p.pace.isCostly() {
+		p.env.Flush()
+	}
+}
+
+// yields reports whether this batch should end with no pass, so that its rows are saved during the next. No two in a row do.
+func (c *courtesy) yields() bool {
+	c.yielded, c.unsaved = c.unsaved && !c.yielded, false
+	return c.yielded
+}
+
+// lets reports whether a pass that is due, and quotes nothing, may run now.
+func (c *courtesy) lets(now core.Time) bool {
+	if c.dueAt == 0 {
+		c.dueAt = now
+	}
+	if now < c.end() {
+		return false
+	}
+	c.dueAt = 0
+	return true
+}
+
+// end returns until when a pass waits, or zero if none does.
+func (c *courtesy) end() core.Time {
+	if c.dueAt == 0 {
+		return 0
+	}
+	return min(c.until, c.dueAt.Add(mostCourtesy))
+}
