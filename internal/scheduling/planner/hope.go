@@ -64,7 +64,7 @@ func (p *Planner) SetHope(h *Hold, hope *wire.Hope) {
 
 // keepHopeBeside is keepHope for a part that may have claimed undecided room, over what is lifted.
 func (p *pass) keepHopeBeside(pt *part, claimed []Span) {
-	if !pt.hold.hopes(p.now) {
+	if p.now >= p.planner.holds.hopeUntil || !pt.hold.hopes(p.now) {
 		return
 	}
 	if !p.quotes {

@@ -88,7 +88,7 @@ func (pt *part) claimsRoom(now int64) bool {
 
 // yieldingToMove returns the lower holds that might be in the way of a part's move.
 func (p *pass) yieldingToMove(pt *part) []Span {
-	if !pt.claimsRoom(p.now) || !p.outranks(pt.clout()) || p.lifts <= 0 {
+	if !pt.claimsRoom(p.now) || !p.mayOutrank(pt) || p.lifts <= 0 {
 		return nil
 	}
 	held := pt.hold.spans[0]
@@ -187,7 +187,10 @@ func (p *pass) findMovers() {
 }
 
 // isUrgent reports whether a held part may be above some other hold, here or on another of its clusters.
-func (p *pass) isUrgent(pt *part) bool { return pt.Priority > 0 || p.outranks(pt.clout()) }
+func (p *pass) isUrgent(pt *part) bool { return pt.Priority > 0 || p.mayOutrank(pt) }
+
+// mayOutrank is outranks for a part. Its priority mostly settles that, and saves a cache miss for each hold.
+func (p *pass) mayOutrank(pt *part) bool { return p.outranks(pt.Priority) && p.outranks(pt.clout()) }
 
 // seeksMoves reports whether the pass is within the depth at which holds may move.
 func (p *pass) seeksMoves() bool {

@@ -92,13 +92,12 @@ func (p *pass) visitJob(e *Entry) visit {
 
 // visitPart sees to a part's turn, and reserves it at its joint start.
 func (p *pass) visitPart(pt *part) visit {
-	w := p.waiter()
 	var own []Span
 	p.lifted = p.yieldingTo(pt)
 	p.without(p.lifted, func() {
 		if pt.hold != nil {
 			own = p.visitHeld(pt)
-		} else if at := p.takeTurn(pt); !p.isShort(w) {
+		} else if at := p.takeTurn(pt); !p.isShort(p.waiter()) {
 			own = p.ownStart(pt, at)
 		}
 	})
@@ -117,13 +116,13 @@ func (p *pass) visitPart(pt *part) visit {
 	}
 	switch {
 	case pt.hold != nil:
-		return visit{w.Entry, 0, unplanned}
+		return visit{&pt.Entry, 0, unplanned}
 	case !p.quotes:
-		return p.reserveSettled(pt, w)
+		return p.reserveSettled(pt, p.waiter())
 	case own == nil:
 		own = p.keptByAlternative(pt)
 	}
-	v, _ := p.reserveJoint(w, own)
+	v, _ := p.reserveJoint(p.waiter(), own)
 	return v
 }
 
