@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -23,6 +24,11 @@ type courtesy struct {
 }
 
 func (c *pace) isCostly() bool { return c.wholeCost > costlyPass }
+
+// asksFirst reports whether some ask is not for a move.
+func (p *Planner) asksFirst() bool {
+	return slices.ContainsFunc(p.parts.asks, func(pt *part) bool { return pt.hold == nil })
+}
 
 // expectStep follows a first quote whose turn has come, or a first hold.
 func (p *Planner) expectStep() {
@@ -50,16 +56,12 @@ func (c *courtesy) yields() bool {
 	return c.yielded
 }
 
-// lets reports whether a pass that is due, and quotes nothing, may run now.
+// lets reports whether a pass that is due, and for which no submitter waits, may run now.
 func (c *courtesy) lets(now core.Time) bool {
 	if c.dueAt == 0 {
 		c.dueAt = now
 	}
-	if now < c.end() {
-		return false
-	}
-	c.dueAt = 0
-	return true
+	return now >= c.end()
 }
 
 // end returns until when a pass waits, or zero if none does.

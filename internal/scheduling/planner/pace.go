@@ -121,8 +121,11 @@ func (p *Planner) replanIn(d time.Duration) {
 
 // NextPass returns when PlanIfDue next has a pass to work on.
 func (p *Planner) NextPass(now core.Time) core.Time {
-	if len(p.parts.asks) > 0 {
+	if p.asksFirst() {
 		return now
+	}
+	if len(p.parts.asks) > 0 {
+		return max(now, p.pace.courtesy.end())
 	}
 	next := core.Never
 	if p.pace.whole || p.pace.focused {
@@ -141,7 +144,7 @@ func (p *Planner) passIfDue(now core.Time) {
 	if c.courtesy.yields() {
 		return
 	}
-	if len(p.parts.asks) > 0 {
+	if p.asksFirst() || len(p.parts.asks) > 0 && c.courtesy.lets(now) {
 		p.flushIfCostly()
 		p.beginPass(now, scope{quotes: true, focus: make([]bool, len(c.focus))})
 	}
@@ -150,16 +153,22 @@ func (p *Planner) passIfDue(now core.Time) {
 		p.freshenIfDue(now)
 	}
 	due = due && now >= p.freshAt()
-	resume := c.long != nil && now >= c.nextLong
-	if len(p.parts.asks) > 0 || !due && !resume || !c.courtesy.lets(now) {
+	switch resume := c.long != nil && now >= c.nextLong; {
+	case len(p.parts.asks) > 0, (due || resume) && !c.courtesy.lets(now):
 		return
-	}
-	p.flushIfCostly()
-	if !due {
+	case due:
+		p.flushIfCostly()
+		p.beginPass(now, p.takeScope())
+	case resume:
+		p.flushIfCostly()
 		p.resumePass(now)
-		return
 	}
-	var s scope
+	c.courtesy.dueAt = 0
+}
+
+// takeScope returns what the pass that is due is for.
+func (p *Planner) takeScope() (s scope) {
+	c := &p.pace
 	if c.whole {
 		p.timers.Stop(&c.later)
 	} else {
@@ -167,7 +176,7 @@ func (p *Planner) passIfDue(now core.Time) {
 	}
 	c.whole, c.focused, c.fresh.until = false, false, 0
 	clear(c.focus)
-	p.beginPass(now, s)
+	return s
 }
 
 // reviewHolds makes every change to the holds that a pass must see.
