@@ -97,8 +97,6 @@ type SchedulerEnv interface {
 	// Advise is Send with no wait for the disk. The message may overtake earlier Sends,
 	// but no earlier advice, and may rest on a state that a crash will undo.
 	Advise(peer Peer, msg *wire.Message)
-	// Flush lets the advice so far leave now, and not when the batch ends.
-	Flush()
 	// WhenSaved calls done as part of a later batch, once every change so far is saved.
 	// The present batch must have made one.
 	WhenSaved(done func())

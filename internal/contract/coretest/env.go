@@ -127,9 +127,6 @@ func (e *Env) Advise(peer core.Peer, msg *wire.Message) {
 	e.Sent = append(e.Sent, Sent{peer, msg, true})
 }
 
-// Flush implements core.SchedulerEnv.
-func (e *Env) Flush() {}
-
 // WhenSaved implements core.SchedulerEnv. Settle calls done, unless the disk is stalled.
 func (e *Env) WhenSaved(done func()) { e.saved = append(e.saved, done) }
 

@@ -226,7 +226,4 @@ func (h *host) HandOver(string) {}
 
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }
 
-// Flush implements core.SchedulerEnv.
-func (h *host) Flush() {}
-
 func (h *host) WhenSaved(done func()) { h.Background(func() {}, done) }

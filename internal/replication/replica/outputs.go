@@ -108,13 +108,6 @@ func (h *host) Advise(peer core.Peer, msg *wire.Message) {
 	}
 }
 
-// Flush implements core.SchedulerEnv.
-func (h *host) Flush() {
-	if h.sessions != nil {
-		h.sessions.Flush()
-	}
-}
-
 // WhenSaved implements core.SchedulerEnv.
 func (h *host) WhenSaved(done func()) { h.outputs.notices.open = append(h.outputs.notices.open, done) }
 

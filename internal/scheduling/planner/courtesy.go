@@ -19,8 +19,6 @@ const (
 type courtesy struct {
 	// The next step is expected by until. A pass has waited for that since dueAt, unless that is zero.
 	until, dueAt core.Time
-	// unsaved is set if this batch has placed a first hold, and yielded if the last one planned nothing for that reason.
-	unsaved, yielded bool
 }
 
 func (c *pace) isCostly() bool { return c.wholeCost > costlyPass }
@@ -35,25 +33,6 @@ func (p *Planner) expectStep() {
 	if p.pace.isCostly() {
 		p.pace.courtesy.until = p.env.Now().Add(stepTime)
 	}
-}
-
-// heldFirst follows the choice of a first hold's nodes.
-func (p *Planner) heldFirst() {
-	p.expectStep()
-	p.pace.courtesy.unsaved = p.pace.isCostly()
-}
-
-// flushIfCostly comes before a pass, for which the answers so far need not wait.
-func (p *Planner) flushIfCostly() {
-	if p.pace.isCostly() {
-		p.env.Flush()
-	}
-}
-
-// yields reports whether this batch should end with no pass, so that its rows are saved during the next. No two in a row do.
-func (c *courtesy) yields() bool {
-	c.yielded, c.unsaved = c.unsaved && !c.yielded, false
-	return c.yielded
 }
 
 // lets reports whether a pass that is due, and for which no submitter waits, may run now.

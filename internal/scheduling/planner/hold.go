@@ -199,7 +199,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 		p.clearAway(o, pt.Priority)
 	}
 	if h == nil {
-		p.heldFirst()
+		p.expectStep()
 	}
 	p.singleOut(pt)
 	p.become(pt, offered)

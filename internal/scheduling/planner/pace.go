@@ -141,11 +141,7 @@ func (p *Planner) NextPass(now core.Time) core.Time {
 // they get a pass that goes only as far as they need.
 func (p *Planner) passIfDue(now core.Time) {
 	c := &p.pace
-	if c.courtesy.yields() {
-		return
-	}
 	if p.asksFirst() || len(p.parts.asks) > 0 && c.courtesy.lets(now) {
-		p.flushIfCostly()
 		p.beginPass(now, scope{quotes: true, focus: make([]bool, len(c.focus))})
 	}
 	due := (c.whole || c.focused) && now >= c.next
@@ -157,10 +153,8 @@ func (p *Planner) passIfDue(now core.Time) {
 	case len(p.parts.asks) > 0, (due || resume) && !c.courtesy.lets(now):
 		return
 	case due:
-		p.flushIfCostly()
 		p.beginPass(now, p.takeScope())
 	case resume:
-		p.flushIfCostly()
 		p.resumePass(now)
 	}
 	c.courtesy.dueAt = 0

@@ -53,7 +53,9 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 		case pt.hold == nil && p.inFront(pt), p.needsWholePlan(pt):
 			return true, true
 		case pt.hold != nil:
-			asking = (p.done() < moveWork || !p.leaveToBackground(pt)) || asking
+			if p.done() < moveWork || !p.leaveToBackground(pt) {
+				asking = true
+			}
 		case mayStart:
 			// One open ask keeps the pass going, so the others can wait.
 			if len(p.cutoffs) > 0 {
