@@ -20,7 +20,7 @@ type unread struct {
 }
 
 func (in *inbound) add(l *link, m *wire.Survey) {
-	if len(m.Parts) > 0 {
+	if len(m.Parts) > 0 || m.Number != 0 { // A host may have taken out every part, as its guests'.
 		in.line = append(in.line, unread{l, l.session, m.Number, m.Parts})
 	}
 }
