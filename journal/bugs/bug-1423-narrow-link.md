@@ -16,3 +16,6 @@ A large segment is now repeated only once a later one is known to have arrived. 
 `TestWorkflowsWithAlternativesThatAreLetInTogetherStartInOrder` has six sizes, up to 3,000 workflows.
 
 The window delayed some messages by 5 ms, which showed that a cluster's new leader was told of a change that is midway only at the next repeat. It is now told first.
+
+**The window took distance for narrowness.** A second reader, which is a model, found that it never grew beyond a round trip of 250 ms, as between continents. A go behind 4 MB then waited 22 s at 260 ms, on a link of 100 MB a second.
+Up to 400 ms of the quickest round trip now goes uncounted, and it waits under eight round trips. No session ends at 50 kB to 3 MB a second and up to 630 ms: see `session/window_test.go`.

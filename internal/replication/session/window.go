@@ -7,21 +7,26 @@ import (
 
 // Heartbeats queue behind data, so what is in flight must cross well within Timeout, however narrow the link. Between schedulers the
 // window grows while it is used and chunks are acknowledged within quickAck, and shrinks while they take twice that.
+// Mere distance is no sign of a narrow link, so up to longestPath of the quickest round trip is not counted.
 const (
 	leastWindow = 32 << 10
 	windowBytes = 4 << 20
 	quickAck    = Timeout / 8
+	longestPath = Timeout / 5
 )
 
 // A window bounds the bytes that have been sent but not acknowledged. The zero window is always windowBytes. That
 // is an agent's, whose acknowledgements may wait for a relay.
-type window struct{ limit int }
+type window struct {
+	limit int
+	path  time.Duration
+}
 
 func (l *link) newWindow() window {
 	if l.addr.Agent != 0 || l.table.config.Addr.Agent != 0 {
 		return window{}
 	}
-	return window{leastWindow}
+	return window{leastWindow, longestPath}
 }
 
 func (w window) bytes() int { return cmp.Or(w.limit, windowBytes) }
@@ -31,11 +36,12 @@ func (w window) fills(inFlight int) bool { return w.limit != 0 && 2*inFlight >= 
 
 // follow takes a chunk that was acknowledged after some time, while so many bytes were in flight.
 func (w *window) follow(c *chunk, took time.Duration, inFlight int) {
-	switch {
+	w.path = min(w.path, took)
+	switch queued := took - w.path; {
 	case w.limit == 0:
-	case took > 2*quickAck:
+	case queued > 2*quickAck:
 		w.limit = max(leastWindow, w.limit-c.bytes/2)
-	case took < quickAck && w.fills(inFlight):
+	case queued < quickAck && w.fills(inFlight):
 		w.limit = min(w.limit+c.bytes, windowBytes)
 	}
 }
