@@ -114,7 +114,7 @@ func TestALimitThatThePlanCountsOnIsNotChanged(t *testing.T) {
 		code  connect.Code
 		why   string
 	}{
-		{"running", 500, connect.CodeFailedPrecondition, "too late"},
+		{"running", 500, connect.CodeFailedPrecondition, "needed for a promised start"},
 		{"promised", 500, connect.CodeFailedPrecondition, "promised"},
 		{"queued", 0, connect.CodeInvalidArgument, "must be from"},
 		{"queued", math.NaN(), connect.CodeInvalidArgument, "must be from"},
