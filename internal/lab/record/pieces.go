@@ -58,7 +58,7 @@ func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, completed bool)
 		switch {
 		case run.End != nil && run.Outcome != Completed && slices.ContainsFunc(cancels, cancelled):
 			run.Outcome = Completed
-		case pieces[*run.Piece].Service:
+		case pieces[*run.Piece].Service || wasOutlived(runs, run, pieces):
 		case run.Outcome == Completed:
 			done = max(done, *run.End)
 		default:
@@ -70,6 +70,12 @@ func excuse(runs []*Run, pieces []trace.Piece, cancels []Cancel, completed bool)
 			run.Outcome = Completed
 		}
 	}
+}
+
+// wasOutlived reports whether a run was lost by a piece that asked to go on, and then completed.
+func wasOutlived(runs []*Run, lost *Run, pieces []trace.Piece) bool {
+	return lost.Outcome == NodeFailure && trace.OnNodeLoss(pieces, lost.Piece, lost.Cluster) != "" &&
+		slices.ContainsFunc(runs, func(run *Run) bool { return *run.Piece == *lost.Piece && run.Outcome == Completed })
 }
 
 // othersCompleted reports whether an attempt went on to its end without one piece, of whose loss nobody may have heard.
