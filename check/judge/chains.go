@@ -16,6 +16,14 @@ func (a *attempt) asking() bool {
 	return slices.ContainsFunc(a.scripts, func(script *record.Note) bool { return script.Asking })
 }
 
+// ownEnd returns when a script ends if it is left alone.
+func ownEnd(script *record.Note, act *record.Act) float64 {
+	if act.Again != 0 && script.Attempt != 1 {
+		return script.Start + act.Again
+	}
+	return script.Start + act.Seconds
+}
+
 func (t *trial) judgeChain(j *job) {
 	for i, a := range j.attempts {
 		if !slices.ContainsFunc(a.scripts, func(script *record.Note) bool { return script.Asked }) {
@@ -26,7 +34,7 @@ func (t *trial) judgeChain(j *job) {
 		for _, script := range a.scripts {
 			if act := j.Pieces[script.Piece].Act; act != nil && act.Stubborn && script.Term != 0 && !t.spoilt(j, a) && !t.struck(t.agentOf(script), a.launch, a.to+1) {
 				// A lease that has not grown ends a grace.
-				due := min(script.Term+j.Grace, script.Start+act.Seconds, a.launch+shortLease)
+				due := min(script.Term+j.Grace, ownEnd(script, act), a.launch+shortLease)
 				t.check(ownGrace, script.Last >= due-1, "%v had SIGTERM at %.2f, and lived until %.2f", j, script.Term, script.Last)
 			}
 		}

@@ -54,7 +54,7 @@ func (t *trial) judgeGrace(j *job, script *record.Note, act *record.Act) {
 	}
 	due := script.Term
 	if act.Stubborn {
-		due = min(script.Term+grace, script.Start+act.Seconds)
+		due = min(script.Term+grace, ownEnd(script, act))
 	}
 	t.check(warned, script.Term != 0 && script.Last >= due-1, "%v had SIGTERM at %.2f, and lived until %.2f", j, script.Term, script.Last)
 }
