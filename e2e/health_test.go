@@ -79,7 +79,7 @@ func TestAJobRunsAgainOnceItsMachineIsSwitchedOff(t *testing.T) {
 	s.awaitDrains(lost.node + ": it fell silent, and is being switched off")
 	must(s.Kill(lost.agent))(s)
 	lost.pids.signal(s, syscall.SIGKILL)
-	if s.ran(0, 2) {
+	if s.ranAgain() {
 		t.Fatal("it ran again before power_off had ended")
 	}
 	s.touch("off")

@@ -134,7 +134,7 @@ func TestWorkThatExitsWithZeroWhileAnotherMachineIsCutOffWaitsForWordOfThat(t *t
 					}
 					must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: id, Held: new(false)}))(t)
 				}
-				if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != attempts || s.ran(0, 2) != (attempts == 2) {
+				if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != attempts || s.ranAgain() != (attempts == 2) {
 					t.Errorf("job = %v", job)
 				}
 			})

@@ -34,13 +34,13 @@ func (s *site) awaitEvent(id uint64, text string) {
 }
 
 // lose ends a machine without a word. An admin then says that it is dead, which spares the wait for its fence.
-func (s *site) lose(node string) (reboot func() error) {
-	reboot, shell := must(s.Die(s.agentOf(node)))(s), s.slurmShell()
+func (s *site) lose(node string) {
+	must(s.Die(s.agentOf(node)))(s)
+	shell := s.slurmShell()
 	s.eventually("the machine to be declared dead", func() bool {
 		_, code := shell(must(os.Executable())(s) + " dead " + node)
 		return code == 0
 	})
-	return reboot
 }
 
 func (s *site) awaitText(name, text string) {

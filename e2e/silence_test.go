@@ -61,8 +61,9 @@ func (list pids) signal(s *site, signal syscall.Signal) {
 	}
 }
 
-func (s *site) ran(piece, attempt int) bool {
-	_, err := os.Stat(filepath.Join(s.work, fmt.Sprintf("at.%d.%d", piece, attempt)))
+// ranAgain reports whether the first piece has begun a second attempt.
+func (s *site) ranAgain() bool {
+	_, err := os.Stat(filepath.Join(s.work, "at.0.2"))
 	return err == nil
 }
 
@@ -109,7 +110,7 @@ func TestAWorkflowLosesAMachine(t *testing.T) {
 	if job := must(s.client.Peek(s.ctx, wide))(t); job.Summary.State != tuttiv1.State_STATE_PENDING {
 		t.Errorf("another job has had the silent script's other node: %v", job)
 	}
-	if s.ran(0, 2) {
+	if s.ranAgain() {
 		t.Error("it ran again within its fence")
 	}
 	if said, code := shell(must(os.Executable())(t) + " dead " + lost.node); code != 0 {
@@ -157,7 +158,7 @@ func TestAScriptThatCompletesWhileItIsCutOffRunsOnce(t *testing.T) {
 			s.touch("end")
 			s.await(id, "the silence to tell", inState(c.healsWhen))
 			check(t, heal())
-			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 || s.ran(0, 2) {
+			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 || s.ranAgain() {
 				t.Errorf("it ran again: %v", job)
 			}
 		})

@@ -18,7 +18,7 @@ func TestWaitingForAPromiseOrAStartAndChangingALimit(t *testing.T) {
 	sh.run(0, "submit", "-M", "ash", "-N", "4", "-t", "9h")
 	sh.shows(sh.run(0, "limit", "--to", "90m", "1000002001"), "limit 1h30m")
 	sh.shows(sh.run(2, "limit", "--to", "90", "1000002001"), "--to")
-	sh.shows(sh.run(1, "limit", "--to", "1h", "1000001001"), "too late")
+	sh.shows(sh.run(1, "limit", "--to", "30m", "1000001001"), "too late")
 	sh.run(0, "cancel", "1000002001")
 	sh.run(12, "wait", "--for", "start", "1000002001")
 

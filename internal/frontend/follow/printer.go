@@ -169,7 +169,7 @@ func (p *printer) copy(f *file) error {
 	for end := int64(math.MaxInt64); f.offset < end; {
 		read, size, err := p.read(f, p.buffer[:], f.offset-int64(len(f.tail)))
 		if f.err = err; err != nil {
-			break
+			return nil //nolint:nilerr // It stays with the file.
 		}
 		data, same := bytes.CutPrefix(read, f.tail)
 		if !same {

@@ -6,7 +6,6 @@ import (
 	"os/signal"
 	"syscall"
 
-	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
 )
 
@@ -18,10 +17,6 @@ func OwnID() string { return os.Getenv("TUTTI_JOB_ID") }
 func RequeueOwn(hold bool) (answered bool, _ error) {
 	// The job may be told to stop before this command has returned, which its caller would take for a failure.
 	signal.Ignore(syscall.SIGTERM)
-	wish := wire.Wish_WISH_REQUEUE
-	if hold {
-		wish = wire.Wish_WISH_REQUEUE_HELD
-	}
-	err := step.Wish(wish)
+	err := step.AskForRequeue(hold)
 	return !errors.Is(err, step.ErrNoWatchdog), err
 }

@@ -1,7 +1,7 @@
 package agent
 
 import (
-	"math/rand/v2"
+	"math/rand/v2" //nolint:depguard // It only spreads a number that the order brings.
 	"slices"
 	"time"
 

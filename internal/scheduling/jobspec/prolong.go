@@ -16,11 +16,12 @@ const (
 	// TooLateForLimit is in the refusal of a new limit for a job that has begun.
 	TooLateForLimit = "too late to change its limit"
 
-	// ProlongPatience is how long a request for more time waits for the job's clusters and nodes, which
-	// it looks at each ProlongPoll. One that comes later than ProlongNotice before the limit is refused.
+	// ProlongPatience is how long a request for more time waits for the job's clusters and nodes.
 	ProlongPatience = 5 * time.Second
-	ProlongPoll     = 50 * time.Millisecond
-	ProlongNotice   = 2 * time.Second
+	// ProlongPoll is how often it looks at them.
+	ProlongPoll = 50 * time.Millisecond
+	// ProlongNotice is how long before the limit it must come.
+	ProlongNotice = 2 * time.Second
 )
 
 // Prolongs reports whether a request is an admin's for a limit of no less than a running job has, and for nothing else.

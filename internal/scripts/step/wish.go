@@ -21,8 +21,12 @@ var ErrNoWatchdog = errors.New("this process cannot reach its job's watchdog")
 // Wishes returns the address at which the watchdog with this mark takes them.
 func Wishes(mark string) *net.UnixAddr { return Allocator("wishes of " + mark) }
 
-// Wish tells this process's watchdog what is to become of its job.
-func Wish(wish wire.Wish) error {
+// AskForRequeue tells this process's watchdog that its job is to run again, or be held.
+func AskForRequeue(hold bool) error {
+	wish := wire.Wish_WISH_REQUEUE
+	if hold {
+		wish = wire.Wish_WISH_REQUEUE_HELD
+	}
 	mark := os.Getenv(MarkName)
 	conn, err := dialWatchdog(mark, Wishes(mark))
 	if err != nil {

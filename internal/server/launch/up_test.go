@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -154,14 +155,15 @@ func TestDownEndsScripts(t *testing.T) {
 		pid, _ = strconv.Atoi(strings.TrimSpace(string(text)))
 		return pid != 0
 	})
-	pids := []int{pid}
+	// A handle stays with its process, though a busy machine gives out an id again within seconds.
+	processes := []*os.Process{must(os.FindProcess(pid))}
 	for _, u := range r.Usage() {
-		pids = append(pids, u.PID)
+		processes = append(processes, must(os.FindProcess(u.PID)))
 	}
 	check(t, r.Down())
-	for _, pid := range pids {
-		if alive(pid) {
-			t.Errorf("process %d is still there", pid)
+	for _, p := range processes {
+		if alive(p.Pid) && p.Signal(syscall.Signal(0)) == nil {
+			t.Errorf("process %d is still there; the script was %d", p.Pid, pid)
 		}
 	}
 }

@@ -45,6 +45,12 @@ func (b *Backup) findEnded() error {
 			return err
 		}
 	}
+	b.noteEnded(asked, unmet, ran)
+	return nil
+}
+
+// noteEnded leaves out what an array awaits task by task.
+func (b *Backup) noteEnded(asked, unmet map[uint64][]*tuttiv1.Dependency, ran map[uint64]bool) {
 	b.ended = map[uint64]bool{}
 	for job, all := range asked {
 		waiting, live := unmet[job]
@@ -58,5 +64,4 @@ func (b *Backup) findEnded() error {
 			}
 		}
 	}
-	return nil
 }
