@@ -167,7 +167,7 @@ func TestBridgeAgreesWithSlurmOnWhichLimitApplies(t *testing.T) {
 		})
 		s.slurm(ash, "scancel", plain)
 		spec := s.charged("true", 1, payer[0], payer[1], payer[2])
-		spec.Begin = float64(time.Now().Add(time.Hour).Unix())
+		spec.Begin = float64(time.Now().Add(4 * time.Minute).Unix())
 		job := s.await(s.submit(spec).Id, "an answer", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING })
 		if job.Summary.State != want || strings.HasSuffix(slurms, "Limit") != (want == tuttiv1.State_STATE_FAILED) {
 			t.Errorf("under %v Slurm's job is %s, and the workflow %v; want %v", payer, slurms, job.Summary, want)

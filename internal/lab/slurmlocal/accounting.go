@@ -13,7 +13,8 @@ const Accounting = "AccountingStorageType=accounting_storage/slurmdbd"
 
 func (c *Cluster) startAccounting(ctx context.Context) error {
 	port := freePorts(1)
-	database := []string{"--no-defaults", "--datadir=" + c.path("database"), "--innodb-log-file-size=8M", "--innodb-flush-method=nosync"}
+	// A server that starts removes all temporary tables in its folder for those, even another's.
+	database := []string{"--no-defaults", "--datadir=" + c.path("database"), "--tmpdir=" + c.dir, "--innodb-log-file-size=8M", "--innodb-flush-method=nosync"}
 	if output, err := exec.CommandContext(ctx, "mariadb-install-db", append(database, "--skip-test-db")...).CombinedOutput(); err != nil {
 		return fmt.Errorf("on Debian, install slurmdbd and mariadb-server: %w: %s", err, output)
 	}
