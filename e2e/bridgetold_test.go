@@ -123,13 +123,16 @@ until [ $(date +%s) -gt $((SLURM_JOB_END_TIME - 4)) ]; do sleep 0.2; done; echo 
 			id := s.submit(spec).Id
 			job := s.read("job")
 			time.Sleep(10 * time.Second) // The lease comes to cover the limit.
-			if seen {
+			suspend := func() {
 				s.slurm(ash, "scontrol", "suspend", job)
-				time.Sleep(4 * time.Second)
+				time.Sleep(4 * time.Second) // A resume that came at once could overtake it, and Slurm would leave the script stopped.
+			}
+			if seen {
+				suspend()
 			}
 			undo := s.kill(ash, trace.AllReplicas)
 			if !seen {
-				s.slurm(ash, "scontrol", "suspend", job)
+				suspend()
 			}
 			s.slurm(ash, "scontrol", "resume", job)
 			for end := must(strconv.ParseInt(s.read("end"), 10, 64))(s); time.Now().Unix() < end-6; time.Sleep(time.Second / 2) {

@@ -18,6 +18,8 @@ A script reads its time left until that is zero, and no resume can end a job bef
 The price is one trigger for each piece, and a script that asks after its time has shown zero is told of up to a minute again. A trigger may take 15 s to fire, so a limit that would run out within 20 s is rounded up at once.
 A controller that restarts in the last two minutes may kill the trigger's program. With the bridge down too, and a suspension, the job then still ends early, and runs again.
 
+The test of this once hung on a busy machine. It resumed the job straight after suspending it, and `slurmd` may then do the two in the other order. Of 180 plain Slurm jobs so treated, 5 stayed stopped while shown as running. With 4 s between, none of 108 did.
+
 The end is also trimmed before the bridge says that it is ready, so a script's first question gets the right answer. A slow controller is waited for only until 0.5 s before T, since a lost start costs more.
 
 ## A higher job with no plan yet
