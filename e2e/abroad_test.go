@@ -28,10 +28,10 @@ type facility struct {
 	sh    *shell
 }
 
-func newFacility(t *testing.T, name, cluster string, ahead time.Duration) *facility {
+func newFacility(t *testing.T, name, cluster string, ahead time.Duration, keys ...string) *facility {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	text := fmt.Sprintf("name = %q\n[[account]]\nname = \"guests\"\n[[cluster]]\nname = %q\n[[cluster.nodes]]\nnames = \"%[2]s[1-4]\"\ncpus = 4\nmemory = \"8G\"\n", name, cluster)
+	text := fmt.Sprintf("name = %q\n[[account]]\nname = \"guests\"\n[[cluster]]\nname = %q\n%[3]s\n[[cluster.nodes]]\nnames = \"%[2]s[1-4]\"\ncpus = 4\nmemory = \"8G\"\n", name, cluster, strings.Join(keys, "\n"))
 	// A guest's account must be able to reach its folder.
 	s := &site{T: t, ctx: ctx, work: must(os.MkdirTemp("", "tutti-guest-"))(t)} //nolint:usetesting // as above
 	t.Cleanup(func() { check(t, os.RemoveAll(s.work)) })
@@ -360,4 +360,53 @@ func TestARestoredHomeEndsWhatItDoesNotKnowAndRunsNothingTwiceAtOnce(t *testing.
 		t.Errorf("the id %d follows %d", next.Summary.Id, unknown)
 	}
 	coast.eventually("the guests to end", func() bool { return len(coast.guests()) == 0 })
+}
+
+func TestGuestsHavePrologsGracesRequeuesArraysAndChoices(t *testing.T) {
+	t.Parallel()
+	prolog := writeFile(t, "prolog", "#!/bin/sh\necho $SLURM_JOB_USER >> $0.log\n")
+	check(t, os.Chmod(prolog, 0o755))
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", time.Minute, fmt.Sprintf("prolog = %q", prolog))
+	join(home, coast, 17*time.Millisecond)
+	coast.offer(home)
+
+	// Singletons run one at a time, and an array's tasks know their places.
+	home.run(0, "submit", "--wait", "-t", "1m", "--chdir", coast.work, "-M", "coast/petrel",
+		"-J", "one", "--after", "singleton", "--array", "1-2", "--command", "mkdir busy && echo $TUTTI_ARRAY_INDEX >> tasks && sleep 0.3 && rmdir busy")
+	home.sh.shows(strings.ReplaceAll(coast.read("tasks"), "\n", " "), "^1 2$")
+	home.sh.shows(string(must(os.ReadFile(prolog+".log"))(t)), guestAccount(t).Username)
+
+	// A requeue from home gives the guest its grace, and the other piece's cancel leaves it running.
+	spec := home.across(coast, "sleep 600", `trap 'sleep 6; echo saved > saved; exit' TERM; echo $TUTTI_ATTEMPT > attempt$TUTTI_ATTEMPT; until [ -e end ]; do sleep 0.1; done`)
+	spec.Grace = new(20.0)
+	id := home.submit(spec).Id
+	coast.read("attempt1")
+	home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	home.sh.shows(home.run(1, "limit", "--to", "5m", fmt.Sprint(id)), "coast/petrel is not this site")
+	home.run(0, "requeue", fmt.Sprint(id))
+	coast.read("attempt2")
+	must(os.Stat(filepath.Join(coast.work, "saved")))(t)
+	home.await(id, "the second start", inState(tuttiv1.State_STATE_RUNNING))
+	home.run(0, "cancel", fmt.Sprint(id, "+0"))
+	coast.touch("end")
+	home.finish(id, tuttiv1.State_STATE_COMPLETED)
+
+	// The guest alone can be cancelled too.
+	id = home.submit(home.across(coast, "until [ -e end ]; do sleep 0.1; done", "echo $$ > pid; exec sleep 600")).Id
+	guest := pids{coast.read("pid")}
+	home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	home.run(0, "cancel", fmt.Sprint(id, "+1"))
+	home.eventually("the guest's script to end", func() bool { return !guest.alive() })
+	home.touch("end")
+	home.finish(id, tuttiv1.State_STATE_COMPLETED)
+
+	// With its own cluster full, a job takes the partner's.
+	home.await(home.submit(home.spec(4, 10*time.Minute, "sleep 600")).Id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	file := fmt.Sprintf("limit = \"1m\"\n[[piece]]\ncluster = \"ash\"\nnodes = 1\ndir = %q\ncommand = \"echo $TUTTI_CLUSTER ${SECRET-unset} > chosen\"\nor = [{cluster = \"coast/petrel\", nodes = 1}]\n", coast.work)
+	submit := home.sh.command("submit", "--wait", "--dir", string(home.Folder), writeFile(t, "either.toml", file))
+	submit.Env = append(submit.Env, "SECRET=home's")
+	if out, err := submit.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	home.sh.shows(coast.read("chosen"), "^petrel unset$")
 }

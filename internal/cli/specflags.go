@@ -248,6 +248,12 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	own := f.environment(v, spec.User)
 	folder, inherited, warn := jobenv.Within(here, f.folder), sbatch.Inheritable(own), v.warnOnce()
 	warn(sbatch.Overridden(f.env...)...)
+	for _, piece := range spec.Pieces {
+		// Directives have put this command's variables in the script already, so the scheduler refuses to share it.
+		if !piece.Script.GetPatterns() && !piece.Script.GetHetjob() {
+			jobspec.CopyScriptAcross(piece)
+		}
+	}
 	for _, piece := range options {
 		if script := piece.Script; script != nil && (slices.Contains(spec.Pieces, piece) || !jobspec.OnlyEnv(script)) {
 			if jobspec.Remote(piece) {

@@ -119,7 +119,7 @@ func (f *Facility) Partnerships(t *trace.Trace, otherUsers []string, card func(*
 	for _, line := range slices.Backward(t.Lines) {
 		if line.Kind() == trace.KindJob {
 			accounts[line.User] = ""
-			if f.Site.Account(line.Account) != nil {
+			if len(f.Site.Accounts) == 0 || f.Site.Account(line.Account) != nil {
 				accounts[line.User] = line.Account
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -87,6 +88,20 @@ func TestHomesThatWantTheSameNodesAtTheSameInstantAllGetThem(t *testing.T) {
 				first[p.ID] = true
 			}
 		}
+	}
+}
+
+func TestAGuestIsInItsTracesAccountThoughTheSiteFileListsNone(t *testing.T) {
+	const own = `{"at":%d,"id":"j%[1]d","user":"olga","limit":%d,"runtime":%[2]d,"pieces":[{"cluster":"beech","nodes":1}]}` + "\n"
+	played := playAbroad(t, false, fmt.Sprintf(own, 0, 9000)+wide("a", "north", 10, `"account":"physics",`, "beech")+fmt.Sprintf(own, 500, 10)+`{"at":600,"stop":true}`)
+	var owners []string
+	for _, pass := range played.Passes {
+		for _, entry := range pass.Plan.Entries {
+			owners = append(owners, entry.Owner[0])
+		}
+	}
+	if !slices.Contains(owners, "account physics") {
+		t.Errorf("its jobs were ranked under %v", owners)
 	}
 }
 

@@ -1,9 +1,11 @@
 package hosting_test
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,6 +69,15 @@ func TestAPartnerThatIsAwayHoldsUpNoListing(t *testing.T) {
 	jobs := p.home.call(p.home.parent, &tuttiv1.ListRequest{}).(*tuttiv1.ListResponse).Jobs
 	if len(jobs) != 2 || jobs[0].State != tuttiv1.State_STATE_RUNNING || jobs[1].State != tuttiv1.State_STATE_UNKNOWN {
 		t.Errorf("the listing has %v", jobs)
+	}
+}
+
+func TestAScriptWithTheHomesVariablesIsNotSharedWithAPartner(t *testing.T) {
+	p := newPair(t)
+	piece := &tuttiv1.Piece{Cluster: "petrel", Nodes: 1, Script: &tuttiv1.Script{Text: "true", Env: []string{"SECRET=1"}}, Or: []*tuttiv1.Piece{{Cluster: "home/petrel", Nodes: 1}}}
+	answer := coretest.Call(p.home.parent, "admin", &tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{User: "ana", Limit: 60, Pieces: []*tuttiv1.Piece{piece}}})
+	if p.wait(time.Second); !strings.Contains(fmt.Sprint(answer.Err), "a script of its own") {
+		t.Errorf("the answer is %v", answer)
 	}
 }
 

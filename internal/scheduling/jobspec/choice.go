@@ -130,6 +130,11 @@ func scriptOf(pieces, combination []*tuttiv1.Piece, piece int) *tuttiv1.Script {
 	if len(changes) == 0 {
 		return script
 	}
+	return changed(script, changes)
+}
+
+// changed returns a copy of a script with some variables set, and those that are only named left out.
+func changed(script *tuttiv1.Script, changes []string) *tuttiv1.Script {
 	script = proto.CloneOf(script)
 	for _, change := range changes {
 		if strings.Contains(change, "=") {

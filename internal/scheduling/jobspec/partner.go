@@ -66,3 +66,17 @@ func CheckWords(words ...string) error {
 	}
 	return nil
 }
+
+// SharesAcross reports whether an alternative would run the script of a piece, and only one of the two is remote.
+func SharesAcross(piece, option *tuttiv1.Piece) bool {
+	return piece.Script != nil && inheritsScript(option) && Remote(option) != Remote(piece)
+}
+
+// CopyScriptAcross gives each such alternative a copy, so that only those at home need be given the submitter's variables.
+func CopyScriptAcross(piece *tuttiv1.Piece) {
+	for _, option := range piece.Or {
+		if SharesAcross(piece, option) {
+			option.Script = changed(piece.Script, option.Script.GetEnv())
+		}
+	}
+}

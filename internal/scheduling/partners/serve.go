@@ -150,8 +150,8 @@ func (d *Desk) checkUser(user *tuttiv1.Offer_User, account string) error {
 		return errors.New("each user needs a name there and a name here")
 	case user.Ours == "root":
 		return errors.New("a guest never runs as root")
-	case account != "" && d.site.Account(account) == nil:
+	case account != "" && len(d.site.Accounts) > 0 && d.site.Account(account) == nil:
 		return fmt.Errorf("the site file lists no account %.80q%s", account, suggest.Hint(account, d.site.AccountNames()))
 	}
-	return cmp.Or(jobspec.CheckUser(user.Theirs), jobspec.CheckUser(user.Ours))
+	return cmp.Or(jobspec.CheckUser(user.Theirs), jobspec.CheckUser(user.Ours), jobspec.CheckWords(account))
 }

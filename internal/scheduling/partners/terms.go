@@ -124,6 +124,9 @@ func (d *Desk) Check(spec *tuttiv1.JobSpec) error {
 				continue
 			}
 			trouble := cmp.Or(d.checkOption(spec, option), notYet(d.barred(piece, option)))
+			if trouble == nil && jobspec.SharesAcross(piece, option) {
+				trouble = errors.New("an alternative on a partner's cluster needs a script of its own, since the piece's may have this site's secrets in its variables")
+			}
 			if err == nil && trouble != nil {
 				err = fmt.Errorf("%s: %w", jobspec.PieceLabel(spec.Pieces, i), trouble)
 			}
