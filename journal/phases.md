@@ -61,4 +61,28 @@ Workflows with [a reach](reach.md) have a first T that is hours late. They are m
 - A run takes the nodes that are ready first. So a spare of another kind took a node that a later hold had counted on. Such a spare now counts for the whole limit.
 - A lead of 7 s for a stage-in's grace delayed partners' prologs on a new site. Its grace is 2 s instead.
 - Unequal leads can run two clusters' prologs one after the other, which costs one prolog on a new site.
-- [An outage within a booking's lead](bugs/bug-outage-within-a-bookings-lead.md) is open.
+- [An outage within a booking's lead](bugs/bug-2200-outage-within-a-bookings-lead.md) failed it.
+
+## A second reading
+
+A model that had not written this played new seeds and shapes, and read the audit.
+
+- **The simulator flattered workflows.** Spares were given a draw of their own, so a piece of one or two nodes was ready after the shorter of two prologs, and an ordinary job was not. They now share the piece's draw. The figures above are from before that.
+- **The audit had stopped looking** for delays and idleness where there were prologs. It now blames what is wrong with any margin up to a bound that the record gives, and dates a start from its first prolog. Any failed prolog had excused a broken
+  promise. Now more must fail than there should be spares, or no spare may have been free. Neither change found a fault in 600 seeds.
+- **A start was promised with 9 s left for its prologs.** After a failed launch with no spare, a workflow fell back to its T from before the move. That start was lost too, and the cluster then distrusted what it had learned. A fallback now needs time for one prolog.
+- **A begin time was late by a long stage-in,** since the partner's turn came only three horizons before it. Its reach now covers that.
+- **A stage-in was free.** Charging only the command's own time would let a fixed start with a long `prepare_limit` keep nodes idle for nothing, so the wait for the start counts too, up to that limit.
+
+With no health check, about one promise in 1,500 lost an attempt to a launch that failed with no spare free. Jobs with an admin priority took about as many.
+
+**Ensembles spoil the first T.** Their workflows are tiny, so nearly all have a reach. These are 3,000 nodes for 8 hours with no health check. In the second trace, 600 of 1,300 new workflows are in two ensembles.
+
+| Reach | Ratio | Error, s | With ensembles: ratio | Error, s |
+| --- | --- | --- | --- | --- |
+| **as it is** | 1.00 | 273 | .88 | 3,610 |
+| an eighth of the allowance | 1.01 | 257 | .91 | 1,496 |
+| at most 30 minutes | 1.05 | 196 | 1.00 | 205 |
+| none | 1.05 | 189 | 1.00 | 190 |
+
+No row meets both goals on both traces. We kept the one with the shortest waits, and a first T that is too late.

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -209,13 +208,66 @@ func TestOrdinaryJobWithAChoiceStartsAfterItsProlog(t *testing.T) {
 	s.finish(hour).wantStart("j", 21, 22)
 }
 
-func TestKnownOutageThatEndsWithinABookingsLeadFailsIt(t *testing.T) {
+func TestBookingOutlastsAnOutageThatEndsWithinItsLead(t *testing.T) {
 	s := bookingStage(t, sim.Options{Full: true})
 	s.send(1, booking("w", "bea", 200, 10, staging(on("a", 2), 100), on("b", 2)))
 	s.send(60, fault(trace.Isolate, parent, trace.AllReplicas, 50))
-	s.RunUntil(205)
-	state := s.get("w").Summary.State
-	knownbug.Expect(t, "an outage within a booking's lead", errorIf(state != tuttiv1.State_STATE_RUNNING, "it is %v", state))
+	s.finish(hour).wantStart("w", 199.999, 201)
+}
+
+func TestBeginTimeIsKeptHoweverLongTheLead(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		t.Run(fmt.Sprint("busy ", busy), func(t *testing.T) {
+			s := withPrologs(t, 128, 10, false)
+			taught := s.teach(10)
+			for i := 0; busy && i < 40; i++ {
+				s.send(taught, job(fmt.Sprint("busy", i), "bob", 10*minute, on("b", 128)))
+			}
+			w := job("w", "ann", minute, staging(on("a", 1), 2*hour), on("b", 1))
+			w.Begin = new(5.0 * hour)
+			s.send(taught+1, w)
+			s.finish(10*hour).wantStart("w", 5*hour-0.001, 5*hour+1)
+		})
+	}
+}
+
+func TestStageInCountsInFairShareAndPrologsDoNot(t *testing.T) {
+	for name, pieces := range map[string][]trace.Piece{"workflow": {staging(on("a", 4), hour), on("b", 2)}, "ordinary": {staging(on("a", 4), hour)}} {
+		t.Run(name, func(t *testing.T) {
+			s := withPrologs(t, 8, 100, true)
+			s.send(1, job("w", "ann", 10, pieces...))
+			s.send(1000, fault(trace.Kill, "a", trace.Leader, 5))
+			s.RunUntil(2000)
+			var used float64
+			for _, standing := range ask[*tuttiv1.ShareResponse](s, "a", &tuttiv1.ShareRequest{}).Standings {
+				if standing.User == "ann" {
+					used = standing.Usage
+				}
+			}
+			// A simulated stage-in takes half its limit, and the leader's last minute is lost with it.
+			if want := 4 * (hour/2 + 10.0); used > want || used < want-4*75 {
+				t.Errorf("ann has used %.0f node-seconds of about %.0f", used, want)
+			}
+		})
+	}
+}
+
+// The start has moved to when all were ready, and a launch then fails with no spare. Too little is left of the old lead.
+func TestNoStartIsPromisedAgainWithNoTimeForItsPrologs(t *testing.T) {
+	s := withPrologs(t, 8, 30, false)
+	taught := s.teach(30)
+	s.send(taught, prolog("a[1-8]", 55, 55))
+	s.send(taught, &trace.Line{NodeSick: "a1", How: trace.Launch, For: 60})
+	s.send(taught+1, job("w", "ann", minute, on("a", 8), on("b", 2)))
+	r := s.finish(hour)
+	for _, p := range r.Promises {
+		if p.Attempt > 1 && p.Revision == 1 && p.Start < p.At+55 {
+			t.Errorf("at %.1f it was promised %.1f", p.At, p.Start)
+		}
+	}
+	if !slices.ContainsFunc(r.Runs, func(run record.Run) bool { return run.ID == "w" && run.Attempt > 1 }) {
+		t.Error("it did not run in a later attempt")
+	}
 }
 
 func TestFailedStageInStartsNoPieceAndSaysWhy(t *testing.T) {

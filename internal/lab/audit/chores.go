@@ -48,6 +48,9 @@ func (h *history) noteChores() {
 			j.chores = append(j.chores, &chores[i])
 		}
 	}
+	for i, c := range h.Stages {
+		h.job(c.ID).stages = append(h.job(c.ID).stages, &h.Stages[i])
+	}
 }
 
 // longestOf has each cluster on which there was such a chore, with the longest that succeeded.
@@ -209,7 +212,7 @@ func (h *history) choreOutages() (all faults) {
 }
 
 // lostInPreparing reports whether a promise may have been lost to its own nodes or prologs: more of those failed than it
-// is to have spares for, or one took far longer than any before the promise was made, or its stage-in failed or lost a node.
+// is to have spares for, or one took far longer than any before the promise was made, or there were none then, or its stage-in failed or lost a node.
 // That no spare was free is for lostToNodes to say.
 func (h *history) lostInPreparing(j *job, p *record.Promise) bool {
 	failed := map[string]int{}
@@ -219,7 +222,7 @@ func (h *history) lostInPreparing(j *job, p *record.Promise) bool {
 		}
 		changed := slices.ContainsFunc(h.PrologSettings, func(s record.PrologSetting) bool {
 			return s.At >= 0 && s.At <= c.Start && s.Takes[1] > 0 && h.slowerThanEarlier(c, j.firstMade(p).At)
-		})
+		}) || h.prologsFrom(c.Cluster) >= j.firstMade(p).At && or(c.End, never) > p.Start
 		nodes, groups := &record.Run{Cluster: c.Cluster, Nodes: c.Nodes}, []string{c.Cluster}
 		harm := silent
 		if h.stagesIn(&use{id: j.id, cluster: c.Cluster}) {
@@ -237,6 +240,16 @@ func (h *history) lostInPreparing(j *job, p *record.Promise) bool {
 	return h.stageFailed(j, p.Start+window) || slices.ContainsFunc(j.groups(), func(cluster string) bool {
 		return failed[cluster] > 0 && (!j.described() || float64(failed[cluster]) > 2+j.nodesOn(cluster)/100)
 	})
+}
+
+// prologsFrom returns when a trace first gave a cluster prologs, or a time before all others if it never did.
+func (h *history) prologsFrom(cluster string) float64 {
+	for _, s := range h.PrologSettings {
+		if slices.ContainsFunc(expand(s.Prolog), func(node string) bool { return h.homes[node] == cluster }) {
+			return s.At
+		}
+	}
+	return -never
 }
 
 // slowerThanEarlier reports whether a prolog took longer than twice the longest that had ended on its cluster by some time, if any had.

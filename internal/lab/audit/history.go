@@ -37,8 +37,8 @@ type job struct {
 	updates []*record.Update // that may have taken effect
 	answers []*record.Query  // status queries that were answered
 	holds   []*record.Hold
-	// chores are its prologs and stage-ins.
-	chores []*record.Chore
+	// chores are its prologs and stage-ins, and stages only the latter.
+	chores, stages []*record.Chore
 	// promises are in order of commit, and attempts in order of number.
 	promises []*record.Promise
 	attempts []*attempt

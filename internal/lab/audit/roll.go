@@ -175,6 +175,11 @@ func (r *roll) charge(users map[string]usage, j *job) {
 			u.least += ran * max(0, min(r.chargedUntil(j, a)-a.lastStart, shortest)-lag-j.shortFor(a)) * r.decay(r.now-a.firstEnd+2*decayStep)
 		}
 	}
+	for _, c := range j.stages {
+		if c.Cluster == r.cluster && c.Start <= r.now+lag {
+			u.most += float64(len(expand(c.Nodes))) * min(r.now+lag-c.Start, j.submit.LongestStageIn())
+		}
+	}
 	if (inFull || j.uncoupled) && j.over() >= r.now-cleanUp {
 		u.most += full
 	}

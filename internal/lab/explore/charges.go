@@ -3,7 +3,6 @@ package explore
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -11,6 +10,7 @@ import (
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
+	"tutti/internal/text/hostlist"
 )
 
 // What a charge is allowed, in seconds.
@@ -58,7 +58,7 @@ func (r *run) readBill() (bill, error) {
 // check holds each job's charge against what its nodes ran, and fair-share against the
 // charges. Every run must have ended.
 func (b bill) check(played *record.Record) error {
-	charged := map[string]float64{}
+	charged, leastStaged, mostStaged := map[string]float64{}, map[string]float64{}, map[string]float64{}
 	for _, submit := range played.Submits {
 		var least, most float64
 		for _, run := range played.Runs {
@@ -72,14 +72,30 @@ func (b bill) check(played *record.Record) error {
 			return fmt.Errorf("%s is charged %.1f node-seconds, but used from %.1f to %.1f", submit.ID, got, least, most)
 		}
 		charged[submit.User] += got
+		least, most = staged(played, submit)
+		leastStaged[submit.User] += least
+		mostStaged[submit.User] += most
 	}
 	for _, user := range everyone {
 		// Usage has decayed for minutes, of a half-life of days.
-		if math.Abs(b.users[user]-charged[user]) > 0.01*charged[user] {
-			return fmt.Errorf("%s is charged %.1f node-seconds, but fair-share counts %.1f", user, charged[user], b.users[user])
+		if least, most := charged[user]+leastStaged[user], charged[user]+mostStaged[user]; b.users[user] < 0.99*least || b.users[user] > 1.01*most {
+			return fmt.Errorf("%s is charged from %.1f to %.1f node-seconds with stage-ins, but fair-share counts %.1f", user, least, most, b.users[user])
 		}
 	}
 	return nil
+}
+
+// staged bounds what fair-share alone counts for a job's stage-ins. A leader that dies may not have charged for its last minute.
+func staged(played *record.Record, job record.Submit) (least, most float64) {
+	for _, c := range played.Stages {
+		if c.ID == job.ID {
+			names, _ := hostlist.Expand(c.Nodes) // The audit reports a bad list.
+			if most += float64(len(names)) * job.LongestStageIn(); c.OK && len(played.Faults)+len(played.Upkeep) == 0 {
+				least += float64(len(names)) * max(0, *c.End-c.Start-rounding)
+			}
+		}
+	}
+	return least, most
 }
 
 // owed bounds the charge for a run. It is never more than what ran, and is less only if an

@@ -129,3 +129,13 @@ func (f *finisher) pieceOf(job uint64, piece int32) int {
 
 // Chores returns the prologs, stage-ins and epilogs.
 func (r *Record) Chores() []Chore { return slices.Concat(r.Prepares, r.Stages, r.Epilogs) }
+
+// LongestStageIn returns the longest limit of any that the job may have.
+func (s *Submit) LongestStageIn() (limit float64) {
+	for _, piece := range s.Pieces {
+		for _, option := range piece.Options() {
+			limit = max(limit, piece.PrepareLimit, option.PrepareLimit)
+		}
+	}
+	return limit
+}

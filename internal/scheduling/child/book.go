@@ -131,6 +131,7 @@ func (b *book) place(m *wire.Hold) bool {
 	}
 	var claim *planner.Claim
 	switch {
+	case m.FallsBack && b.tooLateToPrepare(m):
 	case m.FallsBack:
 		claim = b.fallBack(m)
 	case h != nil && moving == nil:

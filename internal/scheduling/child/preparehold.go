@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
@@ -196,6 +197,14 @@ func (b *book) claimEarlier(h *hold, m *wire.Hold) *planner.Claim {
 	claim := proto.CloneOf(h.Row.Committed)
 	claim.Start, claim.Lead = m.Start, max(0, claim.Lead-(claim.Start-m.Start))
 	return claim
+}
+
+// tooLateToPrepare reports whether a new attempt's prologs could not be counted on to end by its start.
+func (b *book) tooLateToPrepare(m *wire.Hold) bool {
+	return slices.ContainsFunc(m.Part.Pieces, func(piece *tuttiv1.Piece) bool {
+		takes := b.preparer.longestProlog(piece)
+		return takes > 0 && core.Time(m.Start) < b.env.Now().Add(takes)
+	})
 }
 
 // preparedNodes is nodesToArm for a hold that is being prepared.

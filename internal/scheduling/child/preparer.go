@@ -42,6 +42,11 @@ type preparation struct {
 	start, until core.Time
 	owner        *planner.Member
 	cost         int64
+	// Its stage-in has been charged until chargedUntil, and stageLeft of its limit has not.
+	chargedUntil core.Time
+	stageLeft    time.Duration
+	// inherited is set if an earlier leader began it. What that one charged is not known, so only the command's own time is.
+	inherited bool
 	// reviewed is told of each new census.
 	reviewed func()
 
@@ -62,6 +67,7 @@ const restPerNode = time.Microsecond
 func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 	p.home, p.berth = make([]bool, len(r.cluster.Classes)), r.fleet.OpenBerth(p.id, p.run, task, func() { r.stir(p) })
 	if r.open[p.id] = p; p.want > 0 {
+		p.stageLeft, p.inherited = time.Duration(task.PrepareLimit), take == nil
 		p.cost = fairshare.Cost(p.want, time.Duration(task.Limit))
 		p.owner.AddRunning(p.cost)
 	}
@@ -85,6 +91,7 @@ func (r *preparer) end(p *preparation) {
 		return
 	}
 	delete(r.open, p.id)
+	r.charge(p)
 	p.owner.AddRunning(-p.cost)
 	r.fleet.CloseBerth(p.berth)
 	r.timers.Stop(&p.timer)
@@ -127,12 +134,30 @@ func (p *preparation) onlyHome() []bool {
 	return p.home
 }
 
-// patience is how long a piece's prologs are counted on.
-func (r *preparer) patience(piece *tuttiv1.Piece) (longest time.Duration) {
+// longestProlog is the most that one of a piece's is expected to take, or zero if it has none.
+func (r *preparer) longestProlog(piece *tuttiv1.Piece) (longest time.Duration) {
 	for _, class := range r.cluster.Matching(piece) {
 		longest = max(longest, time.Duration(r.times.kind(int(class)).Lead)/prologsInLead)
 	}
-	return max(longest, time.Second)
+	return longest
+}
+
+// patience is how long a piece's prologs are counted on.
+func (r *preparer) patience(piece *tuttiv1.Piece) time.Duration {
+	return max(r.longestProlog(piece), time.Second)
+}
+
+// chargeEvery bounds how much of a stage-in goes uncharged if the leader dies.
+const chargeEvery = time.Minute
+
+// charge counts a stage-in against its owner, from when it begins until the start, and for at most its limit.
+func (r *preparer) charge(p *preparation) {
+	now := r.env.Now()
+	if took := min(now.Sub(p.chargedUntil), p.stageLeft); took > 0 && p.census.Staging > 0 && (!p.inherited || !p.ready()) {
+		p.stageLeft -= took
+		r.occupancy.spend(p.owner, float64(p.census.Staging)*took.Seconds())
+	}
+	p.chargedUntil = now
 }
 
 // count takes a census, and brings the plan up to date with it.
@@ -149,6 +174,7 @@ func (r *preparer) count(p *preparation) {
 	if spareUntil == until {
 		spareUntil-- // Two spans that are alike would count as one.
 	}
+	r.charge(p)
 	p.census = r.fleet.Review(p.berth, p.want, r.patience(p.piece), func(lot int) bool { return r.planner.Open(lot, int64(until)) })
 	if had == 0 || !r.fleet.Settled() {
 		for class, n := range r.lots.ByClass(p.census.Own) {
@@ -166,6 +192,9 @@ func (r *preparer) count(p *preparation) {
 	next := min(p.census.Next, spareUntil, until)
 	if now < p.start {
 		next = min(next, p.start)
+	}
+	if p.census.Staging > 0 && p.stageLeft > 0 {
+		next = min(next, now.Add(chargeEvery))
 	}
 	r.timers.Set(&p.timer, next, func() { r.stir(p) })
 	p.restUntil = now.Add(time.Duration(max(0, p.want-1000)) * restPerNode)

@@ -51,6 +51,8 @@ type Berth struct {
 type Census struct {
 	// Ready may start the run. Passed have had their prolog, and include those.
 	Ready, Passed int32
+	// Staging are the run's own that have begun its stage-in.
+	Staging int32
 	// Pending are in their prolog, and Overdue have been for too long to be counted on.
 	Pending, Overdue int32
 	// Next is when one of the pending is overdue.
@@ -196,8 +198,9 @@ func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func
 	if c.Passed >= want {
 		f.sendScript(b, all[:want])
 	}
-	if b.task.PrepareLimit > 0 && c.Passed >= want && len(ranked[0]) < int(want) {
-		f.stage(b, all[len(ranked[0]):want], all[:want])
+	if c.Staging = min(want, int32(len(ranked[0]))); b.task.PrepareLimit > 0 && c.Passed >= want && c.Staging < want {
+		f.stage(b, all[c.Staging:want], all[:want])
+		c.Staging = want
 	}
 	return c
 }

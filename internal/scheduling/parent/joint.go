@@ -120,7 +120,7 @@ func (n *negotiator) aim(w *workflow) {
 		n.inStep(w) // If a clock is to blame, no survey will tell of its return.
 	}
 	for _, pt := range w.parts {
-		a.reach = max(reach, n.reachPast(longest-pt.openings.overhead))
+		a.reach = max(reach, n.reachPast(w, longest-pt.openings.overhead))
 		if pt.link.open && pt.reconciled() && a.differs(pt.aim, n.env.Now()) {
 			aims := &pt.link.aims
 			pt.aim, aims.pressing = a, aims.pressing || !a.distant || a.tier != pt.aim.tier

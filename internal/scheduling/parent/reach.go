@@ -33,8 +33,9 @@ func (n *negotiator) reachOf(w *workflow) time.Duration {
 	}
 	// Uncoupled, it might have started by now.
 	owed := w.every(func(pt *part) bool { return pt.hadTurn && pt.tiny() })
+	far := core.TimeOf(w.spec.Begin) > n.env.Now().Add(core.BeginHorizons*n.site.Policy.Horizon)
 	// A start that cannot move would keep the lateness of an estimate by limits.
-	if w.spec.FixedStart || !w.every((*part).narrow) || !owed && busy < manyBusy {
+	if w.spec.FixedStart || far || !w.every((*part).narrow) || !owed && busy < manyBusy {
 		return 0
 	}
 	return time.Duration(reachPerPart*len(w.parts)) * n.site.Policy.Horizon
@@ -42,11 +43,16 @@ func (n *negotiator) reachOf(w *workflow) time.Duration {
 
 // reachPast returns the reach of a part whose overhead is so much less than a partner's. The joint start
 // comes no nearer than that until it is promised, so the part might otherwise never have its turn.
-func (n *negotiator) reachPast(gap time.Duration) time.Duration {
-	if near := n.site.Policy.Horizon / core.NearDivisor; gap > near/2 {
+func (n *negotiator) reachPast(w *workflow, gap time.Duration) time.Duration {
+	horizon := n.site.Policy.Horizon
+	switch near := horizon / core.NearDivisor; {
+	case gap <= near/2:
+		return 0
+	case w.spec.Begin > 0:
+		return gap + near + core.BeginHorizons*horizon // The partner's turn comes that much sooner.
+	default:
 		return gap + near
 	}
-	return 0
 }
 
 // noteTurn follows a nudge, which may complete what a workflow needs for a reach.

@@ -77,9 +77,12 @@ func (e *Entry) StartFor(at, now int64) int64 {
 	if e.part == nil {
 		return at
 	}
-	if at > now {
+	switch spec := e.part.spec; {
+	case at > now:
 		at += e.Lead()
-	} else {
+	case spec.Booked && spec.Priority == core.KeptPriority:
+		// It was granted and has no other start, so it tries with whatever is left of its lead.
+	default:
 		at += int64(e.Margins().Lead)
 	}
 	return max(at, e.part.spec.Begin)

@@ -129,9 +129,8 @@ func (p *Planner) PlanIfDue(now core.Time) {
 	p.surveyIfDue(now)
 }
 
-// beginHorizon is how far ahead a workflow at the front may ask to begin. It is
-// longer than the horizon, because such a workflow is asking for notice.
-func (p *Planner) beginHorizon() time.Duration { return 3 * p.policy.Horizon }
+// beginHorizon is how far ahead a workflow at the front may ask to begin.
+func (p *Planner) beginHorizon() time.Duration { return core.BeginHorizons * p.policy.Horizon }
 
 // Total adds up counts of nodes.
 func Total(counts []int32) (sum int32) {

@@ -81,8 +81,12 @@ func (q *Queue) offer(e *Entry) {
 		return
 	}
 	q.index.fileOther(e, e.NotBefore)
-	if turn := core.Time(e.NotBefore).Add(-p.beginHorizon()); e.part != nil && turn > p.env.Now() {
-		begin = min(begin, turn)
+	if e.part != nil {
+		for _, notice := range []int64{int64(p.beginHorizon()), e.part.reach} {
+			if turn := core.Time(e.NotBefore - notice); notice > 0 && turn > p.env.Now() {
+				begin = min(begin, turn)
+			}
+		}
 	}
 	q.begins.Set(&e.begin, begin, func() {
 		q.offer(e)

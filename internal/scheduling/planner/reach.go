@@ -1,7 +1,5 @@
 package planner
 
-import "tutti/internal/contract/core"
-
 // A part's reach is how far off its workflow's joint start may be, and still give it its turn. The
 // parent sets it. So that a flood cannot take the room of all who come after it, a reach counts
 // only while such parts keep less than so many horizons of the cluster's work.
@@ -35,7 +33,7 @@ func (p *Planner) horizonWork() float64 {
 
 // inReach reports whether a waiting part may be promised a start as far off as its reach, once some turns have been taken.
 func (p *Planner) inReach(pt *part, now int64, turns []turn) bool {
-	if pt.reach == 0 || pt.From > now+pt.reach || pt.NotBefore > int64(core.Time(now).Add(p.beginHorizon())) {
+	if pt.reach == 0 || pt.From > now+pt.reach || pt.NotBefore > now+max(pt.reach, int64(p.beginHorizon())) {
 		return false
 	}
 	a, horizon := &p.parts.allowance, p.horizonWork()
