@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -13,6 +14,15 @@ import (
 // Visit opens a stream to one of a job's nodes, and returns it with that node's name. What is said on it is
 // private to the tutti program. It passes through one of the cluster's replicas, and moves to another if that fails.
 func (c *Client) Visit(ctx context.Context, request *tuttiv1.VisitRequest) (io.ReadWriteCloser, string, error) {
+	conn, node, err := c.meet(ctx, request)
+	// A change of leader may lose the word to the node. That has started nothing, since the two have not met.
+	if errors.Is(err, tether.ErrNoAnswer) && ctx.Err() == nil {
+		return c.meet(ctx, request)
+	}
+	return conn, node, err
+}
+
+func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (io.ReadWriteCloser, string, error) {
 	s, err := c.forJob(ctx, request.GetId())
 	if err != nil {
 		return nil, "", err

@@ -16,6 +16,7 @@ import (
 	"github.com/creack/pty"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/tether"
 	"tutti/internal/lab/trace"
 	"tutti/internal/text/hostlist"
 	"tutti/internal/upkeep/folder"
@@ -187,4 +188,19 @@ func TestACommandReachesAJobBehindRelaysUntilItsVisitorIsRevoked(t *testing.T) {
 	s.wantFrom(s.visitor("exec", job.Summary.Id, "--", "sh", "-c", "sleep 2; test ! -s typed"), 0, "")
 	check(t, visit.Process.Kill())
 	_ = visit.Wait()
+}
+
+func TestANodeThatMissesAVisitIsAskedAgain(t *testing.T) {
+	s := newSiteFrom(t, machines("2m"))
+	job := s.running(s.spec(1, time.Hour, untilEnd))
+	visit := s.visitor("exec", job.Summary.Id, "--timeout", "1m", "--", "sh", "-c", "echo once >> ran")
+	resume := must(s.Apply(trace.Pause, 0, s.agentOf(job.Runs[0].Nodes)))(t)
+	s.await(job.Summary.Id, "the node's session to end", inState(tuttiv1.State_STATE_UNKNOWN))
+	visit.Stderr = &strings.Builder{}
+	check(t, visit.Start())
+	time.Sleep(tether.FirstPatience / 3)
+	check(t, resume())
+	if err := visit.Wait(); err != nil || s.read("ran") != "once" {
+		t.Errorf("it gave %v: %s", err, visit.Stderr)
+	}
 }

@@ -52,3 +52,6 @@ Input is slow because a supervisor takes 32 kB for each round trip. That is 0.7 
 ## What went wrong
 
 The first version crashed at the end of any `output` that had read a file: a list was filtered in place, and then walked again. The package's own test did not call that far, and the version was on main for four minutes.
+
+A model that had not written the code then ran 197 commands of an ordinary account's, each copying 3 MB, beside a reader that never read, while all nine replicas were killed in turn. No byte was wrong and none ran twice,
+but four never began: a new leader has no session with the node yet, and drops the one message. The client now asks a second time, which is safe since nothing starts before the two ends have met.
