@@ -113,3 +113,14 @@ func (j *job) lostWork(a *attempt) bool {
 		return !j.isService(run) && run.Outcome == record.NodeFailure && endOf(run) == j.workEnded(a)
 	})
 }
+
+// butLostServices returns an attempt without the services' runs that it outlived, since its work may complete before they are replaced.
+func (j *job) butLostServices(a *attempt) *attempt {
+	if a.outlived == nil {
+		return a
+	}
+	rest := *a
+	rest.runs = slices.DeleteFunc(slices.Clone(a.runs), func(run *record.Run) bool { return j.isService(run) && slices.Contains(a.outlived, run) })
+	rest.outlived = slices.DeleteFunc(slices.Clone(a.outlived), j.isService)
+	return &rest
+}

@@ -19,7 +19,7 @@ func (h *history) contradiction(j *job, state string, from, until float64) strin
 	switch state {
 	case record.Completed:
 		return unless("no attempt had completed", j.attempts, func(a *attempt) bool {
-			return a.completed() && a.lastEnd <= until+blur || a.lastEnd == never && until == never
+			return j.butLostServices(a).completed() && a.lastEnd <= until+blur || a.lastEnd == never && until == never
 		})
 	case record.Failed:
 		if h.stageFailed(j, until) {
@@ -76,7 +76,8 @@ func (h *history) notRunning(j *job, from, until float64) string {
 		if a.firstStart > until+lag {
 			break
 		}
-		if a.lastEnd < from-lag-blur && !h.awaitsNodes(j, a, from) {
+		lostLater := j.butLostServices(a).lacksAPiece() && slices.ContainsFunc(a.outlived, func(run *record.Run) bool { return endOf(run) >= from-lag-blur })
+		if a.lastEnd < from-lag-blur && !lostLater && !h.awaitsNodes(j, a, from) {
 			why = fmt.Sprint("it had ended at ", moment(a.lastEnd))
 		} else if why = h.unheard(j, a, from, until); why == "" {
 			break

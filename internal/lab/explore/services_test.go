@@ -37,3 +37,12 @@ func TestServiceSeedsKeepEveryPromiseThroughBridges(t *testing.T) {
 		}
 	})
 }
+
+// These have services that are never replaced or are cancelled, replacements that wait, and work that outlives a node.
+func TestServicesAreJudgedBesideLostNodes(t *testing.T) {
+	for _, seed := range []uint64{245, 304, 343, 569, 11, 31, 215} {
+		if result := Run(serviceSeeds|outlivingSeeds|seed, nil); result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+		}
+	}
+}
