@@ -33,3 +33,19 @@ What the client has looked up is left out of a key's digest, or a retry would be
 ## Aftercorr
 
 Tasks already had tickets, so each now has dependencies of its own. A task's id follows from its place in its array, and the other array may be another scheduler's. So the client sends that array's indices.
+
+## What a second reader found
+
+A model that had not written the code read it, and used it on real processes.
+
+| Finding | Remedy |
+| --- | --- |
+| A cancelled job is left out of listings at once, but may run for its whole grace. A singleton began 3 s before its cancelled namesake had saved its state | The client's listing asks for those too |
+| A second try at a singleton waits for the later segments. `tutti after` then closed a circle in silence, as it did through a task's own array | The walk follows both |
+| Any dependency could carry text as `indices`, and each task 16 dependencies, that counted against nobody's memory | The first is refused, and the second counted |
+| A singleton could name 1,000 of the parent's own jobs, and each end would search all of its owner's | Refused |
+
+The explorer's bit 2^48 plays all four features. The record spells a singleton and `aftercorr` out as plain dependencies, so the audit needed only one new idea: a job has versions of its
+list, and a start must meet one that may have been in force. In 768 seeds the schedulers broke no rule. The first 15 failures were the record's: `aftercorr` on a job that is no array is the whole array's `afterok`.
+
+Two arrays of 9,000 tasks on two clusters, on four cores of a busy machine: the follower was submitted in 0.25 s, and cancelling the other took 0.39 s.

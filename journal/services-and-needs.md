@@ -79,3 +79,13 @@ a `date` at the end of one `ready` command to a `date` at the top of the next sc
 That has two Raft commits, one at each cluster, and the starts of a shell and of `date`. The parts were not timed apart. Width costs nothing, since only the script's share is cued.
 
 The outside check's plan `any` ran for 70 s with 22 faults, and its 18 workflows with a service kept every rule. It failed 26 answers for taking over 2 s, on four cores where it asks for eight.
+
+## What a second reader found
+
+A model that had not written the code tried it with lost nodes and restarts, on real processes.
+
+- A database that was starting again still counted as ready. A model that had been waiting for a third piece then began without it. Readiness is now forgotten while a script awaits its restart.
+  Having a restarted piece wait again for its own needs was left out: "never cued" is the proof that a script has not run, and it would no longer hold.
+- `tutti signal HUP` killed the launcher of a waiting script, before that could set its trap, and failed the workflow. A launcher now gets no signal of its owner's.
+- With both bits, 9 of 656 seeds failed, all by the audit's fault. It timed a replacement's cue from before its start, wanted a service stopped for a loss that nobody had heard of, and
+  wanted a service that was never replaced to complete. One excuse was too wide: an unanswered cancel of a piece stood even in a job that then timed out.
