@@ -81,4 +81,5 @@ Their profile is flat, and much of it is cache misses. Less would need Raft's an
 **The federation** had a p99 of 213 and 249 ms for all workflows, in two runs with the stamps. The site took 24 of the 32 cores, beside a driver that was itself 35 ms late, and ordinary jobs took 225 and 239 ms.
 The largest cluster's loop was 95% busy: 43% in passes that quote, 23% in others, and 7% in aims. A visit took 13 µs there, and 2 on Harrowgate. Its leader made 110 MB of garbage a second, and batches of up to 160 ms while it collected.
 
-`bench` ended the run of 249 ms with a failure, and we had not kept its log. That build also had the early flush. The other run passed.
+`bench` ended the run of 249 ms with a failure, and we had not kept its log. That build also had the early flush. The other run passed. A third never loaded its backlog, on a host that withheld 2,000 core-seconds.
+`benchmarks/federation` now prints why a run failed.
