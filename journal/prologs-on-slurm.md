@@ -44,6 +44,8 @@ The exception was the usual case, since a lead has two prologs: one hang on a ne
 A new leader took a pilot that it had yet to hear for one in its prolog. With a fixed start and prologs of 140 s, a failover 300 s before T raised later notices from 581 s to 729 s. One 90 or 30 s before T dismissed a ready pilot as hung, and lost the start.
 The explorer missed it, since a seed with faults may give starts up. A pilot that an earlier leader heard is now judged only by its own word.
 
+An epilog was timed from its job's end, which under `OverTimeLimit` may be long past while the job still runs. It now counts from the last scan that showed the job running.
+
 ## Stage-in
 
 It is a step of the pilot's job, and uses the agent's code on each node. A command that Slurm kills with its job looks like one that failed, and a failure is final. So the bridge believes it only after a later scan has shown the job running.

@@ -216,8 +216,11 @@ func (c *clerk) learnEpilogs(next *view) {
 	var nodes []int32
 	ended := last.at
 	for _, j := range last.Jobs {
-		// One that was stuck is no measure of the others.
-		if (j.State == Running || j.State == Completing && last.at < j.End.Add(2*firstGuess)) && !staying[j.ID] {
+		switch {
+		case staying[j.ID]:
+		case j.State == Running: // It may have been long past its end.
+			nodes = append(nodes, j.Nodes...)
+		case j.State == Completing && last.at < j.End.Add(2*firstGuess): // One that was stuck is no measure of the others.
 			nodes, ended = append(nodes, j.Nodes...), min(ended, j.End)
 		}
 	}
