@@ -57,4 +57,4 @@ That was wrong: the promise says 30 s, seven explorer seeds broke it, and the pa
 At 25 s a child ends its holds in those rows. If the clock comes sooner, the wait counts against the link's lease, or two waits of 24 s would add up. The seven seeds pass.
 Two of them passed before the fix did anything, because the simulator's wrapper hid the new method and the timing had changed. The scenario showed that.
 
-A bridge still keeps its reservations in Slurm while it waits, and is documented to need right clocks.
+A bridge needs no such rule. It keeps no pulse while it waits, so the reaper removes its reservations, as if it were down.
