@@ -252,12 +252,13 @@ func (h *history) prologsFrom(cluster string) float64 {
 	return -never
 }
 
-// slowerThanEarlier reports whether a prolog took longer than twice the longest that had ended on its cluster by some time, if any had.
+// slowerThanEarlier reports whether a prolog took longer than twice the longest that had ended on its kinds of node by some time, if any had.
 func (h *history) slowerThanEarlier(c *record.Chore, by float64) bool {
-	longest := 0.0
+	longest, kinds := 0.0, h.byKind(c.Cluster, expand(c.Nodes))
+	alike := func(node string) bool { return h.homes[node] != c.Cluster || kinds[h.kindOf[node]] > 0 }
 	for _, other := range h.Prepares {
-		if other.Cluster == c.Cluster && other.OK && *other.End < by {
-			longest = max(longest, *other.End-other.Start)
+		if other.Cluster == c.Cluster && other.OK && or(other.End, never) < by && *other.End-other.Start > longest && slices.ContainsFunc(expand(other.Nodes), alike) {
+			longest = *other.End - other.Start
 		}
 	}
 	return longest > 0 && or(c.End, never)-c.Start > 2*longest
