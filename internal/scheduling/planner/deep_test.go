@@ -79,6 +79,17 @@ func TestADeepGapIsFilledWhileJobsBehindItAreCancelled(t *testing.T) {
 	}
 }
 
+func TestADeepGapIsFilledWhileJobsComeAndGoBehindIt(t *testing.T) {
+	r, last, add := deepGap(t)
+	for step := range 200 {
+		r.Remove(add(1, 2, 3600))
+		r.until(5 + float64(step+1)/20)
+	}
+	if r.started[last.ID] == 0 {
+		t.Error("the job did not start in 10 s")
+	}
+}
+
 func TestKnownADeepGapStaysEmptyWhileTheQueueChangesAheadOfIt(t *testing.T) {
 	r, last, _ := deepGap(t)
 	for step := range 200 {
