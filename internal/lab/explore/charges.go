@@ -3,6 +3,7 @@ package explore
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -76,9 +77,10 @@ func (b bill) check(played *record.Record) error {
 		leastStaged[submit.User] += least
 		mostStaged[submit.User] += most
 	}
+	// Most seeds last for minutes, of a half-life of days.
+	left := min(0.99, 0.999*math.Exp2(-played.Stop.Closed/played.Site.HalfLife))
 	for _, user := range everyone {
-		// Usage has decayed for minutes, of a half-life of days.
-		if least, most := charged[user]+leastStaged[user], charged[user]+mostStaged[user]; b.users[user] < 0.99*least || b.users[user] > 1.01*most {
+		if least, most := charged[user]+leastStaged[user], charged[user]+mostStaged[user]; b.users[user] < left*least || b.users[user] > 1.01*most {
 			return fmt.Errorf("%s is charged from %.1f to %.1f node-seconds with stage-ins, but fair-share counts %.1f", user, least, most, b.users[user])
 		}
 	}
