@@ -166,6 +166,23 @@ func TestALossStandsIfNoReplacementComesInTwentyMinutes(t *testing.T) {
 	})
 }
 
+func TestAReplacementThatIsDrainedWhileItIsPreparedGivesWayToAnother(t *testing.T) {
+	s := newStage(t, 4, sim.Options{})
+	s.send(0, job("w", "wendy", 500, outliving(trace.Replace, "a", 2), on("b", 1)))
+	s.send(1, job("short", "sam", 109, on("a", 1)))
+	s.send(5, prolog("a[1-4]", 30, 30))
+	lost := s.strike("w", 100, "", hour)
+	s.RunUntil(104)
+	taken := slices.Concat(expandList(t, s.get("w").Summary.Nodes[0]), s.get("short").Summary.Nodes)
+	spare := slices.DeleteFunc(expandList(t, "a[1-4]"), func(node string) bool { return node == *lost || slices.Contains(taken, node) })
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: spare[0]})
+	r := s.finish(510)
+	r.wantOutlived(500)
+	if got := r.replacements(); len(got) != 1 || math.Abs(got[0].Start-140) > 2 {
+		t.Errorf("its replacements are %+v", got)
+	}
+}
+
 func TestALongRunWaitsLongerForAReplacement(t *testing.T) {
 	s := newStage(t, 4, sim.Options{})
 	s.send(0, job("w", "wendy", 20*hour, outliving(trace.Replace, "a", 4), on("b", 1)))

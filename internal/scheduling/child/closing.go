@@ -42,8 +42,8 @@ func (c *Child) acknowledgeClosing(call *core.Call, nodes []int32, from core.Tim
 
 func (c *Child) startingOn(nodes []int32, from core.Time) (starting []*occupant) {
 	for _, node := range nodes {
-		if run := c.fleet.RunOn(node); run != nil && !launched(run) {
-			if o := c.occupancy.runs[run.ID]; o.until > from {
+		if run := c.fleet.RunOn(node); run != nil && (!launched(run) || c.fleet.JoinsOn(node)) {
+			if o := c.occupancy.runs[run.ID]; o != nil && o.until > from {
 				o.seenStarting, starting = cmp.Or(o.seenStarting, c.env.Now()), append(starting, o)
 			}
 		}
@@ -53,5 +53,5 @@ func (c *Child) startingOn(nodes []int32, from core.Time) (starting []*occupant)
 
 // mayYetStart needs no word from a silent agent, since a start has a deadline.
 func (c *Child) mayYetStart(o *occupant) bool {
-	return !launched(o.run) && c.env.Now() < o.seenStarting.Add(core.ArmAhead+core.StartWindow)
+	return !launched(o.run) && c.env.Now() < o.seenStarting.Add(core.ArmAhead+core.StartWindow) || c.env.Now() < o.run.JoinsUntil()
 }

@@ -40,6 +40,25 @@ func (s *share) scriptTime() int64 {
 	return max(0, s.run.row.ScriptLasted-s.row.Recruit.GetLag())
 }
 
+// JoinsOn reports whether a node has a recruit that has been told to start, and is not known to have.
+func (f *Fleet) JoinsOn(node int32) bool {
+	s := f.pool.nodes[node].share
+	return s != nil && s.joining() && s.mayStart()
+}
+
+// JoinsUntil returns the last moment at which such a recruit of the run's may start, or zero.
+func (r *Run) JoinsUntil() (until core.Time) {
+	if !r.mending() {
+		return 0
+	}
+	for _, s := range r.shares {
+		if s.joining() && s.mayStart() {
+			until = max(until, s.start().Add(core.StartWindow))
+		}
+	}
+	return until
+}
+
 // Wants returns how many more nodes the run needs, in place of lost ones.
 func (r *Run) Wants() int32 { return r.wants }
 
@@ -124,6 +143,7 @@ func (f *Fleet) mend(r *Run) core.Time {
 	if !r.changed() {
 		return core.Never
 	}
+	f.dropDrainedRecruits(r)
 	next := f.dropSilentRecruits(r)
 	if due := r.mendBy(); f.env.Now() >= due {
 		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(f.env.Now()), Detail: "it waited in vain for " + f.awaits(r), CostsTry: true})
@@ -159,6 +179,15 @@ func (r *Run) mendBy() core.Time {
 		due = min(due, r.workEnds())
 	}
 	return due
+}
+
+// dropDrainedRecruits opens their vacancies again. The run's own nodes stay its own.
+func (f *Fleet) dropDrainedRecruits(r *Run) {
+	for _, s := range slices.Clone(r.shares) {
+		if s.waits() && s.row.Recruit.Replaces != nil && f.pool.nodes[s.row.Nodes[0]].drained != "" {
+			f.dismiss(s)
+		}
+	}
 }
 
 // dropSilentRecruits returns when to look again. Any other node will do for a vacancy, but one

@@ -62,6 +62,9 @@ func (f *Fleet) drain(nodes []int32, reason string) {
 		if n.drained == "" {
 			n.drainedAt = f.env.Now()
 		}
+		if n.share != nil && n.share.waits() {
+			f.reviewSoon(n.share.run)
+		}
 	}
 	f.setDrained(nodes, reason)
 }
