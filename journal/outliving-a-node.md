@@ -93,5 +93,5 @@ Changes are read with a command and never signalled, because any signal kills so
 The simulator runs no steps, and both crashes were in what only a real script runs: every step of such a piece recursed without end, and `tutti pieces --print` panicked.
 The explorer found a lost node that was charged less for the time that *other* nodes had been frozen. Its other alarms were its judges', which knew
 nothing of a node that fails, returns and replaces another in the same attempt.
-With prologs added, it found a replacement that started on a node which had been drained while it was prepared. A second reader restarted a script 65 times on real processes,
+With prologs added, it found a replacement that started on a node which had been drained while it was prepared. A second reader restarted scripts 64 times on real processes,
 and killed a leader, all of a cluster's replicas or a machine within half a second of each. No two starts overlapped.

@@ -24,7 +24,7 @@ func (h *history) checkPieces(v *Verdict, j *job, a *attempt) {
 		piece, work := j.submit.Pieces[*run.Piece], j.workEnded(a)
 		if ready := j.needsMet(a, piece); run.Begun != nil && (a.short || *run.Begun < max(ready, a.lastStart)-blur) {
 			v.blame(j, "began piece %d at %v, before all had started and those that it needs were ready", *run.Piece, moment(*run.Begun))
-		} else if len(piece.Needs) > 0 && !a.short && ready < never && late(run, min(or(run.Begun, never), a.brokenAt(), endOf(run), work), max(ready, a.lastStart, run.Start)) {
+		} else if len(piece.Needs) > 0 && !a.short && ready < never && late(run, min(or(run.Begun, never), a.brokenAt(), or(run.Told, endOf(run)), work), max(ready, a.lastStart, run.Start)) {
 			v.blame(j, "could have begun piece %d at %v, and had it wait", *run.Piece, moment(ready))
 		}
 		if !piece.Service || j.cancelsPiece(run) {
