@@ -43,6 +43,8 @@ type waiter struct {
 	*record.Submit
 	// It was surely ready to start from ready until left. It had its nodes from start, or never.
 	ready, left, start float64
+	// length is its limit, and what its grace adds to that in a plan.
+	length float64
 }
 
 // shapes groups the ordinary jobs that ask for the same nodes.
@@ -56,7 +58,7 @@ func (h *history) shapes(v *Verdict) (shapes [][]*waiter) {
 			v.skip("overtaking, since submit lines do not describe their jobs")
 			continue
 		}
-		w := &waiter{Submit: j.submit, ready: max(h.letIn(j), or(j.submit.Begin, -never)), start: j.turn()}
+		w := &waiter{Submit: j.submit, ready: max(h.letIn(j), or(j.submit.Begin, -never)), start: j.turn(), length: j.submit.Limit + j.extraGrace()}
 		w.left = min(w.start, j.cancelSent(), j.mayFail, h.closed)
 		shape := fmt.Sprint(w.Pieces[0])
 		if _, ok := index[shape]; !ok {
@@ -75,9 +77,9 @@ func (h *history) checkOwnOrder(v *Verdict, own []*waiter) (starts int) {
 	for _, w := range own {
 		if w.start != never {
 			starts++
-			other := ahead.lastToLeave(w.Limit)
+			other := ahead.lastToLeave(w.length)
 			for _, late := range latecomers {
-				if late.ready < w.start-lag && late.Limit <= w.Limit {
+				if late.ready < w.start-lag && late.length <= w.length {
 					other = longer(other, late)
 				}
 			}
@@ -117,7 +119,7 @@ func (h *history) checkPriorities(v *Verdict, alike []*waiter) {
 					ahead.add(coming[0])
 				}
 			}
-			h.checkOvertaking(v, w, ahead.lastToLeave(w.Limit), "a job of higher priority")
+			h.checkOvertaking(v, w, ahead.lastToLeave(w.length), "a job of higher priority")
 		}
 	}
 }
@@ -130,7 +132,7 @@ func (h *history) checkOvertaking(v *Verdict, w, other *waiter, who string) {
 	}
 }
 
-// A line is a growing set of waiters, as a Fenwick tree over their limits.
+// A line is a growing set of waiters, as a Fenwick tree over their lengths.
 type line struct {
 	limits []float64
 	last   []*waiter
@@ -140,14 +142,14 @@ type line struct {
 func newLine(waiters []*waiter) *line {
 	l := &line{last: make([]*waiter, len(waiters)+1)}
 	for _, w := range waiters {
-		l.limits = append(l.limits, w.Limit)
+		l.limits = append(l.limits, w.length)
 	}
 	slices.Sort(l.limits)
 	return l
 }
 
 func (l *line) add(w *waiter) {
-	for i := sort.SearchFloat64s(l.limits, w.Limit) + 1; i < len(l.last); i += i & -i {
+	for i := sort.SearchFloat64s(l.limits, w.length) + 1; i < len(l.last); i += i & -i {
 		l.last[i] = longer(l.last[i], w)
 	}
 }

@@ -155,3 +155,12 @@ func TestPiecesStartTogetherThoughAHostsTimeMovesAfterThePromise(t *testing.T) {
 	}
 	knownbug.Expect(t, "a partner's drift", wrong)
 }
+
+func TestAJobMayPassItsOwnersEarlierOneThatHasALongerGrace(t *testing.T) {
+	const job = `{"at":%d,"id":%q,"user":%q,"limit":%d,"runtime":%[4]d,%s"pieces":[{"cluster":"ash","nodes":%d}]}` + "\n"
+	played := playAbroad(t, false, fmt.Sprintf(job, 0, "running", "a", 100, "", 3)+fmt.Sprintf(job, 1, "wide", "b", 100, `"priority":1,`, 4)+
+		fmt.Sprintf(job, 2, "graceful", "c", 60, `"grace":60,`, 1)+fmt.Sprintf(job, 3, "plain", "c", 60, "", 1)+`{"at":50,"stop":true}`)
+	if len(played.Runs) != 2 || !slices.ContainsFunc(played.Runs, func(run record.Run) bool { return run.ID == "plain" }) {
+		t.Errorf("the runs are %v", played.Runs)
+	}
+}

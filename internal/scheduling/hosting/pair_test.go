@@ -81,6 +81,20 @@ func TestAScriptWithTheHomesVariablesIsNotSharedWithAPartner(t *testing.T) {
 	}
 }
 
+func TestEndingAPartnershipEndsAnArraysLaterTasksToo(t *testing.T) {
+	p := newPair(t)
+	spec := &tuttiv1.JobSpec{User: "ana", Limit: 600, Array: &tuttiv1.Array{Indices: "1-50", Throttle: 2}, Pieces: []*tuttiv1.Piece{{Cluster: "home/petrel", Nodes: 1}}}
+	coretest.Call(p.home.parent, "admin", &tuttiv1.SubmitRequest{Spec: spec})
+	p.wait(5 * time.Second)
+	coretest.Call(p.home.parent, "admin", &tuttiv1.PartnersRequest{Name: "home", Change: &tuttiv1.PartnersRequest_End{End: true}})
+	p.wait(30 * time.Second)
+	for _, r := range []*rig{p.home, p.host} {
+		if jobs := r.call(r.parent, &tuttiv1.ListRequest{}).(*tuttiv1.ListResponse).Jobs; len(jobs) != 0 {
+			t.Errorf("%d jobs are left, such as %v", len(jobs), jobs[0])
+		}
+	}
+}
+
 func TestAHomeAsksLessOftenOfAHostThatRefusesEveryHold(t *testing.T) {
 	p := newPair(t)
 	p.garble = func(m *wire.ToPartner) []*wire.ToPartner {
