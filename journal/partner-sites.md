@@ -131,3 +131,28 @@ A partnership is a row of the parent's and no part of the site file, so that end
 
 In the simulator each facility is a site with its own numbers and clock, and `lab/facility` converts at its edge. It knows a time by its size, and not from the product's list, so a time that the list lacks
 shows as a broken promise. The first 1,540 seeds with facilities found nothing. The tie above needed a scripted case.
+
+## A second reading
+
+Another model read the code against what a host is promised, and joined two test rigs so that a faulty host could be played as well as a faulty home.
+
+| Found | How | Cure, and what else was weighed |
+| --- | --- | --- |
+| An estimate that claimed a turn crashed the home's parent | 15 of 2,500 seeds of scrambled news | The home clears it |
+| An alternative at a partner's site took its piece's script, with all the submitter's variables | real processes | The command copies the script before it adds those, and the parent refuses a shared one. Filtering at the parent cannot tell which were named |
+| A released guest in its grace could be held again, 64 times over. A hold could have a longer grace than its quote, and a fallback another size | reading | An attempt that had go binds until it ends. The child checks a fallback, since the host forgets an attempt before the child does |
+| Holds that are given up in their prologs kept nodes busy outside the quota | reading | They linger for their quote's overhead, and only delay new holds. Counting leads and spares in the quota would make a guest's price change with the host's prologs |
+| Terms and news had no bound but the border's 130,000 a second, and each terms copies a row | reading | A meter, which ends the session. A second inbox would have had no way to recover from overflow. A backlog of 4,000 workflows in full mode never trips it |
+| A restored home asked for ever for an attempt whose number had run | reading | The host says that it has ended |
+| One workflow on an absent partner failed everyone's `tutti queue` | real processes | It is listed as unknown |
+| A lost hold's reason could have a prolog's words | reading | Two fixed sentences. A list of harmless reasons would let the next one through |
+| Simulated guests lost an account that the site file does not list | the audit, on a trace with accounts | A site that lists none may offer any |
+
+**The planted bug that hung the explorer** was no loop in zero time. With a start left unconverted, each workflow was refused or given up twice a second, 330 attempts in 135 s,
+for the hours that the explorer allows a site to drain. Any faulty host could cause that. Both pauses now grow to 16 s. Against a host that refuses, the home's own cluster got 144 holds
+in the third minute, and now gets under 45. The bug is caught in 12 s.
+
+**`TUTTI_JOB_ID`** stays the host's. With the home's number, `tutti cancel $TUTTI_JOB_ID` there would name another job. `TUTTI_HOME_JOB_ID` is the same in every piece.
+
+**Under load,** two real sites four minutes apart each sent workflows to both, 238 in all, while both leaders were killed twice, the host was paused for 12 s, the link was cut for 32 s,
+and one parent was paused and the other killed whole. By the scripts' own log each completed once, and no node or workflow had two runs at a time. One piece started alone. The others were 27 ms from their partners at the median, and 97 ms at most.

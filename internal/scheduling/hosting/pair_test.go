@@ -95,24 +95,28 @@ func TestEndingAPartnershipEndsAnArraysLaterTasksToo(t *testing.T) {
 	}
 }
 
-func TestAHomeAsksLessOftenOfAHostThatRefusesEveryHold(t *testing.T) {
-	p := newPair(t)
-	p.garble = func(m *wire.ToPartner) []*wire.ToPartner {
-		news := m.GetNews().GetNews()
-		if held := news.GetHeld(); held != nil {
-			held.Ok = false
-		} else if news.GetReport() != nil {
-			return nil
+func TestAHomeAsksLessOftenOfAHostThatRefusesOrEndsEveryHold(t *testing.T) {
+	for _, refuses := range []bool{true, false} {
+		p := newPair(t)
+		p.garble = func(m *wire.ToPartner) []*wire.ToPartner {
+			switch news := m.GetNews().GetNews(); {
+			case news.GetHeld() != nil:
+				news.GetHeld().Ok = !refuses
+			case news.GetReport() != nil && refuses:
+				return nil
+			case news.GetReport() != nil:
+				news.GetReport().Reason = "no"
+			}
+			return []*wire.ToPartner{m}
 		}
-		return []*wire.ToPartner{m}
-	}
-	spec := &tuttiv1.JobSpec{User: "ana", Limit: 20, Pieces: []*tuttiv1.Piece{{Cluster: "petrel", Nodes: 1}, {Cluster: "home/petrel", Nodes: 1}}}
-	coretest.Call(p.home.parent, "admin", &tuttiv1.SubmitRequest{Spec: spec})
-	p.wait(2 * time.Minute)
-	p.home.toChild = nil
-	p.wait(time.Minute)
-	if holds := slices.DeleteFunc(p.home.toChild, func(m *wire.ToChild) bool { return m.GetHold() == nil }); len(holds) == 0 || len(holds) > 45 {
-		t.Errorf("its own cluster was asked for %d holds in the third minute", len(holds))
+		spec := &tuttiv1.JobSpec{User: "ana", Limit: 20, Pieces: []*tuttiv1.Piece{{Cluster: "petrel", Nodes: 1}, {Cluster: "home/petrel", Nodes: 1}}}
+		coretest.Call(p.home.parent, "admin", &tuttiv1.SubmitRequest{Spec: spec})
+		p.wait(2 * time.Minute)
+		p.home.toChild = nil
+		p.wait(time.Minute)
+		if holds := slices.DeleteFunc(p.home.toChild, func(m *wire.ToChild) bool { return m.GetHold() == nil }); len(holds) == 0 || len(holds) > 45 {
+			t.Errorf("if refusing is %v, its own cluster is asked for %d holds in the third minute", refuses, len(holds))
+		}
 	}
 }
 

@@ -71,7 +71,7 @@ func (r *runner) restart(w *workflow, why string) {
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
-	w.pausedUntil, w.lastRestart = w.lastRestart.Add(retryPause), r.env.Now()
+	w.pausedUntil, w.lastRestart = w.lastRestart.Add(w.restartGap()), r.env.Now()
 	for _, pt := range w.parts {
 		pt.partState = partState{}
 	}

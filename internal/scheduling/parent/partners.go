@@ -136,6 +136,17 @@ func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus)
 	return runs
 }
 
+// A pause before a partner is asked again grows to mostGrowth times its length. That between attempts does so after usualFalseStarts.
+const mostGrowth, usualFalseStarts = 32, 8
+
+// restartGap is the least time between the ends of two attempts. A partner may go on ending each at once, and every one costs all its clusters some writes.
+func (w *workflow) restartGap() time.Duration {
+	if w.row.FalseStarts <= usualFalseStarts || !jobspec.Crosses(w.asked.Pieces) {
+		return retryPause
+	}
+	return retryPause * time.Duration(min(w.row.FalseStarts-usualFalseStarts, mostGrowth))
+}
+
 // stagger lengthens a pause at random. A parent cannot leave another home's unseen holds out of a quote, so two homes
 // that each take one cluster first would otherwise keep in step, and both be refused for ever. It grows with the failed
 // rounds, each of which keeps room on every cluster, since a partner may go on refusing.
@@ -143,6 +154,5 @@ func (g *registry) stagger(w *workflow) time.Duration {
 	if !jobspec.Crosses(w.asked.Pieces) {
 		return 0
 	}
-	const mostGrowth = 32
 	return time.Duration(g.env.Random() % (uint64(retryPause) * uint64(min(max(w.rounds/maxRounds, 1), mostGrowth))))
 }
