@@ -69,12 +69,15 @@ A model that had not written this played new seeds and shapes, and read the audi
 
 - **The simulator flattered workflows.** Spares were given a draw of their own, so a piece of one or two nodes was ready after the shorter of two prologs, and an ordinary job was not. They now share the piece's draw. The figures above are from before that.
 - **The audit had stopped looking** for delays and idleness where there were prologs. It now blames what is wrong with any margin up to a bound that the record gives, and dates a start from its first prolog. Any failed prolog had excused a broken
-  promise. Now more must fail than there should be spares, or no spare may have been free. Neither change found a fault in 600 seeds.
+  promise. Now more must fail than there should be spares, or no spare may have been free. Neither change found a fault in 450 seeds.
 - **A start was promised with 9 s left for its prologs.** After a failed launch with no spare, a workflow fell back to its T from before the move. That start was lost too, and the cluster then distrusted what it had learned. A fallback now needs time for one prolog.
 - **A begin time was late by a long stage-in,** since the partner's turn came only three horizons before it. Its reach now covers that.
 - **A stage-in was free.** Charging only the command's own time would let a fixed start with a long `prepare_limit` keep nodes idle for nothing, so the wait for the start counts too, up to that limit.
 
-With no health check, about one promise in 1,500 lost an attempt to a launch that failed with no spare free. Jobs with an admin priority took about as many.
+With no health check, 3 of 7,000 promises on 25,000 nodes lost an attempt to a launch that failed, and one of those missed its first T. Jobs with an admin priority took the nodes of 7, and one of those missed it.
+
+On a half-idle site of 3,000 nodes, each kind of sickness alone cost none of 600 starts, and nor did 22 killed leaders cost any of 54. When prologs grew from at most 20 s to at most 140, three starts were given up and one missed its first T.
+Each kind of node learns that for itself.
 
 **Ensembles spoil the first T.** Their workflows are tiny, so nearly all have a reach. These are 3,000 nodes for 8 hours with no health check. In the second trace, 600 of 1,300 new workflows are in two ensembles.
 
