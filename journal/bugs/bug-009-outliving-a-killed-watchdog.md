@@ -36,3 +36,4 @@ The process can still run beside its own job's next attempt elsewhere, as one th
 **A second reading.** On a shared machine any stranger's new daemon drained the node. Scripts now set a bit of `coredump_filter` that nothing resets unawares, and only a process with that bit is suspected.
 It is too small a mark to kill by, since all scripts share it. One that clears it on purpose escapes, as one that calls itself `agent` did before. A finite hard limit could not be shed at all, but would break `ulimit -x unlimited`.
 Test: `TestAStrangersDaemonLeavesAMachineFit`.
+The outside check's mixed seed 4 showed the fault: three nodes stayed drained, and one suspect was a `slurmd` that had been restarted. With the bit, none did.

@@ -37,7 +37,7 @@ func (r *run) playMachines(seed uint64, log io.Writer) (*record.Record, error) {
 	})
 }
 
-// planGivingUp has owners cancel, long after the faults, the no_requeue jobs that were started on a machine which never returns.
+// planGivingUp has owners cancel, long after the faults, the bookings and no_requeue jobs that were started on a machine which never returns.
 func (r *run) planGivingUp() {
 	stranded := map[string]bool{}
 	r.sim.Watch(func(seen sim.Sighting) bool {
@@ -48,7 +48,7 @@ func (r *run) planGivingUp() {
 	})
 	r.sim.At(r.trace.Stop+overtime+rerunTime, func() {
 		for _, job := range r.trace.Lines {
-			if job.NoRequeue && stranded[job.ID] {
+			if (job.NoRequeue || job.Book) && stranded[job.ID] {
 				r.sim.Send(&trace.Line{At: r.sim.Now(), Cancel: job.ID})
 			}
 		}
