@@ -47,7 +47,7 @@ func (t *trial) judgeAppointments(j *job) {
 		if moved || j.wentBack(promise, events[i+1:]) {
 			continue
 		}
-		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && j.startedWhole(a) })
+		met := slices.ContainsFunc(j.attempts, func(a *attempt) bool { return sameT(a.launch, promise.T) && t.startedWhole(j, a) })
 		if !met && excused && !j.withdrawn(promise, until) && !taken {
 			t.excusedStarts++
 		}

@@ -49,6 +49,7 @@ var forgeries = []forgery{
 	}},
 
 	{waitsForReady, func(f *forge) { _, model := f.serve(); model.Start = 110.1 }},
+	{beginsOnCue, func(f *forge) { _, model := f.serve(); model.Start, model.Last = 116.2, 118 }},
 	{servesToEnd, func(f *forge) { service, _ := f.serve(); service.Term = 111.5 }},
 	{servesToEnd, func(f *forge) { service, _ := f.serve(); service.Last = 142.1 }},
 

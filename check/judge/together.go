@@ -36,7 +36,7 @@ func (t *trial) judgeStarts(j *job) {
 				(j.Pieces[script.Piece].Waits || script.Start <= t.frozenInLaunch(script).deadline(latest, window)),
 				"%v piece %d started at %.2f, told T=%.3f; the history has %.3f", j, script.Piece, script.Start, script.Launch, latest)
 		}
-		if !j.startedWhole(a) && !t.notesLost(j, a.launch) {
+		if !t.startedWhole(j, a) && !t.notesLost(j, a.launch) {
 			for _, note := range a.notes() {
 				t.check(loneDies, note.Last <= t.during(frozen, t.agentOf(note)).deadline(a.launch, cleanup),
 					"%v piece %d was alone from %.2f to %.2f", j, note.Piece, a.launch, note.Last)
