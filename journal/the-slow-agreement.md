@@ -83,3 +83,7 @@ The largest cluster's loop was 95% busy: 43% in passes that quote, 23% in others
 
 `bench` ended the run of 249 ms with a failure, and we had not kept its log. That build also had the early flush. The other run passed. A third never loaded its backlog, on a host that withheld 2,000 core-seconds.
 `benchmarks/federation` now prints why a run failed.
+
+A fourth run, under the profiler and on a host that withheld 227 core-seconds, took 1,133 ms. Its audit passed, but it failed for 7 listings that the largest cluster did not answer in 10 s.
+That may be the first failure too. The loop was busy for all 30 s and had only 10.5 s of CPU, so it mostly waited for a core. Of those, 1.7 s listed quotes' room, and 1.5 s grew slices.
+The same process gave 9.8 s to the collector and 8 s to plans in the background.
