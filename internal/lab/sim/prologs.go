@@ -1,7 +1,10 @@
 package sim
 
 import (
+	"slices"
+
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/text/hostlist"
@@ -23,12 +26,25 @@ func newSicknesses() (all []*outages) {
 
 // setProlog tells the agents, and keeps the line for those that start later.
 func (s *Sim) setProlog(line *trace.Line) {
+	s.logf("PROLOG on %s takes %v, and an epilog %v", line.Prolog, line.Takes, line.Epilog)
+	s.builder.Prologs(line, s.now)
+	s.tellOfProlog(line)
+}
+
+// tellRelayedOfPrologs comes before the backlog, which takes no time. An agent's word needs some to pass a relay.
+func (s *Sim) tellRelayedOfPrologs(backlog []*trace.Line) {
+	for _, line := range backlog {
+		if line.Kind() == trace.KindProlog && slices.ContainsFunc(s.site.Clusters, (*site.Cluster).Relayed) {
+			s.tellOfProlog(line)
+		}
+	}
+}
+
+func (s *Sim) tellOfProlog(line *trace.Line) {
 	names, err := hostlist.Expand(line.Prolog)
 	if err != nil {
 		s.fail("a prolog: %w", err)
 	}
-	s.logf("PROLOG on %s takes %v, and an epilog %v", line.Prolog, line.Takes, line.Epilog)
-	s.builder.Prologs(line, s.now)
 	agents, nodes := s.byAgent(names)
 	for _, peer := range agents {
 		setting := prologSetting{line, nodes[peer]}

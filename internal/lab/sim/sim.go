@@ -156,6 +156,9 @@ func New(s *site.Site, t *trace.Trace, options Options) (*Sim, error) {
 	sim.makePartners()
 	// Backlog lines are a nanosecond apart, so that submit times keep their order.
 	backlog, _ := t.Split()
+	if sim.full != nil {
+		sim.tellRelayedOfPrologs(backlog)
+	}
 	sim.run(sim.zero-core.Time(len(backlog)), nil)
 	if sim.err != nil {
 		sim.Close()
