@@ -119,7 +119,7 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 		r.addBookings(r.trace, dice{rand.New(rand.NewPCG(r.seed, 8))})
 	}
 	if r.hasChains() {
-		r.trace = addChains(r.trace, dice{rand.New(rand.NewPCG(r.seed, 48))})
+		r.trace = r.addChains(r.trace, dice{rand.New(rand.NewPCG(r.seed, 48))})
 	}
 	if r.seed&serviceSeeds != 0 && r.seed&focusedSeeds == 0 {
 		r.trace = addServices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 36))})

@@ -94,10 +94,21 @@ func (r *run) playLostRelays(options sim.Options, log io.Writer) (*record.Record
 	if err != nil {
 		return played, err
 	}
-	if i := slices.IndexFunc(played.Runs, func(run record.Run) bool { return run.Attempt > 1+requeuesOf(played, run.ID) }); i >= 0 {
+	if i := slices.IndexFunc(played.Runs, func(run record.Run) bool { return run.Attempt > 1+triesAskedOf(played, run.ID) }); i >= 0 {
 		err = fmt.Errorf("%s had to be tried again, though none of its nodes was lost", played.Runs[i].ID)
 	}
 	return played, err
+}
+
+// triesAskedOf counts the requests that may each have cost a job an attempt: requeues, and new dependencies.
+func triesAskedOf(played *record.Record, id string) uint32 {
+	count := requeuesOf(played, id)
+	for _, u := range played.Updates {
+		if u.ID == id && u.After != nil && u.Answer != record.Refused {
+			count++
+		}
+	}
+	return count
 }
 
 // loseLeader submits nothing meanwhile, since that might be given a relay's node.
