@@ -22,17 +22,13 @@ func (r *run) hasChains() bool {
 // addChains has dice of its own, so the rest of the seed is as it would be without it.
 func (r *run) addChains(t *trace.Trace, d dice) *trace.Trace {
 	singletons, followers, patient := pick(d, 0, 0.4, 0.7), pick(d, 0, 0.3, 0.6), pick(d, 0, 0.5, 1)
-	// A long queue has nobody to mend a chain, and must have time for every task.
-	long, stop := hasLongQueues(r.seed) && !outlivesMachines(r.seed) && r.seed&powerSeeds == 0, t.Stop
 	var jobs, firsts, free []*trace.Line
 	for _, job := range t.Lines {
 		if job.Kind() != trace.KindJob || job.Book {
 			continue
 		}
 		if job.Tasks == 0 && d.chance(followers) && !slices.ContainsFunc(t.Lines, func(l *trace.Line) bool { return l.Status == job.ID }) {
-			if job.Tasks = d.between(2, 4); long {
-				stop += float64(job.Tasks-1) * (job.Limit + 60)
-			}
+			job.Tasks = d.between(2, 4)
 		}
 		if job.At >= 0 && len(jobs) > 0 && d.chance(followers) {
 			job.AfterCorr = []string{pick(d, jobs...).ID}
@@ -46,9 +42,9 @@ func (r *run) addChains(t *trace.Trace, d dice) *trace.Trace {
 		if len(job.After()) == 0 && d.chance(0.6) {
 			free = append(free, job)
 		}
-		job.KeepWaiting, jobs = d.chance(patient) && !long, append(jobs, job)
+		job.KeepWaiting, jobs = d.chance(patient) && !r.hardStop, append(jobs, job)
 	}
-	return inOrder(slices.Concat(t.Lines, drawNewWaits(jobs, free, d)), stop)
+	return inOrder(slices.Concat(t.Lines, drawNewWaits(jobs, free, d)), t.Stop)
 }
 
 // drawNewWaits names only the free jobs, older or newer. Those never wait for any, so there is no circle.

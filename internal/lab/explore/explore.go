@@ -40,6 +40,9 @@ type Result struct {
 
 // A run is one seed as it is played.
 type run struct {
+	// hardStop is set if the trace is only played to its stop, with nobody to mend a chain or wait for late jobs.
+	hardStop bool
+
 	dice
 	seed  uint64
 	site  *site.Site
@@ -109,6 +112,7 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 		return err
 	}
 	r.trace = draw()
+	drawn := timeInTurn(r.trace.Lines)
 	if r.seed&choiceSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0 {
 		r.addChoices(r.trace, dice{rand.New(rand.NewPCG(r.seed, 7))})
 	}
@@ -132,6 +136,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	}
 	if r.seed&campaignSeeds != 0 && r.seed&focusedSeeds == 0 {
 		r.trace = addCampaigns(r.trace, dice{rand.New(rand.NewPCG(r.seed, 43))})
+	}
+	if r.hardStop {
+		r.trace.Stop += timeInTurn(r.trace.Lines) - drawn + timeAdded(r.trace.Lines)
 	}
 	if log == nil {
 		return nil

@@ -23,6 +23,7 @@ func (r *run) playQueues(seed uint64, log io.Writer) (*record.Record, error) {
 	for _, name := range []string{"ash", "beech", "cedar"}[:r.between(2, 3)] {
 		text += fmt.Sprintf("\n[[cluster]]\nname = %q\n"+nodeTable, name, name, 1, r.between(4, 12))
 	}
+	r.hardStop = true
 	if err := r.prepare(text, r.drawQueues, log); err != nil {
 		return nil, err
 	}
@@ -31,6 +32,16 @@ func (r *run) playQueues(seed uint64, log io.Writer) (*record.Record, error) {
 		return nil, err
 	}
 	return played, r.checkEnds(played)
+}
+
+// timeInTurn returns how long the jobs may take if they run one after another.
+func timeInTurn(lines []*trace.Line) (seconds float64) {
+	for _, job := range lines {
+		if job.Kind() == trace.KindJob {
+			seconds += float64(max(1, job.Tasks)) * (job.Limit + 60)
+		}
+	}
+	return seconds
 }
 
 // drawQueues stops late enough for the jobs to run one after another.
