@@ -138,7 +138,8 @@ func (p *Planner) Redescribe(job uint64) (changed *Hold, done bool) {
 		if from != plan.Never {
 			from += was.Lead()
 		}
-		p.Aim(&wire.Aim{Job: job, Start: from, Tier: int64(was.Tier), Distant: was.aimedFar, SlipsUntil: was.slipsUntil, Reach: was.reach})
+		reach := max(0, was.reach-int64(was.Margins().Tail)) // As the parent gave it.
+		p.Aim(&wire.Aim{Job: job, Start: from, Tier: int64(was.Tier), Distant: was.aimedFar, SlipsUntil: was.slipsUntil, Reach: reach})
 	}
 	return nil, true
 }
