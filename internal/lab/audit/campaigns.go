@@ -136,6 +136,6 @@ func (j *job) granted(a *attempt) (limit float64) {
 func (j *job) prolongedInto(run *record.Run, window *record.Upkeep, from, undone float64) bool {
 	return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
 		longer := u.Limit > j.submit.Limit && len(j.newLimits()) == 1 && u.Answer == record.OK && !u.WholeArray
-		return longer && u.Sent > max(window.Replied, run.Start) && u.Replied < min(undone, endOf(run), from) && run.Start+u.Limit > from
+		return longer && u.Sent > max(window.Replied, run.Start) && u.Replied < min(undone, endOf(run), from) && j.limitFrom(run)+u.Limit > from
 	})
 }

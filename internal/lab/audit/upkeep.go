@@ -64,6 +64,14 @@ func (h *history) undone(u *record.Upkeep) func(node string) float64 {
 	}
 }
 
+// limitFrom returns when a run's limit began to count. A replacement has only what is left of its attempt's.
+func (j *job) limitFrom(run *record.Run) float64 {
+	if run.Replaces != "" {
+		return min(run.Start, j.attempt(run.Attempt).firstStart)
+	}
+	return run.Start
+}
+
 func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run *record.Run, undone float64) {
 	j := h.byID[run.ID]
 	afterwards := run.Start > u.Replied+blur
@@ -75,7 +83,7 @@ func (h *history) checkKeptClear(v *Verdict, u *record.Upkeep, node string, run 
 	}
 	from, reach := or(u.Begin, never)-run.SiteAhead, endOf(run)
 	if j.described() {
-		reach = run.Start + j.shortest(run)
+		reach = j.limitFrom(run) + j.shortest(run)
 	}
 	switch {
 	case j.described() && j.prolongedInto(run, u, from, undone):
