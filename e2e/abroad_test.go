@@ -17,6 +17,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/server/launch"
 )
 
@@ -360,6 +361,34 @@ func TestARestoredHomeEndsWhatItDoesNotKnowAndRunsNothingTwiceAtOnce(t *testing.
 		t.Errorf("the id %d follows %d", next.Summary.Id, unknown)
 	}
 	coast.eventually("the guests to end", func() bool { return len(coast.guests()) == 0 })
+}
+
+func TestARestoredHomeTakesNoOtherAlternativeWhileAnOldPieceRunsAbroad(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
+	road := join(home, coast, 0)
+	coast.offer(home)
+	spec := home.across(coast, "echo > began; sleep 600", "echo $$ > first; exec sleep 600")
+	spec.Pieces[1].Or, spec.Pieces, spec.Held, spec.Limit = spec.Pieces[:1], spec.Pieces[1:], true, 120
+	id := home.submit(spec).Id
+	home.run(0, "backup", "home.zip")
+	home.run(0, "release", fmt.Sprint(id))
+	old := pids{coast.read("first")}
+	time.Sleep(8 * time.Second) // Its lease grows meanwhile.
+
+	road.cut.Store(true)
+	check(t, home.Down())
+	home.run(0, "restore", "home.zip")
+	home.Site = must(launch.Up(home.ctx, launch.Options{Dir: string(home.Folder)}))(t)
+	home.run(0, "release", fmt.Sprint(id))
+	var twice error
+	home.eventually("the old piece's lease to end", func() bool {
+		if _, err := os.Stat(filepath.Join(home.work, "began")); err == nil && old.alive() {
+			twice = fmt.Errorf("job %d began at home, and process %v still runs it abroad", id, old)
+		}
+		return twice != nil || !old.alive()
+	})
+	knownbug.Expect(t, "A restored home", twice)
 }
 
 func TestGuestsHavePrologsGracesRequeuesArraysAndChoices(t *testing.T) {

@@ -51,11 +51,11 @@ func TestAHetjobsStepIsOneStep(t *testing.T) {
 		`srun -n1 : -n2 sh -c 'echo $SLURM_NNODES $SLURM_STEP_NODELIST $SLURM_TASKS_PER_NODE $SLURM_JOB_NODELIST' | uniq`: "3 ash1,birch[1-2] 1(x3) ash[1-4],birch[1-4]",
 		`srun -n1 true; srun --het-group=1 -n1 printenv SLURM_STEP_ID SLURM_JOB_NODELIST | xargs`:                         "1 birch[1-4]",
 
-		`srun --jobid $SLURM_JOB_ID -n1 echo ours; srun --jobid 1 echo theirs 2>/dev/null || echo refused`: "ours\nrefused",
-		`srun -n1 -o first echo a : -n1 -o second echo b; cat first second`:                                "a\nb",
-		`srun -l -n1 -o 'rank%t' echo a : -n1 echo b; cat rank0 rank1`:                                     "0: a\n1: b",
-		`echo y >in; echo x | srun -l -n1 cat : -n1 -r3 -i in cat | sort`:                                  "0: x\n1: y",
-		`srun -n1 true : -n1 2>&1; srun --het-group=1 true : --het-group=1 true 2>&1`:                      "srun: error: give a command to run\nsrun: error: het group 1 is named twice in one step",
+		`srun --jobid $SLURM_JOB_ID -n1 echo ours; TUTTI_CREDENTIAL=none srun --jobid 1 true 2>&1 | grep -c "cannot read the credential"`: "ours\n1",
+		`srun -n1 -o first echo a : -n1 -o second echo b; cat first second`:                                                               "a\nb",
+		`srun -l -n1 -o 'rank%t' echo a : -n1 echo b; cat rank0 rank1`:                                                                    "0: a\n1: b",
+		`echo y >in; echo x | srun -l -n1 cat : -n1 -r3 -i in cat | sort`:                                                                 "0: x\n1: y",
+		`srun -n1 true : -n1 2>&1; srun --het-group=1 true : --het-group=1 true 2>&1`:                                                     "srun: error: give a command to run\nsrun: error: het group 1 is named twice in one step",
 		// Two steps that each need both groups whole take turns.
 		`for i in 1 2 3; do srun -c4 : -c4 sh -c 'mkdir $TUTTI_NODE && sleep 0.2 && rmdir $TUTTI_NODE && echo ok' & done | grep -c ok`: "24",
 	})
