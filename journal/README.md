@@ -21,7 +21,7 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [second reading](second-reading.md), [library assumptions](library-assumptions.md), [explaining alarms](explaining-alarms.md), [the check after the corrections](the-check-after-the-corrections.md), [three failures on crowded cores](three-failures-on-crowded-cores.md) |
 | Runs behind the figures | [figures at format 3](figures-at-format-3.md), [timing format 4](timing-format-4.md) |
 | What the corrections cost | [timing the corrections](timing-the-corrections.md) |
-| The code's shape | [checks side by side](checks-side-by-side.md), [folders](folders.md), [splitting the child](splitting-the-child.md), [splitting the parent](splitting-the-parent.md), [vocabulary](vocabulary.md) |
+| The code's shape | [checks side by side](checks-side-by-side.md), [folders](folders.md), [splitting the child](splitting-the-child.md), [splitting the parent](splitting-the-parent.md), [vocabulary](vocabulary.md), [a shorter manual](a-shorter-manual.md) |
 
 [`bugs/`](bugs/) has an entry for each bug, named `bug-NUMBER-…`. It says who found it, how it showed, the cause, the fix, what failed on the way, and which test shows it.
 Those from 200 on were mostly caused by the fixes of earlier ones. The testers are models.

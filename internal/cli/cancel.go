@@ -13,7 +13,7 @@ func newCancelCommand() *cobra.Command {
 		Use:   "cancel ID...",
 		Short: "Cancel jobs",
 		Long: `Cancel jobs of your own, or anyone's if you are an admin. A running script gets
-SIGTERM, and SIGKILL five seconds later. Cancelling a workflow ends every piece,
+SIGTERM, and SIGKILL after their grace. Cancelling a workflow ends every piece,
 and an array every task. Cancelling a finished job changes nothing.
 
 ID+NAME or ID+1 cancels one piece of a running workflow, which gives its nodes back

@@ -213,7 +213,7 @@ type SchedulerClient interface {
 	Status(context.Context, *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error)
 	// Share gives fair-share standings on one cluster.
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
-	// Update holds or releases a job that has not started, or sets its limit or priority.
+	// Update holds, releases or settles a job, or sets its limit, priority or dependencies.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
 	// Change cancels or updates many jobs as one. Nothing is started on a view of only some of it.
 	Change(context.Context, *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error)
@@ -259,7 +259,7 @@ type SchedulerHandler interface {
 	Status(context.Context, *tuttiv1.StatusRequest) (*tuttiv1.StatusResponse, error)
 	// Share gives fair-share standings on one cluster.
 	Share(context.Context, *tuttiv1.ShareRequest) (*tuttiv1.ShareResponse, error)
-	// Update holds or releases a job that has not started, or sets its limit or priority.
+	// Update holds, releases or settles a job, or sets its limit, priority or dependencies.
 	Update(context.Context, *tuttiv1.UpdateRequest) (*tuttiv1.UpdateResponse, error)
 	// Change cancels or updates many jobs as one. Nothing is started on a view of only some of it.
 	Change(context.Context, *tuttiv1.ChangeRequest) (*tuttiv1.ChangeResponse, error)
