@@ -55,6 +55,9 @@ Each row is one run of `sustained-far` on seed 1201, so only the medians and the
 Surveys already found moves for the holds that passes do not reach. Over one simulated day on each of seeds 3101 to 3105, new workflows waited 10,470 s before and 10,330 after,
 and new ordinary jobs 23,240 and 23,360. Nodes were 97.93% busy, and then 97.92%. Each wait rose on some seeds and fell on others, so this shows no harm and no gain.
 
+A second reading, by a model, found that a move could now be quoted twice. A pass left its quote to the background, went on for another ask, and answered it again on coming to its hold.
+The visit went by the part's state before the pass, and now goes by what the pass has decided.
+
 ## Where it ended
 
 afbd277e and ea5be5d0 ran in turn for 10 s, on seeds 4101 to 4103. All their audits passed. We lost the third figure of the new `agree-far` by cutting its output short.

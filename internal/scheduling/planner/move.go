@@ -118,7 +118,7 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 	held := h.spans[0]
 	own := max(p.now, pt.spanFrom(held))
 	first, last := max(p.now, pt.NotBefore), min(own, p.lastStart(pt.family))
-	if pt.state != asked {
+	if p.stateOf(pt) != asked {
 		// No later start would gain enough.
 		last = min(last, max(p.now, own-int64(core.MoveGain(time.Duration(held.From-p.now)))))
 		if !p.mayFitEarlier(&pt.Entry, first, last, own) {
@@ -148,9 +148,9 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 	switch {
 	case at != p.now && movable && p.mayHideMoveToNow(pt):
 		p.beCautious(p.spanAt(&pt.Entry, p.now))
-	case pt.state == asked && len(p.cutoffs) > 0 && !pt.gainsEnough(held, at, p.now) && p.leaveToBackground(pt):
+	case p.stateOf(pt) == asked && len(p.cutoffs) > 0 && !pt.gainsEnough(held, at, p.now) && p.leaveToBackground(pt):
 		more = nil
-	case pt.state == asked:
+	case p.stateOf(pt) == asked:
 		p.quoteAndPin(pt, at, max(at, last))
 	case !pt.gainsEnough(held, at, p.now):
 		more = nil // No nudge follows, so nothing would end the claim.
