@@ -90,3 +90,20 @@ The largest cluster's loop was 95% busy: 43% in passes that quote, 23% in others
 A fourth run, under the profiler and on a host that withheld 227 core-seconds, took 1,133 ms. Its audit passed, but it failed for 7 listings that the largest cluster did not answer in 10 s.
 That may be the first failure too. The loop was busy for all 30 s and had only 10.5 s of CPU, so it mostly waited for a core. Of those, 1.7 s listed quotes' room, and 1.5 s grew slices.
 The same process gave 9.8 s to the collector and 8 s to plans in the background.
+
+## The federation, against the last release
+
+afbd277e and 9dcbb35a then played `benchmarks/federation 25x` in turn, with no stamps and the same traces. Time ran out before the last run. Times are in ms.
+
+| | seed | core-seconds withheld | workflows, p50/p99 | ordinary jobs | slowest listing | joint starts | `bench` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| afbd277e | 1201 | 276 | 2,751/10,312 | 1,151/7,992 | never | 2,549 | **failed** |
+| 9dcbb35a | 1201 | 7 | 46/233 | 19/189 | 6,039 | 2,148 | passed |
+| afbd277e | 1202 | 6 | 38/204 | 18/189 | 8,957 | 2,085 | passed |
+| 9dcbb35a | 1202 | 8 | 47/240 | 18/226 | 6,583 | 1,767 | passed |
+| afbd277e | 1203 | 59 | 52/322 | 23/230 | 8,897 | 2,156 | passed |
+
+All five audits passed. The failure was 27 listings and 3 status requests with no answer, the first of them from the largest cluster. So the last release fails in the same way on a starved host.
+On a quiet one, the slowest listing of either takes 6 to 9 s of its 10. We have not traced why. The failure whose log was lost did not come again, so its cause is still a guess.
+
+Only seed 1202 ran on like hosts. There the new build's p99 was 18% longer, it measured 15% fewer joint starts, and its largest replica took 1,121 MB to 940. That is one pair.
