@@ -411,6 +411,60 @@ func (ChangeRequest_Step) EnumDescriptor() ([]byte, []int) {
 	return file_tutti_v1_api_proto_rawDescGZIP(), []int{37, 0}
 }
 
+// By says what has a line of its own.
+type UsageRequest_By int32
+
+const (
+	// Each user under each account.
+	UsageRequest_BY_UNSPECIFIED UsageRequest_By = 0
+	UsageRequest_BY_USER        UsageRequest_By = 1
+	UsageRequest_BY_ACCOUNT     UsageRequest_By = 2
+	UsageRequest_BY_CLUSTER     UsageRequest_By = 3
+)
+
+// Enum value maps for UsageRequest_By.
+var (
+	UsageRequest_By_name = map[int32]string{
+		0: "BY_UNSPECIFIED",
+		1: "BY_USER",
+		2: "BY_ACCOUNT",
+		3: "BY_CLUSTER",
+	}
+	UsageRequest_By_value = map[string]int32{
+		"BY_UNSPECIFIED": 0,
+		"BY_USER":        1,
+		"BY_ACCOUNT":     2,
+		"BY_CLUSTER":     3,
+	}
+)
+
+func (x UsageRequest_By) Enum() *UsageRequest_By {
+	p := new(UsageRequest_By)
+	*p = x
+	return p
+}
+
+func (x UsageRequest_By) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UsageRequest_By) Descriptor() protoreflect.EnumDescriptor {
+	return file_tutti_v1_api_proto_enumTypes[6].Descriptor()
+}
+
+func (UsageRequest_By) Type() protoreflect.EnumType {
+	return &file_tutti_v1_api_proto_enumTypes[6]
+}
+
+func (x UsageRequest_By) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UsageRequest_By.Descriptor instead.
+func (UsageRequest_By) EnumDescriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44, 0}
+}
+
 type Partner_State int32
 
 const (
@@ -448,11 +502,11 @@ func (x Partner_State) String() string {
 }
 
 func (Partner_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_tutti_v1_api_proto_enumTypes[6].Descriptor()
+	return file_tutti_v1_api_proto_enumTypes[7].Descriptor()
 }
 
 func (Partner_State) Type() protoreflect.EnumType {
-	return &file_tutti_v1_api_proto_enumTypes[6]
+	return &file_tutti_v1_api_proto_enumTypes[7]
 }
 
 func (x Partner_State) Number() protoreflect.EnumNumber {
@@ -461,7 +515,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -3063,8 +3117,10 @@ func (x *ListRequest) GetStopping() bool {
 }
 
 type ListResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Summary             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Jobs  []*Summary             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Expired has the jobs that the ids stand for and that are no longer kept, whoever owned them.
+	Expired       []*Expired `protobuf:"bytes,510,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3102,6 +3158,13 @@ func (*ListResponse) Descriptor() ([]byte, []int) {
 func (x *ListResponse) GetJobs() []*Summary {
 	if x != nil {
 		return x.Jobs
+	}
+	return nil
+}
+
+func (x *ListResponse) GetExpired() []*Expired {
+	if x != nil {
+		return x.Expired
 	}
 	return nil
 }
@@ -3157,6 +3220,7 @@ type DetailsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Jobs are in order of id.
 	Jobs          []*Details `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Expired       []*Expired `protobuf:"bytes,510,rep,name=expired,proto3" json:"expired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3194,6 +3258,13 @@ func (*DetailsResponse) Descriptor() ([]byte, []int) {
 func (x *DetailsResponse) GetJobs() []*Details {
 	if x != nil {
 		return x.Jobs
+	}
+	return nil
+}
+
+func (x *DetailsResponse) GetExpired() []*Expired {
+	if x != nil {
+		return x.Expired
 	}
 	return nil
 }
@@ -4005,9 +4076,12 @@ type HistoryRequest struct {
 	// A request with since must set it, to say that its sender tells periods apart in that way.
 	ByRecorded bool `protobuf:"varint,6,opt,name=by_recorded,json=byRecorded,proto3" json:"by_recorded,omitempty"`
 	// Corrected also keeps the jobs that have a correction from since or later.
-	Corrected     bool `protobuf:"varint,7,opt,name=corrected,proto3" json:"corrected,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Corrected bool `protobuf:"varint,7,opt,name=corrected,proto3" json:"corrected,omitempty"`
+	// Until keeps jobs that were recorded before that time, and submitted_before those that were submitted before it.
+	Until           float64 `protobuf:"fixed64,510,opt,name=until,proto3" json:"until,omitempty"`
+	SubmittedBefore float64 `protobuf:"fixed64,511,opt,name=submitted_before,json=submittedBefore,proto3" json:"submitted_before,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HistoryRequest) Reset() {
@@ -4089,11 +4163,27 @@ func (x *HistoryRequest) GetCorrected() bool {
 	return false
 }
 
+func (x *HistoryRequest) GetUntil() float64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *HistoryRequest) GetSubmittedBefore() float64 {
+	if x != nil {
+		return x.SubmittedBefore
+	}
+	return 0
+}
+
 type HistoryResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Jobs  []*Summary             `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	// NextPage is empty on the last page. Any page may have no jobs.
-	NextPage      []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	NextPage []byte `protobuf:"bytes,2,opt,name=next_page,json=nextPage,proto3" json:"next_page,omitempty"`
+	// ExpiredUntil is set if jobs of the period may have expired. None that was recorded after that time has.
+	ExpiredUntil  float64 `protobuf:"fixed64,510,opt,name=expired_until,json=expiredUntil,proto3" json:"expired_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4142,6 +4232,277 @@ func (x *HistoryResponse) GetNextPage() []byte {
 	return nil
 }
 
+func (x *HistoryResponse) GetExpiredUntil() float64 {
+	if x != nil {
+		return x.ExpiredUntil
+	}
+	return 0
+}
+
+// Expired is all that is known of a job or an array that is no longer kept. It is also
+// the detail of the out_of_range error for a call that names it, or repeats its key.
+type Expired struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	State         State                  `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expired) Reset() {
+	*x = Expired{}
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expired) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expired) ProtoMessage() {}
+
+func (x *Expired) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expired.ProtoReflect.Descriptor instead.
+func (*Expired) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Expired) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Expired) GetState() State {
+	if x != nil {
+		return x.State
+	}
+	return State_STATE_UNSPECIFIED
+}
+
+// UsageRequest counts the charges that match every field that is set. A job counts
+// when it is recorded, and a correction when it is heard of.
+type UsageRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	User    string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Account string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	// The period includes since, and not until.
+	Since float64 `protobuf:"fixed64,3,opt,name=since,proto3" json:"since,omitempty"`
+	Until float64 `protobuf:"fixed64,4,opt,name=until,proto3" json:"until,omitempty"`
+	// Clusters counts only what was used on these.
+	Clusters      []string        `protobuf:"bytes,5,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	By            UsageRequest_By `protobuf:"varint,6,opt,name=by,proto3,enum=tutti.v1.UsageRequest_By" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRequest) Reset() {
+	*x = UsageRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRequest) ProtoMessage() {}
+
+func (x *UsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
+func (*UsageRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *UsageRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UsageRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *UsageRequest) GetSince() float64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetUntil() float64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetClusters() []string {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
+}
+
+func (x *UsageRequest) GetBy() UsageRequest_By {
+	if x != nil {
+		return x.By
+	}
+	return UsageRequest_BY_UNSPECIFIED
+}
+
+type UsageResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Lines are largest first.
+	Lines         []*UsageLine `protobuf:"bytes,1,rep,name=lines,proto3" json:"lines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageResponse) Reset() {
+	*x = UsageResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageResponse) ProtoMessage() {}
+
+func (x *UsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
+func (*UsageResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *UsageResponse) GetLines() []*UsageLine {
+	if x != nil {
+		return x.Lines
+	}
+	return nil
+}
+
+// UsageLine has only the names that the request goes by.
+type UsageLine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Jobs          int64                  `protobuf:"varint,4,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	NodeSeconds   float64                `protobuf:"fixed64,5,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageLine) Reset() {
+	*x = UsageLine{}
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageLine) ProtoMessage() {}
+
+func (x *UsageLine) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageLine.ProtoReflect.Descriptor instead.
+func (*UsageLine) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *UsageLine) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *UsageLine) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *UsageLine) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UsageLine) GetJobs() int64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *UsageLine) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
 type NodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4150,7 +4511,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4523,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[43]
+	mi := &file_tutti_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4536,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 type NodesResponse struct {
@@ -4203,7 +4564,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4576,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[44]
+	mi := &file_tutti_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4589,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *NodesResponse) GetSets() []*NodeSet {
@@ -4310,7 +4671,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4322,7 +4683,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[45]
+	mi := &file_tutti_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4335,7 +4696,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *NodeSet) GetNames() string {
@@ -4421,7 +4782,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4433,7 +4794,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[46]
+	mi := &file_tutti_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4446,7 +4807,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainRequest) GetNodes() string {
@@ -4499,7 +4860,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4511,7 +4872,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[47]
+	mi := &file_tutti_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4524,7 +4885,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 // Window is a time in which no job may use some nodes.
@@ -4543,7 +4904,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4555,7 +4916,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[48]
+	mi := &file_tutti_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4568,7 +4929,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Window) GetName() string {
@@ -4619,7 +4980,7 @@ type MaintainRequest struct {
 
 func (x *MaintainRequest) Reset() {
 	*x = MaintainRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4631,7 +4992,7 @@ func (x *MaintainRequest) String() string {
 func (*MaintainRequest) ProtoMessage() {}
 
 func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[49]
+	mi := &file_tutti_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4644,7 +5005,7 @@ func (x *MaintainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainRequest.ProtoReflect.Descriptor instead.
 func (*MaintainRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *MaintainRequest) GetWindow() *Window {
@@ -4678,7 +5039,7 @@ type MaintainResponse struct {
 
 func (x *MaintainResponse) Reset() {
 	*x = MaintainResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4690,7 +5051,7 @@ func (x *MaintainResponse) String() string {
 func (*MaintainResponse) ProtoMessage() {}
 
 func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[50]
+	mi := &file_tutti_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4703,7 +5064,7 @@ func (x *MaintainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintainResponse.ProtoReflect.Descriptor instead.
 func (*MaintainResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *MaintainResponse) GetOverlapping() []uint64 {
@@ -4731,7 +5092,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +5104,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[51]
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +5117,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -4850,7 +5211,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4862,7 +5223,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[52]
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4875,7 +5236,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -4898,7 +5259,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4910,7 +5271,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[53]
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4923,7 +5284,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -4955,7 +5316,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4967,7 +5328,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[54]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4980,7 +5341,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -5024,7 +5385,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5036,7 +5397,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5049,7 +5410,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -5095,7 +5456,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5107,7 +5468,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5120,7 +5481,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Partner) GetName() string {
@@ -5196,7 +5557,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5208,7 +5569,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5221,7 +5582,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -5258,7 +5619,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5270,7 +5631,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5283,7 +5644,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -5396,7 +5757,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5408,7 +5769,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5421,7 +5782,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -5482,7 +5843,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5494,7 +5855,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5507,7 +5868,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -5526,7 +5887,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5538,7 +5899,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5551,7 +5912,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -5578,7 +5939,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5590,7 +5951,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5603,7 +5964,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Standing) GetAccount() string {
@@ -5662,7 +6023,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5674,7 +6035,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5687,7 +6048,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -5730,7 +6091,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5742,7 +6103,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5755,7 +6116,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -5792,7 +6153,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5804,7 +6165,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5860,7 +6221,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5872,7 +6233,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5922,7 +6283,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5934,7 +6295,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5947,7 +6308,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{54, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -5984,7 +6345,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5996,7 +6357,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6009,7 +6370,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -6286,13 +6647,15 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	" \x01(\bR\x06pieces\x12\x18\n" +
 	"\apartial\x18< \x01(\bR\apartial\x12\x1a\n" +
 	"\bclusters\x18d \x03(\tR\bclusters\x12\x1b\n" +
-	"\bstopping\x18\xac\x02 \x01(\bR\bstopping\"5\n" +
+	"\bstopping\x18\xac\x02 \x01(\bR\bstopping\"c\n" +
 	"\fListResponse\x12%\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\"\"\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12,\n" +
+	"\aexpired\x18\xfe\x03 \x03(\v2\x11.tutti.v1.ExpiredR\aexpired\"\"\n" +
 	"\x0eDetailsRequest\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\x04R\x03ids\"8\n" +
+	"\x03ids\x18\x01 \x03(\x04R\x03ids\"f\n" +
 	"\x0fDetailsResponse\x12%\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.DetailsR\x04jobs\"\xae\x02\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.DetailsR\x04jobs\x12,\n" +
+	"\aexpired\x18\xfe\x03 \x03(\v2\x11.tutti.v1.ExpiredR\aexpired\"\xae\x02\n" +
 	"\aDetails\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x06pieces\x18\x02 \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12%\n" +
@@ -6372,7 +6735,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05piece\x18\xc8\x01 \x01(\x05H\x00R\x05piece\x88\x01\x01B\b\n" +
 	"\x06_piece\"5\n" +
 	"\x0eSignalResponse\x12#\n" +
-	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xbb\x01\n" +
+	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\"\xfe\x01\n" +
 	"\x0eHistoryRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -6381,10 +6744,38 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04page\x18\x05 \x01(\fR\x04page\x12\x1f\n" +
 	"\vby_recorded\x18\x06 \x01(\bR\n" +
 	"byRecorded\x12\x1c\n" +
-	"\tcorrected\x18\a \x01(\bR\tcorrected\"U\n" +
+	"\tcorrected\x18\a \x01(\bR\tcorrected\x12\x15\n" +
+	"\x05until\x18\xfe\x03 \x01(\x01R\x05until\x12*\n" +
+	"\x10submitted_before\x18\xff\x03 \x01(\x01R\x0fsubmittedBefore\"{\n" +
 	"\x0fHistoryResponse\x12%\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x11.tutti.v1.SummaryR\x04jobs\x12\x1b\n" +
-	"\tnext_page\x18\x02 \x01(\fR\bnextPage\"\x0e\n" +
+	"\tnext_page\x18\x02 \x01(\fR\bnextPage\x12$\n" +
+	"\rexpired_until\x18\xfe\x03 \x01(\x01R\fexpiredUntil\"@\n" +
+	"\aExpired\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"\xf6\x01\n" +
+	"\fUsageRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05since\x18\x03 \x01(\x01R\x05since\x12\x14\n" +
+	"\x05until\x18\x04 \x01(\x01R\x05until\x12\x1a\n" +
+	"\bclusters\x18\x05 \x03(\tR\bclusters\x12)\n" +
+	"\x02by\x18\x06 \x01(\x0e2\x19.tutti.v1.UsageRequest.ByR\x02by\"E\n" +
+	"\x02By\x12\x12\n" +
+	"\x0eBY_UNSPECIFIED\x10\x00\x12\v\n" +
+	"\aBY_USER\x10\x01\x12\x0e\n" +
+	"\n" +
+	"BY_ACCOUNT\x10\x02\x12\x0e\n" +
+	"\n" +
+	"BY_CLUSTER\x10\x03\":\n" +
+	"\rUsageResponse\x12)\n" +
+	"\x05lines\x18\x01 \x03(\v2\x13.tutti.v1.UsageLineR\x05lines\"\x8a\x01\n" +
+	"\tUsageLine\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x12\n" +
+	"\x04jobs\x18\x04 \x01(\x03R\x04jobs\x12!\n" +
+	"\fnode_seconds\x18\x05 \x01(\x01R\vnodeSeconds\"\x0e\n" +
 	"\fNodesRequest\"\xa3\x03\n" +
 	"\rNodesResponse\x12%\n" +
 	"\x04sets\x18\x01 \x03(\v2\x11.tutti.v1.NodeSetR\x04sets\x12*\n" +
@@ -6556,7 +6947,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
 	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
 	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
-	"2\xd5\b\n" +
+	"2\x8f\t\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -6572,6 +6963,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06Signal\x12\x17.tutti.v1.SignalRequest\x1a\x18.tutti.v1.SignalResponse\x128\n" +
 	"\x05Visit\x12\x16.tutti.v1.VisitRequest\x1a\x17.tutti.v1.VisitResponse\x12>\n" +
 	"\aHistory\x12\x18.tutti.v1.HistoryRequest\x1a\x19.tutti.v1.HistoryResponse\x128\n" +
+	"\x05Usage\x12\x16.tutti.v1.UsageRequest\x1a\x17.tutti.v1.UsageResponse\x128\n" +
 	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
 	"\x05Drain\x12\x16.tutti.v1.DrainRequest\x1a\x17.tutti.v1.DrainResponse\x12A\n" +
 	"\bMaintain\x12\x19.tutti.v1.MaintainRequest\x1a\x1a.tutti.v1.MaintainResponse\x12A\n" +
@@ -6589,8 +6981,8 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 	return file_tutti_v1_api_proto_rawDescData
 }
 
-var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 7)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(NodeLoss)(0),                      // 0: tutti.v1.NodeLoss
 	(State)(0),                         // 1: tutti.v1.State
@@ -6598,191 +6990,203 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(Dependency_Kind)(0),               // 3: tutti.v1.Dependency.Kind
 	(Signal_Target)(0),                 // 4: tutti.v1.Signal.Target
 	(ChangeRequest_Step)(0),            // 5: tutti.v1.ChangeRequest.Step
-	(Partner_State)(0),                 // 6: tutti.v1.Partner.State
-	(*JobSpec)(nil),                    // 7: tutti.v1.JobSpec
-	(*StaleTry)(nil),                   // 8: tutti.v1.StaleTry
-	(*Array)(nil),                      // 9: tutti.v1.Array
-	(*Dependency)(nil),                 // 10: tutti.v1.Dependency
-	(*Dependencies)(nil),               // 11: tutti.v1.Dependencies
-	(*Piece)(nil),                      // 12: tutti.v1.Piece
-	(*Script)(nil),                     // 13: tutti.v1.Script
-	(*Signal)(nil),                     // 14: tutti.v1.Signal
-	(*Warning)(nil),                    // 15: tutti.v1.Warning
-	(*ResourceLimit)(nil),              // 16: tutti.v1.ResourceLimit
-	(*Silence)(nil),                    // 17: tutti.v1.Silence
-	(*Summary)(nil),                    // 18: tutti.v1.Summary
-	(*ClusterUse)(nil),                 // 19: tutti.v1.ClusterUse
-	(*Correction)(nil),                 // 20: tutti.v1.Correction
-	(*Forecast)(nil),                   // 21: tutti.v1.Forecast
-	(*PieceUse)(nil),                   // 22: tutti.v1.PieceUse
-	(*Job)(nil),                        // 23: tutti.v1.Job
-	(*PieceRun)(nil),                   // 24: tutti.v1.PieceRun
-	(*Event)(nil),                      // 25: tutti.v1.Event
-	(*SubmitRequest)(nil),              // 26: tutti.v1.SubmitRequest
-	(*SubmitResponse)(nil),             // 27: tutti.v1.SubmitResponse
-	(*SubmitBatchRequest)(nil),         // 28: tutti.v1.SubmitBatchRequest
-	(*SubmitBatchResponse)(nil),        // 29: tutti.v1.SubmitBatchResponse
-	(*PlanRequest)(nil),                // 30: tutti.v1.PlanRequest
-	(*PlanResponse)(nil),               // 31: tutti.v1.PlanResponse
-	(*GetRequest)(nil),                 // 32: tutti.v1.GetRequest
-	(*GetResponse)(nil),                // 33: tutti.v1.GetResponse
-	(*ListRequest)(nil),                // 34: tutti.v1.ListRequest
-	(*ListResponse)(nil),               // 35: tutti.v1.ListResponse
-	(*DetailsRequest)(nil),             // 36: tutti.v1.DetailsRequest
-	(*DetailsResponse)(nil),            // 37: tutti.v1.DetailsResponse
-	(*Details)(nil),                    // 38: tutti.v1.Details
-	(*Paths)(nil),                      // 39: tutti.v1.Paths
-	(*CancelRequest)(nil),              // 40: tutti.v1.CancelRequest
-	(*CancelResponse)(nil),             // 41: tutti.v1.CancelResponse
-	(*UpdateRequest)(nil),              // 42: tutti.v1.UpdateRequest
-	(*UpdateResponse)(nil),             // 43: tutti.v1.UpdateResponse
-	(*ChangeRequest)(nil),              // 44: tutti.v1.ChangeRequest
-	(*ChangeResponse)(nil),             // 45: tutti.v1.ChangeResponse
-	(*SignalRequest)(nil),              // 46: tutti.v1.SignalRequest
-	(*SignalResponse)(nil),             // 47: tutti.v1.SignalResponse
-	(*HistoryRequest)(nil),             // 48: tutti.v1.HistoryRequest
-	(*HistoryResponse)(nil),            // 49: tutti.v1.HistoryResponse
-	(*NodesRequest)(nil),               // 50: tutti.v1.NodesRequest
-	(*NodesResponse)(nil),              // 51: tutti.v1.NodesResponse
-	(*NodeSet)(nil),                    // 52: tutti.v1.NodeSet
-	(*DrainRequest)(nil),               // 53: tutti.v1.DrainRequest
-	(*DrainResponse)(nil),              // 54: tutti.v1.DrainResponse
-	(*Window)(nil),                     // 55: tutti.v1.Window
-	(*MaintainRequest)(nil),            // 56: tutti.v1.MaintainRequest
-	(*MaintainResponse)(nil),           // 57: tutti.v1.MaintainResponse
-	(*PartnersRequest)(nil),            // 58: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 59: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 60: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 61: tutti.v1.Offer
-	(*Terms)(nil),                      // 62: tutti.v1.Terms
-	(*Partner)(nil),                    // 63: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 64: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 65: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 66: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 67: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 68: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 69: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 70: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 71: tutti.v1.VisitResponse
-	(*SubmitBatchResponse_Result)(nil), // 72: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 73: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 74: tutti.v1.NodesResponse.MovedFromEntry
-	(*Offer_User)(nil),                 // 75: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 76: tutti.v1.Terms.Cluster
+	(UsageRequest_By)(0),               // 6: tutti.v1.UsageRequest.By
+	(Partner_State)(0),                 // 7: tutti.v1.Partner.State
+	(*JobSpec)(nil),                    // 8: tutti.v1.JobSpec
+	(*StaleTry)(nil),                   // 9: tutti.v1.StaleTry
+	(*Array)(nil),                      // 10: tutti.v1.Array
+	(*Dependency)(nil),                 // 11: tutti.v1.Dependency
+	(*Dependencies)(nil),               // 12: tutti.v1.Dependencies
+	(*Piece)(nil),                      // 13: tutti.v1.Piece
+	(*Script)(nil),                     // 14: tutti.v1.Script
+	(*Signal)(nil),                     // 15: tutti.v1.Signal
+	(*Warning)(nil),                    // 16: tutti.v1.Warning
+	(*ResourceLimit)(nil),              // 17: tutti.v1.ResourceLimit
+	(*Silence)(nil),                    // 18: tutti.v1.Silence
+	(*Summary)(nil),                    // 19: tutti.v1.Summary
+	(*ClusterUse)(nil),                 // 20: tutti.v1.ClusterUse
+	(*Correction)(nil),                 // 21: tutti.v1.Correction
+	(*Forecast)(nil),                   // 22: tutti.v1.Forecast
+	(*PieceUse)(nil),                   // 23: tutti.v1.PieceUse
+	(*Job)(nil),                        // 24: tutti.v1.Job
+	(*PieceRun)(nil),                   // 25: tutti.v1.PieceRun
+	(*Event)(nil),                      // 26: tutti.v1.Event
+	(*SubmitRequest)(nil),              // 27: tutti.v1.SubmitRequest
+	(*SubmitResponse)(nil),             // 28: tutti.v1.SubmitResponse
+	(*SubmitBatchRequest)(nil),         // 29: tutti.v1.SubmitBatchRequest
+	(*SubmitBatchResponse)(nil),        // 30: tutti.v1.SubmitBatchResponse
+	(*PlanRequest)(nil),                // 31: tutti.v1.PlanRequest
+	(*PlanResponse)(nil),               // 32: tutti.v1.PlanResponse
+	(*GetRequest)(nil),                 // 33: tutti.v1.GetRequest
+	(*GetResponse)(nil),                // 34: tutti.v1.GetResponse
+	(*ListRequest)(nil),                // 35: tutti.v1.ListRequest
+	(*ListResponse)(nil),               // 36: tutti.v1.ListResponse
+	(*DetailsRequest)(nil),             // 37: tutti.v1.DetailsRequest
+	(*DetailsResponse)(nil),            // 38: tutti.v1.DetailsResponse
+	(*Details)(nil),                    // 39: tutti.v1.Details
+	(*Paths)(nil),                      // 40: tutti.v1.Paths
+	(*CancelRequest)(nil),              // 41: tutti.v1.CancelRequest
+	(*CancelResponse)(nil),             // 42: tutti.v1.CancelResponse
+	(*UpdateRequest)(nil),              // 43: tutti.v1.UpdateRequest
+	(*UpdateResponse)(nil),             // 44: tutti.v1.UpdateResponse
+	(*ChangeRequest)(nil),              // 45: tutti.v1.ChangeRequest
+	(*ChangeResponse)(nil),             // 46: tutti.v1.ChangeResponse
+	(*SignalRequest)(nil),              // 47: tutti.v1.SignalRequest
+	(*SignalResponse)(nil),             // 48: tutti.v1.SignalResponse
+	(*HistoryRequest)(nil),             // 49: tutti.v1.HistoryRequest
+	(*HistoryResponse)(nil),            // 50: tutti.v1.HistoryResponse
+	(*Expired)(nil),                    // 51: tutti.v1.Expired
+	(*UsageRequest)(nil),               // 52: tutti.v1.UsageRequest
+	(*UsageResponse)(nil),              // 53: tutti.v1.UsageResponse
+	(*UsageLine)(nil),                  // 54: tutti.v1.UsageLine
+	(*NodesRequest)(nil),               // 55: tutti.v1.NodesRequest
+	(*NodesResponse)(nil),              // 56: tutti.v1.NodesResponse
+	(*NodeSet)(nil),                    // 57: tutti.v1.NodeSet
+	(*DrainRequest)(nil),               // 58: tutti.v1.DrainRequest
+	(*DrainResponse)(nil),              // 59: tutti.v1.DrainResponse
+	(*Window)(nil),                     // 60: tutti.v1.Window
+	(*MaintainRequest)(nil),            // 61: tutti.v1.MaintainRequest
+	(*MaintainResponse)(nil),           // 62: tutti.v1.MaintainResponse
+	(*PartnersRequest)(nil),            // 63: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 64: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 65: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 66: tutti.v1.Offer
+	(*Terms)(nil),                      // 67: tutti.v1.Terms
+	(*Partner)(nil),                    // 68: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 69: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 70: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 71: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 72: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 73: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 74: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 75: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 76: tutti.v1.VisitResponse
+	(*SubmitBatchResponse_Result)(nil), // 77: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 78: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 79: tutti.v1.NodesResponse.MovedFromEntry
+	(*Offer_User)(nil),                 // 80: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 81: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	12, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	9,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	10, // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	13, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	10, // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	11, // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
 	3,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	10, // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
-	13, // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	12, // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	11, // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
+	14, // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	13, // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
 	0,  // 7: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
-	16, // 8: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	15, // 9: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	17, // 8: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	16, // 9: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
 	4,  // 10: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	14, // 11: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	15, // 11: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
 	1,  // 12: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	21, // 13: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	22, // 13: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
 	2,  // 14: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	20, // 15: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	17, // 16: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	12, // 17: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	22, // 18: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	19, // 19: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	18, // 20: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	7,  // 21: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	24, // 22: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	25, // 23: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	12, // 24: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	21, // 15: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	18, // 16: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	13, // 17: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	23, // 18: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	20, // 19: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	19, // 20: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	8,  // 21: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	25, // 22: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	26, // 23: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	13, // 24: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
 	1,  // 25: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	7,  // 26: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	18, // 27: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	7,  // 28: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	72, // 29: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	7,  // 30: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	8,  // 26: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	19, // 27: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	8,  // 28: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	77, // 29: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	8,  // 30: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
 	2,  // 31: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	21, // 32: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	23, // 33: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	18, // 34: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	38, // 35: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	12, // 36: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	39, // 37: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	9,  // 38: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	10, // 39: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	18, // 40: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	1,  // 41: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	11, // 42: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	18, // 43: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	5,  // 44: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	18, // 45: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	73, // 46: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	14, // 47: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	18, // 48: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	18, // 49: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	52, // 50: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	55, // 51: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	52, // 52: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	74, // 53: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	12, // 54: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	55, // 55: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	60, // 56: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	61, // 57: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	63, // 58: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	75, // 59: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	76, // 60: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	6,  // 61: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	60, // 62: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	62, // 63: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	61, // 64: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	66, // 65: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	12, // 66: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	69, // 67: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	18, // 68: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	8,  // 69: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	12, // 70: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	26, // 71: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	28, // 72: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	30, // 73: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	32, // 74: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	34, // 75: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	36, // 76: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	40, // 77: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	64, // 78: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	67, // 79: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	42, // 80: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	44, // 81: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	46, // 82: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	70, // 83: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	48, // 84: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	50, // 85: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	53, // 86: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	56, // 87: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	58, // 88: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	27, // 89: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	29, // 90: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	31, // 91: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	33, // 92: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	35, // 93: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	37, // 94: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	41, // 95: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	65, // 96: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	68, // 97: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	43, // 98: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	45, // 99: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	47, // 100: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	71, // 101: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	49, // 102: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	51, // 103: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	54, // 104: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	57, // 105: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	59, // 106: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	89, // [89:107] is the sub-list for method output_type
-	71, // [71:89] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	22, // 32: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	24, // 33: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	19, // 34: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	51, // 35: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	39, // 36: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	51, // 37: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	13, // 38: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	40, // 39: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	10, // 40: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	11, // 41: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	19, // 42: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	1,  // 43: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	12, // 44: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	19, // 45: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	5,  // 46: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	19, // 47: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	78, // 48: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	15, // 49: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	19, // 50: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	19, // 51: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	1,  // 52: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	6,  // 53: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	54, // 54: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	57, // 55: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	60, // 56: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	57, // 57: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	79, // 58: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	13, // 59: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	60, // 60: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	65, // 61: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	66, // 62: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	68, // 63: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	80, // 64: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	81, // 65: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	7,  // 66: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	65, // 67: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	67, // 68: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	66, // 69: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	71, // 70: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	13, // 71: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	74, // 72: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	19, // 73: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	9,  // 74: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	13, // 75: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	27, // 76: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	29, // 77: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	31, // 78: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	33, // 79: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	35, // 80: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	37, // 81: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	41, // 82: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	69, // 83: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	72, // 84: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	43, // 85: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	45, // 86: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	47, // 87: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	75, // 88: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	49, // 89: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	52, // 90: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	55, // 91: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	58, // 92: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	61, // 93: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	63, // 94: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	28, // 95: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	30, // 96: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	32, // 97: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	34, // 98: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	36, // 99: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	38, // 100: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	42, // 101: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	70, // 102: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	73, // 103: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	44, // 104: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	46, // 105: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	48, // 106: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	76, // 107: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	50, // 108: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	53, // 109: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	56, // 110: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	59, // 111: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	62, // 112: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	64, // 113: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	95, // [95:114] is the sub-list for method output_type
+	76, // [76:95] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -6797,7 +7201,7 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[51].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[55].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
@@ -6808,8 +7212,8 @@ func file_tutti_v1_api_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
-			NumEnums:      7,
-			NumMessages:   70,
+			NumEnums:      8,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

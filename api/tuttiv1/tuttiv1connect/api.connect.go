@@ -54,6 +54,8 @@ const (
 	SchedulerVisitProcedure = "/tutti.v1.Scheduler/Visit"
 	// SchedulerHistoryProcedure is the procedure name of the Scheduler's History RPC.
 	SchedulerHistoryProcedure = "/tutti.v1.Scheduler/History"
+	// SchedulerUsageProcedure is the procedure name of the Scheduler's Usage RPC.
+	SchedulerUsageProcedure = "/tutti.v1.Scheduler/Usage"
 	// SchedulerNodesProcedure is the procedure name of the Scheduler's Nodes RPC.
 	SchedulerNodesProcedure = "/tutti.v1.Scheduler/Nodes"
 	// SchedulerDrainProcedure is the procedure name of the Scheduler's Drain RPC.
@@ -163,6 +165,13 @@ var (
 			Procedure:  SchedulerHistoryProcedure,
 		}
 	})
+	schedulerUsageSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Usage"),
+			Procedure:  SchedulerUsageProcedure,
+		}
+	})
 	schedulerNodesSpec = sync.OnceValue(func() connect.Spec {
 		return connect.Spec{
 			StreamType: connect.StreamTypeUnary,
@@ -223,6 +232,8 @@ type SchedulerClient interface {
 	Visit(context.Context, *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
+	// Usage adds up what this scheduler's finished jobs were charged in a period, whether or not they have expired.
+	Usage(context.Context, *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
 	Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error)
 	// Drain stops giving nodes to jobs, or resumes. It is for admins.
@@ -269,6 +280,8 @@ type SchedulerHandler interface {
 	Visit(context.Context, *tuttiv1.VisitRequest) (*tuttiv1.VisitResponse, error)
 	// History gives a page of this scheduler's finished jobs, in order of their ids.
 	History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error)
+	// Usage adds up what this scheduler's finished jobs were charged in a period, whether or not they have expired.
+	Usage(context.Context, *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error)
 	// Nodes describes a cluster's nodes and its maintenance windows.
 	Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error)
 	// Drain stops giving nodes to jobs, or resumes. It is for admins.
@@ -297,6 +310,7 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerSignalSpec(), Handler: adapter.signal},
 		connect.Method{Spec: schedulerVisitSpec(), Handler: adapter.visit},
 		connect.Method{Spec: schedulerHistorySpec(), Handler: adapter.history},
+		connect.Method{Spec: schedulerUsageSpec(), Handler: adapter.usage},
 		connect.Method{Spec: schedulerNodesSpec(), Handler: adapter.nodes},
 		connect.Method{Spec: schedulerDrainSpec(), Handler: adapter.drain},
 		connect.Method{Spec: schedulerMaintainSpec(), Handler: adapter.maintain},
@@ -361,6 +375,10 @@ func (UnimplementedSchedulerHandler) Visit(context.Context, *tuttiv1.VisitReques
 
 func (UnimplementedSchedulerHandler) History(context.Context, *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.History is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Usage(context.Context, *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Usage is not implemented")
 }
 
 func (UnimplementedSchedulerHandler) Nodes(context.Context, *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error) {
@@ -490,6 +508,14 @@ func (c *schedulerClient) Visit(ctx context.Context, req *tuttiv1.VisitRequest) 
 func (c *schedulerClient) History(ctx context.Context, req *tuttiv1.HistoryRequest) (*tuttiv1.HistoryResponse, error) {
 	var res tuttiv1.HistoryResponse
 	if err := c.client.CallUnary(ctx, schedulerHistorySpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Usage(ctx context.Context, req *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error) {
+	var res tuttiv1.UsageResponse
+	if err := c.client.CallUnary(ctx, schedulerUsageSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -691,6 +717,18 @@ func (h schedulerHandler) history(ctx context.Context, _ connect.Spec, stream co
 		return err
 	}
 	res, err := h.svc.History(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) usage(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.UsageRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Usage(ctx, &req)
 	if err != nil {
 		return err
 	}

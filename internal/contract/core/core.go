@@ -111,6 +111,8 @@ type SchedulerEnv interface {
 	// ReplyFromArchive is Reply with what read makes of the archives, once they hold
 	// every earlier Put. The host calls read on any goroutine.
 	ReplyFromArchive(call *Call, read func(Archive) (proto.Message, error))
+	// Browse calls read as ReplyFromArchive does, and then done as part of a batch.
+	Browse(read func(Archive), done func())
 	// Background runs work on any goroutine, and then done as part of a batch.
 	Background(work, done func())
 	// InStep reports whether a connected group's site time is known to be

@@ -155,8 +155,8 @@ func (e *Env) Delete(key core.Key) { delete(e.Rows, key) }
 func (e *Env) Get(key core.Key, row proto.Message) bool {
 	saved, ok := e.Rows[key]
 	if ok {
-		proto.Reset(row)
-		proto.Merge(row, saved)
+		value, err := proto.Marshal(saved)
+		ok = err == nil && proto.Unmarshal(value, row) == nil
 	}
 	return ok
 }
@@ -174,12 +174,21 @@ func (e *Env) ReplyLater(call *core.Call, build func() proto.Message) { call.Don
 
 // ReplyFromArchive implements core.SchedulerEnv.
 func (e *Env) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.Message, error)) {
+	response, err := read(e.archive())
+	e.Reply(call, response, err)
+}
+
+// Browse implements core.SchedulerEnv. Settle calls done.
+func (e *Env) Browse(read func(core.Archive), done func()) {
+	e.Background(func() { read(e.archive()) }, done)
+}
+
+func (e *Env) archive() core.Archive {
 	archive := core.Encoded{}
 	for key, row := range e.Rows {
 		archive[key], _ = proto.Marshal(row)
 	}
-	response, err := read(archive)
-	e.Reply(call, response, err)
+	return archive
 }
 
 // Background implements core.SchedulerEnv. Settle calls done.

@@ -67,6 +67,569 @@ func (x *HistoryMark) GetEnded() int64 {
 	return 0
 }
 
+// HistoryHead says how far a scheduler's ledger has come.
+type HistoryHead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sheets counts those of each level, from the pages up.
+	Sheets []uint64 `protobuf:"varint,1,rep,packed,name=sheets,proto3" json:"sheets,omitempty"`
+	// Owners counts those that have numbers.
+	Owners uint32 `protobuf:"varint,2,opt,name=owners,proto3" json:"owners,omitempty"`
+	// Unposted is set while the finished jobs from that id on are not in the ledger. Formats 1 to 5 have no ledger.
+	Unposted *uint64 `protobuf:"varint,3,opt,name=unposted,proto3,oneof" json:"unposted,omitempty"`
+	// ExpiredUntil is as in a HistoryResponse, or zero if no job has expired.
+	ExpiredUntil  float64 `protobuf:"fixed64,4,opt,name=expired_until,json=expiredUntil,proto3" json:"expired_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryHead) Reset() {
+	*x = HistoryHead{}
+	mi := &file_tutti_rows_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryHead) ProtoMessage() {}
+
+func (x *HistoryHead) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryHead.ProtoReflect.Descriptor instead.
+func (*HistoryHead) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HistoryHead) GetSheets() []uint64 {
+	if x != nil {
+		return x.Sheets
+	}
+	return nil
+}
+
+func (x *HistoryHead) GetOwners() uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetUnposted() uint64 {
+	if x != nil && x.Unposted != nil {
+		return *x.Unposted
+	}
+	return 0
+}
+
+func (x *HistoryHead) GetExpiredUntil() float64 {
+	if x != nil {
+		return x.ExpiredUntil
+	}
+	return 0
+}
+
+// Owner is a user under an account.
+type Owner struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Account       string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Owner) Reset() {
+	*x = Owner{}
+	mi := &file_tutti_rows_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Owner) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Owner) ProtoMessage() {}
+
+func (x *Owner) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Owner.ProtoReflect.Descriptor instead.
+func (*Owner) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Owner) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Owner) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Owner) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+// Posting is one charge on the ledger's open page.
+type Posting struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Page tells it from what an earlier page has left under the same key.
+	Page uint64 `protobuf:"varint,1,opt,name=page,proto3" json:"page,omitempty"`
+	// Job is an id without its group.
+	Job       uint64  `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Submitted float64 `protobuf:"fixed64,3,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	At        float64 `protobuf:"fixed64,4,opt,name=at,proto3" json:"at,omitempty"`
+	Owner     uint32  `protobuf:"varint,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Clusters are joined by "+", and node_seconds has an amount for each.
+	Clusters      string    `protobuf:"bytes,6,opt,name=clusters,proto3" json:"clusters,omitempty"`
+	NodeSeconds   []float64 `protobuf:"fixed64,7,rep,packed,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	Jobs          int64     `protobuf:"zigzag64,8,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Posting) Reset() {
+	*x = Posting{}
+	mi := &file_tutti_rows_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Posting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Posting) ProtoMessage() {}
+
+func (x *Posting) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Posting.ProtoReflect.Descriptor instead.
+func (*Posting) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Posting) GetPage() uint64 {
+	if x != nil {
+		return x.Page
+	}
+	return 0
+}
+
+func (x *Posting) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Posting) GetSubmitted() float64 {
+	if x != nil {
+		return x.Submitted
+	}
+	return 0
+}
+
+func (x *Posting) GetAt() float64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
+func (x *Posting) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *Posting) GetClusters() string {
+	if x != nil {
+		return x.Clusters
+	}
+	return ""
+}
+
+func (x *Posting) GetNodeSeconds() []float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return nil
+}
+
+func (x *Posting) GetJobs() int64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+// Sheet is a page of postings, or the sum of some sheets of the level below. Its lines are stored by column.
+type Sheet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These bound all the postings that it covers.
+	First          float64 `protobuf:"fixed64,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last           float64 `protobuf:"fixed64,2,opt,name=last,proto3" json:"last,omitempty"`
+	LowestJob      uint64  `protobuf:"varint,3,opt,name=lowest_job,json=lowestJob,proto3" json:"lowest_job,omitempty"`
+	HighestJob     uint64  `protobuf:"varint,4,opt,name=highest_job,json=highestJob,proto3" json:"highest_job,omitempty"`
+	FirstSubmitted float64 `protobuf:"fixed64,5,opt,name=first_submitted,json=firstSubmitted,proto3" json:"first_submitted,omitempty"`
+	// Clusters has the distinct ones of its postings, and places has each line's index there.
+	Clusters []string `protobuf:"bytes,6,rep,name=clusters,proto3" json:"clusters,omitempty"`
+	Places   []uint32 `protobuf:"varint,7,rep,packed,name=places,proto3" json:"places,omitempty"`
+	Owners   []uint32 `protobuf:"varint,8,rep,packed,name=owners,proto3" json:"owners,omitempty"`
+	Jobs     []int64  `protobuf:"zigzag64,9,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	// NodeSeconds has an amount for each cluster of each line.
+	NodeSeconds []float64 `protobuf:"fixed64,10,rep,packed,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	// A page has each posting's job, and the bits of its time, as the step from the one before.
+	JobSteps  []int64 `protobuf:"zigzag64,11,rep,packed,name=job_steps,json=jobSteps,proto3" json:"job_steps,omitempty"`
+	TimeSteps []int64 `protobuf:"zigzag64,12,rep,packed,name=time_steps,json=timeSteps,proto3" json:"time_steps,omitempty"`
+	// A sum has, for each line, a bit for each sheet below that adds to it. It has no lines if they would be too many.
+	Sources       []uint64 `protobuf:"fixed64,13,rep,packed,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sheet) Reset() {
+	*x = Sheet{}
+	mi := &file_tutti_rows_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sheet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sheet) ProtoMessage() {}
+
+func (x *Sheet) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sheet.ProtoReflect.Descriptor instead.
+func (*Sheet) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sheet) GetFirst() float64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Sheet) GetLast() float64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Sheet) GetLowestJob() uint64 {
+	if x != nil {
+		return x.LowestJob
+	}
+	return 0
+}
+
+func (x *Sheet) GetHighestJob() uint64 {
+	if x != nil {
+		return x.HighestJob
+	}
+	return 0
+}
+
+func (x *Sheet) GetFirstSubmitted() float64 {
+	if x != nil {
+		return x.FirstSubmitted
+	}
+	return 0
+}
+
+func (x *Sheet) GetClusters() []string {
+	if x != nil {
+		return x.Clusters
+	}
+	return nil
+}
+
+func (x *Sheet) GetPlaces() []uint32 {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *Sheet) GetOwners() []uint32 {
+	if x != nil {
+		return x.Owners
+	}
+	return nil
+}
+
+func (x *Sheet) GetJobs() []int64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Sheet) GetNodeSeconds() []float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return nil
+}
+
+func (x *Sheet) GetJobSteps() []int64 {
+	if x != nil {
+		return x.JobSteps
+	}
+	return nil
+}
+
+func (x *Sheet) GetTimeSteps() []int64 {
+	if x != nil {
+		return x.TimeSteps
+	}
+	return nil
+}
+
+func (x *Sheet) GetSources() []uint64 {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// Endings has a byte for each of a block of job numbers: the final state of one that has expired, or zero.
+type Endings struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	States        []byte                 `protobuf:"bytes,1,opt,name=states,proto3" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Endings) Reset() {
+	*x = Endings{}
+	mi := &file_tutti_rows_history_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Endings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Endings) ProtoMessage() {}
+
+func (x *Endings) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Endings.ProtoReflect.Descriptor instead.
+func (*Endings) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Endings) GetStates() []byte {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
+// LateWord lists the attempts of a workflow whose clusters may yet correct its charge.
+type LateWord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attempts      []*LateWord_Attempt    `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateWord) Reset() {
+	*x = LateWord{}
+	mi := &file_tutti_rows_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateWord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateWord) ProtoMessage() {}
+
+func (x *LateWord) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateWord.ProtoReflect.Descriptor instead.
+func (*LateWord) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LateWord) GetAttempts() []*LateWord_Attempt {
+	if x != nil {
+		return x.Attempts
+	}
+	return nil
+}
+
+// Verbatim is a row that is already encoded. All of it is in its unknown fields.
+type Verbatim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Verbatim) Reset() {
+	*x = Verbatim{}
+	mi := &file_tutti_rows_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Verbatim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Verbatim) ProtoMessage() {}
+
+func (x *Verbatim) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Verbatim.ProtoReflect.Descriptor instead.
+func (*Verbatim) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{7}
+}
+
+type LateWord_Attempt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Group         int32                  `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LateWord_Attempt) Reset() {
+	*x = LateWord_Attempt{}
+	mi := &file_tutti_rows_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LateWord_Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LateWord_Attempt) ProtoMessage() {}
+
+func (x *LateWord_Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LateWord_Attempt.ProtoReflect.Descriptor instead.
+func (*LateWord_Attempt) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_history_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *LateWord_Attempt) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *LateWord_Attempt) GetGroup() int32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
 var File_tutti_rows_history_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_history_proto_rawDesc = "" +
@@ -74,7 +637,53 @@ const file_tutti_rows_history_proto_rawDesc = "" +
 	"\x18tutti/rows/history.proto\x12\n" +
 	"tutti.rows\"#\n" +
 	"\vHistoryMark\x12\x14\n" +
-	"\x05ended\x18\x01 \x01(\x03R\x05endedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x05ended\x18\x01 \x01(\x03R\x05ended\"\x90\x01\n" +
+	"\vHistoryHead\x12\x16\n" +
+	"\x06sheets\x18\x01 \x03(\x04R\x06sheets\x12\x16\n" +
+	"\x06owners\x18\x02 \x01(\rR\x06owners\x12\x1f\n" +
+	"\bunposted\x18\x03 \x01(\x04H\x00R\bunposted\x88\x01\x01\x12#\n" +
+	"\rexpired_until\x18\x04 \x01(\x01R\fexpiredUntilB\v\n" +
+	"\t_unposted\"M\n" +
+	"\x05Owner\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\"\xc6\x01\n" +
+	"\aPosting\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\x04R\x04page\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x1c\n" +
+	"\tsubmitted\x18\x03 \x01(\x01R\tsubmitted\x12\x0e\n" +
+	"\x02at\x18\x04 \x01(\x01R\x02at\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\rR\x05owner\x12\x1a\n" +
+	"\bclusters\x18\x06 \x01(\tR\bclusters\x12!\n" +
+	"\fnode_seconds\x18\a \x03(\x01R\vnodeSeconds\x12\x12\n" +
+	"\x04jobs\x18\b \x01(\x12R\x04jobs\"\xf3\x02\n" +
+	"\x05Sheet\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x01R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x01R\x04last\x12\x1d\n" +
+	"\n" +
+	"lowest_job\x18\x03 \x01(\x04R\tlowestJob\x12\x1f\n" +
+	"\vhighest_job\x18\x04 \x01(\x04R\n" +
+	"highestJob\x12'\n" +
+	"\x0ffirst_submitted\x18\x05 \x01(\x01R\x0efirstSubmitted\x12\x1a\n" +
+	"\bclusters\x18\x06 \x03(\tR\bclusters\x12\x16\n" +
+	"\x06places\x18\a \x03(\rR\x06places\x12\x16\n" +
+	"\x06owners\x18\b \x03(\rR\x06owners\x12\x12\n" +
+	"\x04jobs\x18\t \x03(\x12R\x04jobs\x12!\n" +
+	"\fnode_seconds\x18\n" +
+	" \x03(\x01R\vnodeSeconds\x12\x1b\n" +
+	"\tjob_steps\x18\v \x03(\x12R\bjobSteps\x12\x1d\n" +
+	"\n" +
+	"time_steps\x18\f \x03(\x12R\ttimeSteps\x12\x18\n" +
+	"\asources\x18\r \x03(\x06R\asources\"!\n" +
+	"\aEndings\x12\x16\n" +
+	"\x06states\x18\x01 \x01(\fR\x06states\"}\n" +
+	"\bLateWord\x128\n" +
+	"\battempts\x18\x01 \x03(\v2\x1c.tutti.rows.LateWord.AttemptR\battempts\x1a7\n" +
+	"\aAttempt\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\x05R\x05group\"\n" +
+	"\n" +
+	"\bVerbatimB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_history_proto_rawDescOnce sync.Once
@@ -88,16 +697,25 @@ func file_tutti_rows_history_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_history_proto_rawDescData
 }
 
-var file_tutti_rows_history_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_tutti_rows_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tutti_rows_history_proto_goTypes = []any{
-	(*HistoryMark)(nil), // 0: tutti.rows.HistoryMark
+	(*HistoryMark)(nil),      // 0: tutti.rows.HistoryMark
+	(*HistoryHead)(nil),      // 1: tutti.rows.HistoryHead
+	(*Owner)(nil),            // 2: tutti.rows.Owner
+	(*Posting)(nil),          // 3: tutti.rows.Posting
+	(*Sheet)(nil),            // 4: tutti.rows.Sheet
+	(*Endings)(nil),          // 5: tutti.rows.Endings
+	(*LateWord)(nil),         // 6: tutti.rows.LateWord
+	(*Verbatim)(nil),         // 7: tutti.rows.Verbatim
+	(*LateWord_Attempt)(nil), // 8: tutti.rows.LateWord.Attempt
 }
 var file_tutti_rows_history_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	8, // 0: tutti.rows.LateWord.attempts:type_name -> tutti.rows.LateWord.Attempt
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_history_proto_init() }
@@ -105,13 +723,14 @@ func file_tutti_rows_history_proto_init() {
 	if File_tutti_rows_history_proto != nil {
 		return
 	}
+	file_tutti_rows_history_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_history_proto_rawDesc), len(file_tutti_rows_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

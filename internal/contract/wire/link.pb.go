@@ -1548,7 +1548,8 @@ type JobNews struct {
 	Midway *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
 	// Fenced is true from a parent whose restored workflows wait for the old machines. A child answers false
 	// once its own have all been heard, or have surely stopped. A bridge is not asked.
-	Fenced        *bool `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
+	Fenced        *bool           `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
+	Naming        *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1616,6 +1617,13 @@ func (x *JobNews) GetFenced() bool {
 		return *x.Fenced
 	}
 	return false
+}
+
+func (x *JobNews) GetNaming() *JobNews_Naming {
+	if x != nil {
+		return x.Naming
+	}
+	return nil
 }
 
 // Ask requests a Quote, and watches the part if it is new. For a part with a
@@ -3947,6 +3955,83 @@ func (x *JobNews_Probe) GetEnds() []*JobNews_End {
 	return nil
 }
 
+// Naming asks a scheduler which of another's jobs its unfinished ones name in their dependencies, and comes back with those.
+type JobNews_Naming struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int32                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int32                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Token         uint64                 `protobuf:"fixed64,3,opt,name=token,proto3" json:"token,omitempty"`
+	Answered      bool                   `protobuf:"varint,4,opt,name=answered,proto3" json:"answered,omitempty"`
+	Jobs          []uint64               `protobuf:"varint,5,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobNews_Naming) Reset() {
+	*x = JobNews_Naming{}
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobNews_Naming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobNews_Naming) ProtoMessage() {}
+
+func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobNews_Naming.ProtoReflect.Descriptor instead.
+func (*JobNews_Naming) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 2}
+}
+
+func (x *JobNews_Naming) GetFrom() int32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *JobNews_Naming) GetTo() int32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *JobNews_Naming) GetToken() uint64 {
+	if x != nil {
+		return x.Token
+	}
+	return 0
+}
+
+func (x *JobNews_Naming) GetAnswered() bool {
+	if x != nil {
+		return x.Answered
+	}
+	return false
+}
+
+func (x *JobNews_Naming) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 var File_tutti_wire_link_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_link_proto_rawDesc = "" +
@@ -4054,13 +4139,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xea\x03\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x93\x05\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
 	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x12\x1b\n" +
 	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x12\x1b\n" +
-	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x1a\\\n" +
+	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x123\n" +
+	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x1a\\\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1c\n" +
@@ -4072,7 +4158,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
 	"\x04last\x18\x05 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05about\x18\a \x03(\x04R\x05about\x12+\n" +
-	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\aB\t\n" +
+	"\x04ends\x18\b \x03(\v2\x17.tutti.wire.JobNews.EndR\x04endsJ\x04\b\x06\x10\a\x1ar\n" +
+	"\x06Naming\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x05R\x02to\x12\x14\n" +
+	"\x05token\x18\x03 \x01(\x06R\x05token\x12\x1a\n" +
+	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
+	"\x04jobs\x18\x05 \x03(\x04R\x04jobsB\t\n" +
 	"\a_midwayB\t\n" +
 	"\a_fenced\"\xbf\x01\n" +
 	"\x03Ask\x12\x0e\n" +
@@ -4254,62 +4346,63 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_tutti_wire_link_proto_goTypes = []any{
-	(Phase)(0),            // 0: tutti.wire.Phase
-	(*ToChild)(nil),       // 1: tutti.wire.ToChild
-	(*ToParent)(nil),      // 2: tutti.wire.ToParent
-	(*Traits)(nil),        // 3: tutti.wire.Traits
-	(*Part)(nil),          // 4: tutti.wire.Part
-	(*Watch)(nil),         // 5: tutti.wire.Watch
-	(*Watched)(nil),       // 6: tutti.wire.Watched
-	(*Survey)(nil),        // 7: tutti.wire.Survey
-	(*Openings)(nil),      // 8: tutti.wire.Openings
-	(*Aims)(nil),          // 9: tutti.wire.Aims
-	(*Aim)(nil),           // 10: tutti.wire.Aim
-	(*Withdraw)(nil),      // 11: tutti.wire.Withdraw
-	(*Rank)(nil),          // 12: tutti.wire.Rank
-	(*JobNews)(nil),       // 13: tutti.wire.JobNews
-	(*Ask)(nil),           // 14: tutti.wire.Ask
-	(*Quote)(nil),         // 15: tutti.wire.Quote
-	(*Hope)(nil),          // 16: tutti.wire.Hope
-	(*Growth)(nil),        // 17: tutti.wire.Growth
-	(*AskEstimates)(nil),  // 18: tutti.wire.AskEstimates
-	(*Estimates)(nil),     // 19: tutti.wire.Estimates
-	(*Decline)(nil),       // 20: tutti.wire.Decline
-	(*Nudge)(nil),         // 21: tutti.wire.Nudge
-	(*Hold)(nil),          // 22: tutti.wire.Hold
-	(*Held)(nil),          // 23: tutti.wire.Held
-	(*Commit)(nil),        // 24: tutti.wire.Commit
-	(*Fallback)(nil),      // 25: tutti.wire.Fallback
-	(*Settle)(nil),        // 26: tutti.wire.Settle
-	(*Abort)(nil),         // 27: tutti.wire.Abort
-	(*Doubt)(nil),         // 28: tutti.wire.Doubt
-	(*Go)(nil),            // 29: tutti.wire.Go
-	(*Extend)(nil),        // 30: tutti.wire.Extend
-	(*SignalPart)(nil),    // 31: tutti.wire.SignalPart
-	(*Cues)(nil),          // 32: tutti.wire.Cues
-	(*Release)(nil),       // 33: tutti.wire.Release
-	(*Forget)(nil),        // 34: tutti.wire.Forget
-	(*Standby)(nil),       // 35: tutti.wire.Standby
-	(*Partners)(nil),      // 36: tutti.wire.Partners
-	(*Inventory)(nil),     // 37: tutti.wire.Inventory
-	(*Recount)(nil),       // 38: tutti.wire.Recount
-	(*Report)(nil),        // 39: tutti.wire.Report
-	(*Places)(nil),        // 40: tutti.wire.Places
-	(*Prolong)(nil),       // 41: tutti.wire.Prolong
-	(*Room)(nil),          // 42: tutti.wire.Room
-	(*JobNews_End)(nil),   // 43: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil), // 44: tutti.wire.JobNews.Probe
-	(*Visit)(nil),         // 45: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil), // 46: tutti.v1.Piece
-	(*Task)(nil),          // 47: tutti.wire.Task
-	(*Meeting)(nil),       // 48: tutti.wire.Meeting
-	(*Signals)(nil),       // 49: tutti.wire.Signals
-	(Outcome)(0),          // 50: tutti.wire.Outcome
-	(*RunStatus)(nil),     // 51: tutti.wire.RunStatus
-	(*Place)(nil),         // 52: tutti.wire.Place
-	(tuttiv1.State)(0),    // 53: tutti.v1.State
+	(Phase)(0),             // 0: tutti.wire.Phase
+	(*ToChild)(nil),        // 1: tutti.wire.ToChild
+	(*ToParent)(nil),       // 2: tutti.wire.ToParent
+	(*Traits)(nil),         // 3: tutti.wire.Traits
+	(*Part)(nil),           // 4: tutti.wire.Part
+	(*Watch)(nil),          // 5: tutti.wire.Watch
+	(*Watched)(nil),        // 6: tutti.wire.Watched
+	(*Survey)(nil),         // 7: tutti.wire.Survey
+	(*Openings)(nil),       // 8: tutti.wire.Openings
+	(*Aims)(nil),           // 9: tutti.wire.Aims
+	(*Aim)(nil),            // 10: tutti.wire.Aim
+	(*Withdraw)(nil),       // 11: tutti.wire.Withdraw
+	(*Rank)(nil),           // 12: tutti.wire.Rank
+	(*JobNews)(nil),        // 13: tutti.wire.JobNews
+	(*Ask)(nil),            // 14: tutti.wire.Ask
+	(*Quote)(nil),          // 15: tutti.wire.Quote
+	(*Hope)(nil),           // 16: tutti.wire.Hope
+	(*Growth)(nil),         // 17: tutti.wire.Growth
+	(*AskEstimates)(nil),   // 18: tutti.wire.AskEstimates
+	(*Estimates)(nil),      // 19: tutti.wire.Estimates
+	(*Decline)(nil),        // 20: tutti.wire.Decline
+	(*Nudge)(nil),          // 21: tutti.wire.Nudge
+	(*Hold)(nil),           // 22: tutti.wire.Hold
+	(*Held)(nil),           // 23: tutti.wire.Held
+	(*Commit)(nil),         // 24: tutti.wire.Commit
+	(*Fallback)(nil),       // 25: tutti.wire.Fallback
+	(*Settle)(nil),         // 26: tutti.wire.Settle
+	(*Abort)(nil),          // 27: tutti.wire.Abort
+	(*Doubt)(nil),          // 28: tutti.wire.Doubt
+	(*Go)(nil),             // 29: tutti.wire.Go
+	(*Extend)(nil),         // 30: tutti.wire.Extend
+	(*SignalPart)(nil),     // 31: tutti.wire.SignalPart
+	(*Cues)(nil),           // 32: tutti.wire.Cues
+	(*Release)(nil),        // 33: tutti.wire.Release
+	(*Forget)(nil),         // 34: tutti.wire.Forget
+	(*Standby)(nil),        // 35: tutti.wire.Standby
+	(*Partners)(nil),       // 36: tutti.wire.Partners
+	(*Inventory)(nil),      // 37: tutti.wire.Inventory
+	(*Recount)(nil),        // 38: tutti.wire.Recount
+	(*Report)(nil),         // 39: tutti.wire.Report
+	(*Places)(nil),         // 40: tutti.wire.Places
+	(*Prolong)(nil),        // 41: tutti.wire.Prolong
+	(*Room)(nil),           // 42: tutti.wire.Room
+	(*JobNews_End)(nil),    // 43: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),  // 44: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil), // 45: tutti.wire.JobNews.Naming
+	(*Visit)(nil),          // 46: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),  // 47: tutti.v1.Piece
+	(*Task)(nil),           // 48: tutti.wire.Task
+	(*Meeting)(nil),        // 49: tutti.wire.Meeting
+	(*Signals)(nil),        // 50: tutti.wire.Signals
+	(Outcome)(0),           // 51: tutti.wire.Outcome
+	(*RunStatus)(nil),      // 52: tutti.wire.RunStatus
+	(*Place)(nil),          // 53: tutti.wire.Place
+	(tuttiv1.State)(0),     // 54: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -4335,7 +4428,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	36, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
 	38, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
 	40, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	45, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	46, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
 	32, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
 	41, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
 	37, // 26: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
@@ -4347,39 +4440,40 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	7,  // 32: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
 	3,  // 33: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
 	19, // 34: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	46, // 35: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	47, // 35: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	4,  // 36: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	8,  // 37: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	10, // 38: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
 	43, // 39: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
 	44, // 40: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	4,  // 41: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 42: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 43: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 44: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 45: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	47, // 46: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 47: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	47, // 48: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 49: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	48, // 50: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	49, // 51: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	49, // 52: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	50, // 53: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 54: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	39, // 55: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 56: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	51, // 57: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	42, // 58: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	52, // 59: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	42, // 60: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	53, // 61: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	43, // 62: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	45, // 41: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	4,  // 42: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 43: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 44: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 45: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 46: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	48, // 47: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 48: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	48, // 49: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 50: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	49, // 51: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	50, // 52: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	50, // 53: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	51, // 54: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 55: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	39, // 56: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 57: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	52, // 58: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	42, // 59: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	53, // 60: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	42, // 61: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	54, // 62: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	43, // 63: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -4436,7 +4530,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -42,14 +42,14 @@ type host struct {
 	// No scheduler is ever loaded, so only archived rows are kept. They are
 	// encoded when the batch ends.
 	changed map[core.Key]proto.Message
-	archive core.Encoded
+	archive tables
 }
 
 func newDirect(sim *Sim) *direct {
 	d := &direct{sim: sim}
 	for group := range sim.site.Groups() {
 		h := d.newHost(core.Peer{Group: group})
-		h.changed, h.archive = map[core.Key]proto.Message{}, core.Encoded{}
+		h.changed, h.archive = map[core.Key]proto.Message{}, tables{}
 		d.hosts = append(d.hosts, []*host{h})
 	}
 	sim.at(sim.now, d.start)
@@ -131,7 +131,7 @@ func (h *host) endBatch() core.Time {
 func (h *host) save() {
 	if len(h.changed) > 0 {
 		for key, row := range h.changed { //nolint:gocritic // it fills a map
-			h.archive[key] = h.encode(row)
+			h.archive.of(key)[key] = h.encode(row)
 		}
 		h.changed = map[core.Key]proto.Message{}
 	}
@@ -174,12 +174,12 @@ func (h *host) Put(key core.Key, row proto.Message) {
 func (h *host) Delete(key core.Key) {
 	if !key.Live() {
 		delete(h.changed, key)
-		delete(h.archive, key)
+		delete(h.archive.of(key), key)
 	}
 }
 
 func (h *host) Get(key core.Key, row proto.Message) bool {
-	data, ok := h.archive[key]
+	data, ok := h.archive.of(key)[key]
 	if changed := h.changed[key]; changed != nil {
 		data, ok = h.encode(changed), true
 	}
@@ -200,6 +200,13 @@ func (h *host) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.
 		response, err := read(h.archive)
 		h.Reply(call, response, err)
 	})
+}
+
+func (h *host) Browse(read func(core.Archive), done func()) {
+	h.Background(func() {
+		h.save()
+		read(h.archive)
+	}, done)
 }
 
 func (h *host) Background(work, done func()) {
@@ -227,3 +234,21 @@ func (h *host) HandOver(string) {}
 func (h *host) Advise(peer core.Peer, msg *wire.Message) { h.Send(peer, msg) }
 
 func (h *host) WhenSaved(done func()) { h.Background(func() {}, done) }
+
+// tables is an archive in which a scan looks at only the table that it begins in. No scheduler's goes further.
+type tables map[byte]core.Encoded
+
+func (t tables) of(key core.Key) core.Encoded {
+	if t[key.Table()] == nil {
+		t[key.Table()] = core.Encoded{}
+	}
+	return t[key.Table()]
+}
+
+func (t tables) Scan(from, before core.Key, visit func(key, value []byte) bool) error {
+	return t.of(from).Scan(from, before, visit)
+}
+
+func (t tables) Find(key core.Key, use func(value []byte) error) error {
+	return t.of(key).Find(key, use)
+}

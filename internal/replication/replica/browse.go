@@ -6,29 +6,33 @@ import (
 	"tutti/internal/contract/core"
 )
 
-// A browser is a call that waits for earlier changes to reach this replica's rows,
-// and meanwhile for the proof that any reply needs.
+// A browser waits for earlier changes to reach this replica's rows, and meanwhile for the proof that any reply needs.
 type browser struct {
-	call *core.Call
-	read func(core.Archive) (proto.Message, error)
+	read func(core.Archive)
+	done func()
+}
+
+// Browse implements core.SchedulerEnv.
+func (h *host) Browse(read func(core.Archive), done func()) {
+	h.browsers.open = append(h.browsers.open, browser{read, done})
 }
 
 // ReplyFromArchive implements core.SchedulerEnv.
 func (h *host) ReplyFromArchive(call *core.Call, read func(core.Archive) (proto.Message, error)) {
-	h.browsers.open = append(h.browsers.open, browser{call, read})
+	var response proto.Message
+	var err error
+	h.Browse(func(rows core.Archive) { response, err = read(rows) }, func() { h.outputs.give(replyOf(call, response, err)) })
 }
 
 // browse starts the browsers whose rows are on disk.
 func (h *host) browse() {
 	r := h.replica
 	h.browsers.release(r.store.SavedApplied(), r.node.Confirmed(), func(b browser) {
-		var response proto.Message
-		var err error
 		view := r.store.View()
-		r.config.World.Background(func() { response, err = b.read(view) }, func() {
+		r.config.World.Background(func() { b.read(view) }, func() {
 			view.Close()
 			if !h.closed {
-				h.outputs.give(replyOf(b.call, response, err))
+				b.done()
 			}
 		})
 	})

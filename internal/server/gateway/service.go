@@ -107,6 +107,10 @@ func (s service) History(ctx context.Context, r *tuttiv1.HistoryRequest) (*tutti
 	return one[*tuttiv1.HistoryResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
 }
 
+func (s service) Usage(ctx context.Context, r *tuttiv1.UsageRequest) (*tuttiv1.UsageResponse, error) {
+	return one[*tuttiv1.UsageResponse](ctx, s.Gateway, &s.lanes.reports, r.User, r)
+}
+
 func (s service) Nodes(ctx context.Context, r *tuttiv1.NodesRequest) (*tuttiv1.NodesResponse, error) {
 	return one[*tuttiv1.NodesResponse](ctx, s.Gateway, &s.lanes.reports, "", r)
 }

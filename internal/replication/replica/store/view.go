@@ -25,6 +25,8 @@ type View struct {
 	mu sync.Mutex
 	// snapshot is nil once the view is closed.
 	snapshot *pebble.Snapshot
+	// finder serves Find, which is quickest for keys that come in order.
+	finder *pebble.Iterator
 }
 
 // View returns the rows as they are on disk now. It must be closed. A failure
@@ -96,10 +98,35 @@ func (v *View) Scan(from, before core.Key, visit func(key, value []byte) bool) e
 	})
 }
 
+// Find implements core.Archive.
+func (v *View) Find(key core.Key, use func(value []byte) error) (failure error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.snapshot == nil {
+		return errClosed
+	}
+	err := v.store.use(func() (err error) {
+		if v.finder == nil {
+			if v.finder, err = v.snapshot.NewIter(nil); err != nil {
+				return err
+			}
+		}
+		if v.finder.SeekPrefixGE(rowKey(nil, v.state.Shelf, []byte(key))) {
+			failure = use(v.finder.Value())
+		}
+		return v.finder.Error()
+	})
+	return errors.Join(err, failure)
+}
+
 // Close releases the view, on the store's goroutine.
 func (v *View) Close() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	if v.finder != nil {
+		v.store.Fail(v.finder.Close())
+		v.finder = nil
+	}
 	if v.snapshot != nil {
 		v.store.Fail(v.snapshot.Close())
 		v.snapshot = nil
