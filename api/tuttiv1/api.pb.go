@@ -565,7 +565,11 @@ type JobSpec struct {
 	// KeepWaiting has a job wait on, and not be cancelled, when a dependency can never be met. It needs new ones then.
 	KeepWaiting bool `protobuf:"varint,240,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
 	// Grace is the time from SIGTERM to SIGKILL at its limit, a cancel or a requeue. If it is unset, that is 5 s.
-	Grace         *float64 `protobuf:"fixed64,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
+	Grace *float64 `protobuf:"fixed64,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
+	// Urgent starts the job as soon as stopping preemptible ones allows, for an account that has the right. It goes to the parent.
+	Urgent bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// Preemptible lets the job be stopped, with its grace, for an urgent one. It is then requeued.
+	Preemptible   bool `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -752,6 +756,20 @@ func (x *JobSpec) GetGrace() float64 {
 		return *x.Grace
 	}
 	return 0
+}
+
+func (x *JobSpec) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *JobSpec) GetPreemptible() bool {
+	if x != nil {
+		return x.Preemptible
+	}
+	return false
 }
 
 // StaleTry is the detail of an error for a try that may be older than a refusal of its key.
@@ -1721,8 +1739,11 @@ type Summary struct {
 	// Limits has each piece's time limit, if they differ. Limit is then the longest.
 	Limits []float64 `protobuf:"fixed64,82,rep,packed,name=limits,proto3" json:"limits,omitempty"`
 	// Cpus and gpus have, for each piece of a finished job, those of its PieceRun.
-	Cpus          []int64 `protobuf:"varint,100,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
-	Gpus          []int64 `protobuf:"varint,160,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	Cpus []int64 `protobuf:"varint,100,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Gpus []int64 `protobuf:"varint,160,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	// These are the spec's.
+	Urgent        bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Preemptible   bool `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1965,6 +1986,20 @@ func (x *Summary) GetGpus() []int64 {
 		return x.Gpus
 	}
 	return nil
+}
+
+func (x *Summary) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
+	}
+	return false
+}
+
+func (x *Summary) GetPreemptible() bool {
+	if x != nil {
+		return x.Preemptible
+	}
+	return false
 }
 
 // ClusterUse is what one piece has used on one cluster.
@@ -6398,7 +6433,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x8d\x05\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xc9\x05\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6425,7 +6460,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\brefusals\x18e \x01(\rR\brefusals\x12\x1b\n" +
 	"\tfresh_key\x18n \x01(\bR\bfreshKey\x12\"\n" +
 	"\fkeep_waiting\x18\xf0\x01 \x01(\bR\vkeepWaiting\x12\x1a\n" +
-	"\x05grace\x18\x98\x02 \x01(\x01H\x01R\x05grace\x88\x01\x01B\n" +
+	"\x05grace\x18\x98\x02 \x01(\x01H\x01R\x05grace\x88\x01\x01\x12\x17\n" +
+	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
+	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptibleB\n" +
 	"\n" +
 	"\b_runtimeB\b\n" +
 	"\x06_grace\"&\n" +
@@ -6520,7 +6557,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\x8a\a\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xc6\a\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6553,7 +6590,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x16\n" +
 	"\x06limits\x18R \x03(\x01R\x06limits\x12\x12\n" +
 	"\x04cpus\x18d \x03(\x03R\x04cpus\x12\x13\n" +
-	"\x04gpus\x18\xa0\x01 \x03(\x03R\x04gpus\"_\n" +
+	"\x04gpus\x18\xa0\x01 \x03(\x03R\x04gpus\x12\x17\n" +
+	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
+	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\"_\n" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +

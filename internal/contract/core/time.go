@@ -73,5 +73,8 @@ const (
 	KeptPriority    = 1 << 31
 )
 
+// UrgentPriority is added to the admin priority of an urgent job.
+const UrgentPriority = 1_000_000
+
 // AimPatience is the longest that a new joint start waits for the surveys that may put it right.
 const AimPatience = 2 * time.Second

@@ -116,7 +116,10 @@ type ChildState struct {
 	// Restored is what jobs was in the latest backup to be restored.
 	Restored uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Machines digests where the agents ran when the last backup was taken, or is zero.
-	Machines      uint64 `protobuf:"fixed64,61,opt,name=machines,proto3" json:"machines,omitempty"`
+	Machines uint64 `protobuf:"fixed64,61,opt,name=machines,proto3" json:"machines,omitempty"`
+	// Emptied counts the nodes of all jobs that have been preempted, and emptied_in_vain those that were for a hold which was then given up.
+	Emptied       int64 `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	EmptiedInVain int64 `protobuf:"varint,421,opt,name=emptied_in_vain,json=emptiedInVain,proto3" json:"emptied_in_vain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +227,20 @@ func (x *ChildState) GetRestored() uint64 {
 func (x *ChildState) GetMachines() uint64 {
 	if x != nil {
 		return x.Machines
+	}
+	return 0
+}
+
+func (x *ChildState) GetEmptied() int64 {
+	if x != nil {
+		return x.Emptied
+	}
+	return 0
+}
+
+func (x *ChildState) GetEmptiedInVain() int64 {
+	if x != nil {
+		return x.EmptiedInVain
 	}
 	return 0
 }
@@ -888,7 +905,9 @@ type ChildHold struct {
 	// Fatal is as in a Report.
 	Fatal bool `protobuf:"varint,182,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	// Room is as in a Report.
-	Room          *wire.Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
+	Room *wire.Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
+	// Emptied is as in a Report.
+	Emptied       int32 `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1082,13 @@ func (x *ChildHold) GetRoom() *wire.Room {
 	return nil
 }
 
+func (x *ChildHold) GetEmptied() int32 {
+	if x != nil {
+		return x.Emptied
+	}
+	return 0
+}
+
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
 type ChildAbsences_Peak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1135,9 +1161,12 @@ type ChildHold_Claim struct {
 	// No_spare is set if a higher job had reserved the node that its spare would be.
 	NoSpare bool `protobuf:"varint,5,opt,name=no_spare,json=noSpare,proto3" json:"no_spare,omitempty"`
 	// Lead and tail are how much longer it has its nodes, before and after. Prolog says that those have one.
-	Lead          int64 `protobuf:"varint,180,opt,name=lead,proto3" json:"lead,omitempty"`
-	Tail          int64 `protobuf:"varint,181,opt,name=tail,proto3" json:"tail,omitempty"`
-	Prolog        bool  `protobuf:"varint,182,opt,name=prolog,proto3" json:"prolog,omitempty"`
+	Lead   int64 `protobuf:"varint,180,opt,name=lead,proto3" json:"lead,omitempty"`
+	Tail   int64 `protobuf:"varint,181,opt,name=tail,proto3" json:"tail,omitempty"`
+	Prolog bool  `protobuf:"varint,182,opt,name=prolog,proto3" json:"prolog,omitempty"`
+	// ClearBy is as in a Hold. Cleared is set once a claim that evicts has told all the victims that it needs.
+	ClearBy       int64 `protobuf:"varint,420,opt,name=clear_by,json=clearBy,proto3" json:"clear_by,omitempty"`
+	Cleared       bool  `protobuf:"varint,421,opt,name=cleared,proto3" json:"cleared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1228,12 +1257,26 @@ func (x *ChildHold_Claim) GetProlog() bool {
 	return false
 }
 
+func (x *ChildHold_Claim) GetClearBy() int64 {
+	if x != nil {
+		return x.ClearBy
+	}
+	return 0
+}
+
+func (x *ChildHold_Claim) GetCleared() bool {
+	if x != nil {
+		return x.Cleared
+	}
+	return false
+}
+
 var File_tutti_rows_child_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x90\x03\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xd4\x03\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1247,7 +1290,9 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\alayouts\x18Z \x01(\x05R\alayouts\x12(\n" +
 	"\x04lots\x18[ \x03(\v2\x14.tutti.rows.ChildLotR\x04lots\x12\x1a\n" +
 	"\brestored\x18< \x01(\x04R\brestored\x12\x1a\n" +
-	"\bmachines\x18= \x01(\x06R\bmachinesB\v\n" +
+	"\bmachines\x18= \x01(\x06R\bmachines\x12\x19\n" +
+	"\aemptied\x18\xa4\x03 \x01(\x03R\aemptied\x12'\n" +
+	"\x0femptied_in_vain\x18\xa5\x03 \x01(\x03R\remptiedInVainB\v\n" +
 	"\t_unranked\"n\n" +
 	"\n" +
 	"ChildClock\x12\x14\n" +
@@ -1310,7 +1355,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xa6\b\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xf8\b\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1332,7 +1377,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05berth\x18\xb4\x01 \x01(\x06R\x05berth\x12\x17\n" +
 	"\x06spared\x18\xb5\x01 \x01(\bR\x06spared\x12\x15\n" +
 	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x12%\n" +
-	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x1a\xc3\x01\n" +
+	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
+	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x1a\xfa\x01\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -1341,7 +1387,9 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\bno_spare\x18\x05 \x01(\bR\anoSpare\x12\x13\n" +
 	"\x04lead\x18\xb4\x01 \x01(\x03R\x04lead\x12\x13\n" +
 	"\x04tail\x18\xb5\x01 \x01(\x03R\x04tail\x12\x17\n" +
-	"\x06prolog\x18\xb6\x01 \x01(\bR\x06prolog\"\x87\x01\n" +
+	"\x06prolog\x18\xb6\x01 \x01(\bR\x06prolog\x12\x1a\n" +
+	"\bclear_by\x18\xa4\x03 \x01(\x03R\aclearBy\x12\x19\n" +
+	"\acleared\x18\xa5\x03 \x01(\bR\acleared\"\x87\x01\n" +
 	"\x05Phase\x12\x10\n" +
 	"\fPHASE_PLACED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_PREPARING\x10\x06\x12\x0f\n" +

@@ -103,9 +103,11 @@ type Ticket struct {
 	// Restored is the hold that a restore puts on the job, until it is released. One that was under way gets that as it is requeued.
 	Restored tuttiv1.Cause `protobuf:"varint,120,opt,name=restored,proto3,enum=tutti.v1.Cause" json:"restored,omitempty"`
 	// Asked takes the place of its spec's dependencies, once they have been changed.
-	Asked         *tuttiv1.Dependencies `protobuf:"bytes,240,opt,name=asked,proto3" json:"asked,omitempty"`
-	KeepWaiting   bool                  `protobuf:"varint,241,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
-	Recall        *Recall               `protobuf:"bytes,280,opt,name=recall,proto3" json:"recall,omitempty"`
+	Asked       *tuttiv1.Dependencies `protobuf:"bytes,240,opt,name=asked,proto3" json:"asked,omitempty"`
+	KeepWaiting bool                  `protobuf:"varint,241,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
+	Recall      *Recall               `protobuf:"bytes,280,opt,name=recall,proto3" json:"recall,omitempty"`
+	// Forfeited adds up the percentages of its limit that the job has lost by being preempted.
+	Forfeited     uint32 `protobuf:"varint,420,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -229,6 +231,13 @@ func (x *Ticket) GetRecall() *Recall {
 		return x.Recall
 	}
 	return nil
+}
+
+func (x *Ticket) GetForfeited() uint32 {
+	if x != nil {
+		return x.Forfeited
+	}
+	return 0
 }
 
 // Recall says that a job is to run again, however an attempt or any before it has ended.
@@ -843,7 +852,7 @@ var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/lobby.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xcb\x03\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\"\xea\x03\n" +
 	"\x06Ticket\x12\x14\n" +
 	"\x05array\x18\x01 \x01(\x04R\x05array\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12#\n" +
@@ -857,7 +866,8 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\brestored\x18x \x01(\x0e2\x0f.tutti.v1.CauseR\brestored\x12-\n" +
 	"\x05asked\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05asked\x12\"\n" +
 	"\fkeep_waiting\x18\xf1\x01 \x01(\bR\vkeepWaiting\x12+\n" +
-	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\"W\n" +
+	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\x12\x1d\n" +
+	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\"W\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +

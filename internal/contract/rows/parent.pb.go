@@ -292,7 +292,9 @@ type ParentProgress struct {
 	// PieceSignals is the of_pieces of a SignalPart.
 	PieceSignals []*wire.Signals `protobuf:"bytes,201,rep,name=piece_signals,json=pieceSignals,proto3" json:"piece_signals,omitempty"`
 	// Noted counts, for each piece, those of its changes that are in the history.
-	Noted         []uint32 `protobuf:"varint,220,rep,packed,name=noted,proto3" json:"noted,omitempty"`
+	Noted []uint32 `protobuf:"varint,220,rep,packed,name=noted,proto3" json:"noted,omitempty"`
+	// Evicted says that jobs were preempted for an earlier attempt.
+	Evicted       bool `protobuf:"varint,420,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -558,6 +560,107 @@ func (x *ParentProgress) GetNoted() []uint32 {
 	return nil
 }
 
+func (x *ParentProgress) GetEvicted() bool {
+	if x != nil {
+		return x.Evicted
+	}
+	return false
+}
+
+// ParentLien is the part of an account's urgent right that a cancelled workflow keeps in use.
+type ParentLien struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Job         uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt     uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Account     string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	NodeSeconds float64                `protobuf:"fixed64,4,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
+	Since       int64                  `protobuf:"varint,5,opt,name=since,proto3" json:"since,omitempty"`
+	Until       int64                  `protobuf:"varint,6,opt,name=until,proto3" json:"until,omitempty"`
+	// Groups are the children that have yet to say whether they evicted for it. There are none once any has.
+	Groups        []int32 `protobuf:"varint,7,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentLien) Reset() {
+	*x = ParentLien{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentLien) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentLien) ProtoMessage() {}
+
+func (x *ParentLien) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentLien.ProtoReflect.Descriptor instead.
+func (*ParentLien) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ParentLien) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *ParentLien) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ParentLien) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ParentLien) GetNodeSeconds() float64 {
+	if x != nil {
+		return x.NodeSeconds
+	}
+	return 0
+}
+
+func (x *ParentLien) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
+func (x *ParentLien) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+func (x *ParentLien) GetGroups() []int32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // ParentDying is a finished workflow whose pieces may still be running.
 type ParentDying struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -578,7 +681,7 @@ type ParentDying struct {
 
 func (x *ParentDying) Reset() {
 	*x = ParentDying{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +693,7 @@ func (x *ParentDying) String() string {
 func (*ParentDying) ProtoMessage() {}
 
 func (x *ParentDying) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +706,7 @@ func (x *ParentDying) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentDying.ProtoReflect.Descriptor instead.
 func (*ParentDying) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ParentDying) GetJob() uint64 {
@@ -694,7 +797,7 @@ type ParentLoss struct {
 
 func (x *ParentLoss) Reset() {
 	*x = ParentLoss{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +809,7 @@ func (x *ParentLoss) String() string {
 func (*ParentLoss) ProtoMessage() {}
 
 func (x *ParentLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +822,7 @@ func (x *ParentLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLoss.ProtoReflect.Descriptor instead.
 func (*ParentLoss) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ParentLoss) GetJob() uint64 {
@@ -802,7 +905,7 @@ type ParentStandby struct {
 
 func (x *ParentStandby) Reset() {
 	*x = ParentStandby{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	mi := &file_tutti_rows_parent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +917,7 @@ func (x *ParentStandby) String() string {
 func (*ParentStandby) ProtoMessage() {}
 
 func (x *ParentStandby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	mi := &file_tutti_rows_parent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +930,7 @@ func (x *ParentStandby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentStandby.ProtoReflect.Descriptor instead.
 func (*ParentStandby) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ParentStandby) GetGroups() []int32 {
@@ -863,7 +966,7 @@ type ParentProgress_Culprit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Piece int32                  `protobuf:"varint,1,opt,name=piece,proto3" json:"piece,omitempty"`
 	// State is FAILED, TIMEOUT or CANCELLED if the piece ended by its own
-	// doing, and WAITING if it was lost. It is PENDING, with a piece of -1, for a recall.
+	// doing, and WAITING if it was lost. It is PENDING if it was preempted or, with a piece of -1, for a recall.
 	State         tuttiv1.State `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -871,7 +974,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[6]
+	mi := &file_tutti_rows_parent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +986,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[6]
+	mi := &file_tutti_rows_parent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +1032,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
-	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xbe\n" +
+	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xd9\n" +
 	"\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -968,7 +1071,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\baccepted\x18Z \x01(\bR\baccepted\x12\x1d\n" +
 	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\x129\n" +
 	"\rpiece_signals\x18\xc9\x01 \x03(\v2\x13.tutti.wire.SignalsR\fpieceSignals\x12\x15\n" +
-	"\x05noted\x18\xdc\x01 \x03(\rR\x05noted\x1aF\n" +
+	"\x05noted\x18\xdc\x01 \x03(\rR\x05noted\x12\x19\n" +
+	"\aevicted\x18\xa4\x03 \x01(\bR\aevicted\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +
@@ -979,7 +1083,16 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\bSTAGE_GO\x10\x02\x12\x11\n" +
 	"\rSTAGE_STARTED\x10\x03\x12\x12\n" +
 	"\x0eSTAGE_STOPPING\x10\x04B\v\n" +
-	"\t_priority\"\x85\x02\n" +
+	"\t_priority\"\xb9\x01\n" +
+	"\n" +
+	"ParentLien\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12!\n" +
+	"\fnode_seconds\x18\x04 \x01(\x01R\vnodeSeconds\x12\x14\n" +
+	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x14\n" +
+	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x16\n" +
+	"\x06groups\x18\a \x03(\x05R\x06groups\"\x85\x02\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -1023,45 +1136,46 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
 	(*ParentSubmission)(nil),       // 2: tutti.rows.ParentSubmission
 	(*ParentProgress)(nil),         // 3: tutti.rows.ParentProgress
-	(*ParentDying)(nil),            // 4: tutti.rows.ParentDying
-	(*ParentLoss)(nil),             // 5: tutti.rows.ParentLoss
-	(*ParentStandby)(nil),          // 6: tutti.rows.ParentStandby
-	(*ParentProgress_Culprit)(nil), // 7: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 8: tutti.v1.JobSpec
-	(*wire.NodeList)(nil),          // 9: tutti.wire.NodeList
-	(tuttiv1.State)(0),             // 10: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 11: tutti.v1.Event
-	(*Ticket)(nil),                 // 12: tutti.rows.Ticket
-	(*wire.Fallback)(nil),          // 13: tutti.wire.Fallback
-	(*wire.Signals)(nil),           // 14: tutti.wire.Signals
-	(*tuttiv1.Piece)(nil),          // 15: tutti.v1.Piece
-	(*tuttiv1.ClusterUse)(nil),     // 16: tutti.v1.ClusterUse
-	(*wire.RunStatus)(nil),         // 17: tutti.wire.RunStatus
+	(*ParentLien)(nil),             // 4: tutti.rows.ParentLien
+	(*ParentDying)(nil),            // 5: tutti.rows.ParentDying
+	(*ParentLoss)(nil),             // 6: tutti.rows.ParentLoss
+	(*ParentStandby)(nil),          // 7: tutti.rows.ParentStandby
+	(*ParentProgress_Culprit)(nil), // 8: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 9: tutti.v1.JobSpec
+	(*wire.NodeList)(nil),          // 10: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 11: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 12: tutti.v1.Event
+	(*Ticket)(nil),                 // 13: tutti.rows.Ticket
+	(*wire.Fallback)(nil),          // 14: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 15: tutti.wire.Signals
+	(*tuttiv1.Piece)(nil),          // 16: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 17: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 18: tutti.wire.RunStatus
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	8,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	9,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0,  // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	9,  // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
-	7,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	10, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	11, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	12, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	13, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
-	14, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	15, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
-	16, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	14, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
-	12, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	10, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	17, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	15, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	10, // 16: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	10, // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	8,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	11, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	12, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	13, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	14, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	15, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	16, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	17, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	15, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
+	13, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	11, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	18, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	16, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	11, // 16: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1076,14 +1190,14 @@ func file_tutti_rows_parent_proto_init() {
 	}
 	file_tutti_rows_lobby_proto_init()
 	file_tutti_rows_parent_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tutti_rows_parent_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tutti_rows_parent_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,11 +21,11 @@ func (s *Site) readAccounts(tables []tomlfile.Table) {
 	s.Accounts = make([]Account, len(tables))
 	s.accounts, s.homes = map[string]*Account{}, map[string]string{}
 	for i, t := range tables {
-		t.Allow("name", "parent", "shares", "users", "open", "booking_node_hours")
+		t.Allow("name", "parent", "shares", "users", "open", "booking_node_hours", "urgent_node_hours")
 		t.Require("name")
 		a := Account{
 			readName(t, "name"), readName(t, "parent"), readShares(t, "shares"), readUsers(t), t.Bool("open"),
-			t.Int("booking_node_hours", 0, 1e9),
+			t.Int("booking_node_hours", 0, 1e9), readNumber(t, "urgent_node_hours", 0, 1e9),
 		}
 		if s.accounts[a.Name] != nil {
 			t.Fail("name", "there is already an account named %q", a.Name)
@@ -79,6 +79,18 @@ func readUsers(t tomlfile.Table) map[string]float64 {
 		users[user] = 1
 	}
 	return users
+}
+
+// readNumber reads one that has a default, and is from zero to most.
+func readNumber(t tomlfile.Table, key string, usual, most float64) float64 {
+	if !t.Has(key) {
+		return usual
+	}
+	number := t.Float(key)
+	if valid := number >= 0 && number <= most; !valid {
+		t.Fail(key, "%s must be from 0 to %.0f, not %v", key, most, number)
+	}
+	return number
 }
 
 func readShares(t tomlfile.Table, key string) float64 {

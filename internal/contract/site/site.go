@@ -46,6 +46,8 @@ type Policy struct {
 	MaxGrace time.Duration
 	// NodeTimeout is how long a node may be silent before its job is given up.
 	NodeTimeout time.Duration
+	// PreemptibleRate is the share of a preemptible run's node-seconds that fair-share counts.
+	PreemptibleRate float64
 
 	maxJobs, maxRate limit
 }
@@ -63,6 +65,8 @@ type Account struct {
 	Open bool
 	// BookingNodeHours is the most that its unfinished bookings may add up to.
 	BookingNodeHours int
+	// UrgentNodeHours is the same for its urgent jobs.
+	UrgentNodeHours float64
 }
 
 // A Replica is one process of a scheduler group.

@@ -845,7 +845,10 @@ type Part struct {
 	// Had is the nodes of each class that a booking's lost hold took. Only the child sets it, in the part that it saves.
 	Had []int32 `protobuf:"varint,111,rep,packed,name=had,proto3" json:"had,omitempty"`
 	// Grace is the job's, or zero.
-	Grace         int64 `protobuf:"varint,280,opt,name=grace,proto3" json:"grace,omitempty"`
+	Grace int64 `protobuf:"varint,280,opt,name=grace,proto3" json:"grace,omitempty"`
+	// Evicts has the part planned as if every preemptible run ended after its grace. It displaces no hold, and
+	// its own names no nodes until a Commit has said evict.
+	Evicts        bool `protobuf:"varint,420,opt,name=evicts,proto3" json:"evicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1007,13 @@ func (x *Part) GetGrace() int64 {
 		return x.Grace
 	}
 	return 0
+}
+
+func (x *Part) GetEvicts() bool {
+	if x != nil {
+		return x.Evicts
+	}
+	return false
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -1777,7 +1787,9 @@ type Quote struct {
 	// Hope is set if absent nodes would let the part start over a horizon sooner, unless it has its turn for a fixed start.
 	Hope *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
 	// Overhead is how much longer the part keeps its nodes for being prepared and tidied.
-	Overhead      int64 `protobuf:"varint,180,opt,name=overhead,proto3" json:"overhead,omitempty"`
+	Overhead int64 `protobuf:"varint,180,opt,name=overhead,proto3" json:"overhead,omitempty"`
+	// ClearBy is when a part that evicts could have its nodes, if it waits for nothing but its victims' grace.
+	ClearBy       int64 `protobuf:"varint,420,opt,name=clear_by,json=clearBy,proto3" json:"clear_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1927,6 +1939,13 @@ func (x *Quote) GetHope() *Hope {
 func (x *Quote) GetOverhead() int64 {
 	if x != nil {
 		return x.Overhead
+	}
+	return 0
+}
+
+func (x *Quote) GetClearBy() int64 {
+	if x != nil {
+		return x.ClearBy
 	}
 	return 0
 }
@@ -2300,7 +2319,9 @@ type Hold struct {
 	// Tasks matches part.pieces. A move leaves it empty.
 	Tasks []*Task `protobuf:"bytes,5,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// FallsBack asks for the room that an earlier attempt's Fallback kept. No Ask comes first.
-	FallsBack     bool `protobuf:"varint,50,opt,name=falls_back,json=fallsBack,proto3" json:"falls_back,omitempty"`
+	FallsBack bool `protobuf:"varint,50,opt,name=falls_back,json=fallsBack,proto3" json:"falls_back,omitempty"`
+	// ClearBy is the latest of the quotes', if only graces and leads set the start. Victims are then told at once, and otherwise just in time.
+	ClearBy       int64 `protobuf:"varint,420,opt,name=clear_by,json=clearBy,proto3" json:"clear_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2375,6 +2396,13 @@ func (x *Hold) GetFallsBack() bool {
 		return x.FallsBack
 	}
 	return false
+}
+
+func (x *Hold) GetClearBy() int64 {
+	if x != nil {
+		return x.ClearBy
+	}
+	return 0
 }
 
 // Held answers a Hold. It may come before the hold is saved, and
@@ -2460,7 +2488,9 @@ type Commit struct {
 	// Tasks, if there are any, replace the hold's, since a move may have changed its partners.
 	Tasks []*Task `protobuf:"bytes,80,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// Hope, if it is set, has the child keep room for a move to that start, at the part's rank. It counts in a repeat too.
-	Hope          *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
+	Hope *Hope `protobuf:"bytes,110,opt,name=hope,proto3" json:"hope,omitempty"`
+	// Evict, in a repeat, says that the decision and every cluster's commit of this revision are saved. Each session repeats it.
+	Evict         bool `protobuf:"varint,420,opt,name=evict,proto3" json:"evict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2535,6 +2565,13 @@ func (x *Commit) GetHope() *Hope {
 		return x.Hope
 	}
 	return nil
+}
+
+func (x *Commit) GetEvict() bool {
+	if x != nil {
+		return x.Evict
+	}
+	return false
 }
 
 // Fallback has a child keep new work out of the room that a hold had at start, before it
@@ -3477,7 +3514,9 @@ type Report struct {
 	// Progress is a word or two for users, on how far the part has come before go. Nothing is decided by it.
 	Progress string `protobuf:"bytes,181,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Room answers the last Prolong.
-	Room          *Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
+	Room *Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
+	// Emptied counts the nodes of the jobs that have been told to stop for it.
+	Emptied       int32 `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3601,6 +3640,13 @@ func (x *Report) GetRoom() *Room {
 		return x.Room
 	}
 	return nil
+}
+
+func (x *Report) GetEmptied() int32 {
+	if x != nil {
+		return x.Emptied
+	}
+	return 0
 }
 
 // Places tells an attempt's scripts where its pieces are, once all have started and after each change. It leaves
@@ -4082,7 +4128,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xd2\x03\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xeb\x03\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4103,7 +4149,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"no_requeue\x18n \x01(\bR\tnoRequeue\x12\x10\n" +
 	"\x03had\x18o \x03(\x05R\x03had\x12\x15\n" +
-	"\x05grace\x18\x98\x02 \x01(\x03R\x05grace\"-\n" +
+	"\x05grace\x18\x98\x02 \x01(\x03R\x05grace\x12\x17\n" +
+	"\x06evicts\x18\xa4\x03 \x01(\bR\x06evicts\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"x\n" +
@@ -4176,7 +4223,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"unsurveyed\x18\a \x01(\bR\n" +
 	"unsurveyed\x12\x1c\n" +
-	"\tunwatched\x18\b \x01(\bR\tunwatchedJ\x04\b\x06\x10\a\"\xbb\x03\n" +
+	"\tunwatched\x18\b \x01(\bR\tunwatchedJ\x04\b\x06\x10\a\"\xd7\x03\n" +
 	"\x05Quote\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x12\n" +
@@ -4196,7 +4243,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06growth\x18> \x03(\v2\x12.tutti.wire.GrowthR\x06growth\x12\x14\n" +
 	"\x05least\x18? \x01(\x05R\x05least\x12$\n" +
 	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x12\x1b\n" +
-	"\boverhead\x18\xb4\x01 \x01(\x03R\boverhead\"2\n" +
+	"\boverhead\x18\xb4\x01 \x01(\x03R\boverhead\x12\x1a\n" +
+	"\bclear_by\x18\xa4\x03 \x01(\x03R\aclearBy\"2\n" +
 	"\x04Hope\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"2\n" +
@@ -4217,7 +4265,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\rR\brevision\x12\x14\n" +
 	"\x05keeps\x18\x03 \x01(\bR\x05keeps\x12\x1b\n" +
-	"\thope_lost\x18n \x01(\bR\bhopeLost\"\xbf\x01\n" +
+	"\thope_lost\x18n \x01(\bR\bhopeLost\"\xdb\x01\n" +
 	"\x04Hold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
@@ -4225,19 +4273,21 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\x03R\x05start\x12&\n" +
 	"\x05tasks\x18\x05 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12\x1d\n" +
 	"\n" +
-	"falls_back\x182 \x01(\bR\tfallsBack\"^\n" +
+	"falls_back\x182 \x01(\bR\tfallsBack\x12\x1a\n" +
+	"\bclear_by\x18\xa4\x03 \x01(\x03R\aclearBy\"^\n" +
 	"\x04Held\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x12\x0e\n" +
-	"\x02ok\x18\x04 \x01(\bR\x02ok\"\xd0\x01\n" +
+	"\x02ok\x18\x04 \x01(\bR\x02ok\"\xe7\x01\n" +
 	"\x06Commit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\rR\brevision\x120\n" +
 	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12&\n" +
 	"\x05tasks\x18P \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12$\n" +
-	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\"6\n" +
+	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x12\x15\n" +
+	"\x05evict\x18\xa4\x03 \x01(\bR\x05evict\"6\n" +
 	"\bFallback\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\"\x1a\n" +
@@ -4298,7 +4348,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
 	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x80\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9b\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -4312,7 +4362,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05start\x18\xac\x02 \x01(\x03R\x05start\x12\x15\n" +
 	"\x05fatal\x18\xb4\x01 \x01(\bR\x05fatal\x12\x1b\n" +
 	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\x12%\n" +
-	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\"_\n" +
+	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
+	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\"_\n" +
 	"\x06Places\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +

@@ -38,6 +38,8 @@ const (
 	Outcome_OUTCOME_NOT_STARTED Outcome = 7
 	// It was told to stop, so that its job can run again.
 	Outcome_OUTCOME_REQUEUED Outcome = 8
+	// It was told to stop, so that another job can have its nodes.
+	Outcome_OUTCOME_PREEMPTED Outcome = 9
 )
 
 // Enum value maps for Outcome.
@@ -52,6 +54,7 @@ var (
 		6: "OUTCOME_KILLED_ALONE",
 		7: "OUTCOME_NOT_STARTED",
 		8: "OUTCOME_REQUEUED",
+		9: "OUTCOME_PREEMPTED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":  0,
@@ -63,6 +66,7 @@ var (
 		"OUTCOME_KILLED_ALONE": 6,
 		"OUTCOME_NOT_STARTED":  7,
 		"OUTCOME_REQUEUED":     8,
+		"OUTCOME_PREEMPTED":    9,
 	}
 )
 
@@ -252,7 +256,10 @@ type Task struct {
 	// HomeJob is a guest's id at its home.
 	HomeJob uint64 `protobuf:"varint,301,opt,name=home_job,json=homeJob,proto3" json:"home_job,omitempty"`
 	// Grace is the job's, if it has asked for one.
-	Grace         *int64 `protobuf:"varint,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
+	Grace *int64 `protobuf:"varint,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
+	// Preemptible says that this attempt may be stopped for another job. All_nodes then counts those of all its pieces.
+	Preemptible   bool  `protobuf:"varint,420,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	AllNodes      int32 `protobuf:"varint,421,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +514,20 @@ func (x *Task) GetHomeJob() uint64 {
 func (x *Task) GetGrace() int64 {
 	if x != nil && x.Grace != nil {
 		return *x.Grace
+	}
+	return 0
+}
+
+func (x *Task) GetPreemptible() bool {
+	if x != nil {
+		return x.Preemptible
+	}
+	return false
+}
+
+func (x *Task) GetAllNodes() int32 {
+	if x != nil {
+		return x.AllNodes
 	}
 	return 0
 }
@@ -1480,7 +1501,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xd0\a\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x91\b\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1517,7 +1538,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\brestarts\x18\xdd\x01 \x01(\rR\brestarts\x12\x17\n" +
 	"\x06abroad\x18\xac\x02 \x01(\bR\x06abroad\x12\x1a\n" +
 	"\bhome_job\x18\xad\x02 \x01(\x04R\ahomeJob\x12\x1a\n" +
-	"\x05grace\x18\x98\x02 \x01(\x03H\x01R\x05grace\x88\x01\x01B\x06\n" +
+	"\x05grace\x18\x98\x02 \x01(\x03H\x01R\x05grace\x88\x01\x01\x12!\n" +
+	"\vpreemptible\x18\xa4\x03 \x01(\bR\vpreemptible\x12\x1c\n" +
+	"\tall_nodes\x18\xa5\x03 \x01(\x05R\ballNodesB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_grace\"7\n" +
 	"\tReadiness\x12\x14\n" +
@@ -1607,7 +1630,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06awaits\x18\x05 \x01(\tR\x06awaits\x12#\n" +
 	"\x04loss\x18\x06 \x01(\v2\x0f.tutti.wire.EndR\x04loss\x12\x1d\n" +
 	"\n" +
-	"felt_until\x18\a \x01(\x03R\tfeltUntil*\xdc\x01\n" +
+	"felt_until\x18\a \x01(\x03R\tfeltUntil*\xf3\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +
@@ -1617,7 +1640,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x14OUTCOME_NODE_FAILURE\x10\x05\x12\x18\n" +
 	"\x14OUTCOME_KILLED_ALONE\x10\x06\x12\x17\n" +
 	"\x13OUTCOME_NOT_STARTED\x10\a\x12\x14\n" +
-	"\x10OUTCOME_REQUEUED\x10\b*I\n" +
+	"\x10OUTCOME_REQUEUED\x10\b\x12\x15\n" +
+	"\x11OUTCOME_PREEMPTED\x10\t*I\n" +
 	"\x05Basis\x12\x15\n" +
 	"\x11BASIS_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rBASIS_SILENCE\x10\x01\x12\x16\n" +

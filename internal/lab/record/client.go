@@ -229,7 +229,7 @@ func (f *finisher) submit(j *job) Submit {
 	s := Submit{
 		ID: l.ID, Due: l.At, Sent: new(f.seconds(j.Sent)), Replied: f.seconds(j.Replied), Job: j.number,
 		User: l.User, Account: l.Account, Priority: l.Priority, Begin: l.Begin, Limit: l.Limit, Pieces: l.Pieces,
-		NoRequeue: l.NoRequeue, Grace: l.Grace, Array: j.array, Gates: f.gatesOf(j),
+		NoRequeue: l.NoRequeue, Grace: l.Grace, Preemptible: l.Preemptible, Array: j.array, Gates: f.gatesOf(j),
 	}
 	if home := l.Facility(f.site); home != nil {
 		s.Home, s.Hosts = home.Name, f.hosts(l, home)
@@ -237,13 +237,16 @@ func (f *finisher) submit(j *job) Submit {
 	if l.Book {
 		s.Book, s.Priority, s.NoRequeue = true, max(l.Priority, core.BookingPriority), true
 	}
+	if l.Urgent {
+		s.Urgent, s.Priority = true, jobspec.UrgentPriority(l.Priority)
+	}
 	s.Answer, s.Error = j.answer()
 	if s.Answer != OK {
 		return s
 	}
 	shown, likely, latest := f.shown(j.start), f.shown(j.forecast.GetLikely()), f.shown(j.forecast.GetLatest())
 	switch {
-	case len(j.line.Pieces) == 1 && !l.Book:
+	case len(j.line.Pieces) == 1 && !l.Book && !l.Urgent:
 		s.Answer, s.Estimate, s.Latest, s.Reserved = Queued, likely, latest, shown
 	case j.state == tuttiv1.State_STATE_WAITING || shown == nil:
 		s.Answer, s.Estimate, s.Latest, s.Reserved = Waiting, likely, latest, shown

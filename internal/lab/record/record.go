@@ -36,6 +36,7 @@ const (
 	NodeFailure = "node_failure"
 	KilledAlone = "killed_alone"
 	Requeued    = "requeued"
+	Preempted   = "preempted"
 	NotLaunched = "not_launched"
 )
 
@@ -75,6 +76,10 @@ type Site struct {
 	NodeTimeout float64 `json:"node_timeout,omitempty"`
 	// Accounts counts those of the site file.
 	Accounts int `json:"accounts,omitempty"`
+	// UrgentNodeHours has the right of each account that has one.
+	UrgentNodeHours map[string]float64 `json:"urgent_node_hours,omitempty"`
+	// PreemptibleRate is the site file's.
+	PreemptibleRate float64 `json:"preemptible_rate,omitempty"`
 	// Uncoupled is set if workflows' pieces were played as ordinary jobs.
 	Uncoupled bool `json:"uncoupled,omitempty"`
 }
@@ -132,6 +137,9 @@ type Submit struct {
 	Pieces    []trace.Piece `json:"pieces,omitempty"`
 	NoRequeue bool          `json:"no_requeue,omitempty"`
 	Grace     *float64      `json:"grace,omitempty"`
+	// The Priority of an Urgent job includes what that gives it.
+	Urgent      bool `json:"urgent,omitempty"`
+	Preemptible bool `json:"preemptible,omitempty"`
 	// Home is the facility that took it, if there are any, and Hosts are the others whose clusters it names.
 	Home  string   `json:"home,omitempty"`
 	Hosts []string `json:"hosts,omitempty"`
@@ -254,7 +262,7 @@ type Run struct {
 	// Begun is when a piece with needs ended its wait, and Ready when one was ready for others. Each is the first agent's.
 	Begun *float64 `json:"begun,omitempty"`
 	Ready *float64 `json:"ready,omitempty"`
-	// Told is when its grace began, if it has one.
+	// Told is when its grace began, if it has one or was preempted.
 	Told *float64 `json:"told,omitempty"`
 	// Frozen lists the times for which its agents had stopped it without killing it.
 	Frozen []Freeze `json:"frozen,omitempty"`

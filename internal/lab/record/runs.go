@@ -36,11 +36,12 @@ func (s *share) isFrozen() bool { return len(s.frozen) > 0 && s.frozen[len(s.fro
 
 // outcomes lists each word before those that it explains: when one agent loses a
 // node, the others are told to kill their shares.
-var outcomes = []string{NodeFailure, Failed, KilledAlone, Timeout, Cancelled, Requeued, Completed, Running}
+var outcomes = []string{NodeFailure, Failed, KilledAlone, Timeout, Cancelled, Requeued, Preempted, Completed, Running}
 
 var outcomeWords = map[wire.Outcome]string{
 	wire.Outcome_OUTCOME_COMPLETED: Completed, wire.Outcome_OUTCOME_FAILED: Failed, wire.Outcome_OUTCOME_TIMEOUT: Timeout,
 	wire.Outcome_OUTCOME_CANCELLED: Cancelled, wire.Outcome_OUTCOME_NODE_FAILURE: NodeFailure, wire.Outcome_OUTCOME_REQUEUED: Requeued,
+	wire.Outcome_OUTCOME_PREEMPTED: Preempted,
 }
 
 // shares pairs agents' starts with their ends, in order of start. A start that
@@ -92,6 +93,9 @@ func (f *finisher) shares(seen []*wire.Witness) (shares []*share) {
 		}
 	}
 	for _, s := range shares {
+		if s.outcome == Preempted {
+			s.told = cmp.Or(s.told, new(f.seconds(s.end))) // It had no grace to use.
+		}
 		f.endAtKill(s)
 	}
 	return shares

@@ -14,6 +14,7 @@ func (f *finisher) describeSite() *Site {
 		HalfLife: f.site.Policy.HalfLife.Seconds(), NodeTimeout: f.site.Policy.NodeTimeout.Seconds(),
 		Uncoupled: slices.ContainsFunc(f.submitted, func(j *job) bool { return j.line.Whole != nil }),
 	}
+	s.PreemptibleRate, s.UrgentNodeHours = f.site.Policy.PreemptibleRate, urgentRights(f.site)
 	for _, c := range f.site.Clusters {
 		described := describeCluster(c)
 		if in := f.site.FacilityOf(c.Group); in != nil {
@@ -22,6 +23,20 @@ func (f *finisher) describeSite() *Site {
 		s.Clusters = append(s.Clusters, described)
 	}
 	return s
+}
+
+// urgentRights returns nil if no account has any.
+func urgentRights(s *site.Site) (hours map[string]float64) {
+	for _, a := range s.Accounts {
+		if a.UrgentNodeHours == 0 {
+			continue
+		}
+		if hours == nil {
+			hours = map[string]float64{}
+		}
+		hours[a.Name] = a.UrgentNodeHours
+	}
+	return hours
 }
 
 func describeCluster(c *site.Cluster) Cluster {

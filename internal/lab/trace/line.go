@@ -85,7 +85,9 @@ type Line struct {
 	Pieces    []Piece `json:"pieces,omitempty"`
 	NoRequeue bool    `json:"no_requeue,omitempty"`
 	// Grace is used in full by a job that is told to stop.
-	Grace *float64 `json:"grace,omitempty"`
+	Grace       *float64 `json:"grace,omitempty"`
+	Urgent      bool     `json:"urgent,omitempty"`
+	Preemptible bool     `json:"preemptible,omitempty"`
 	// Home is the facility that the job is submitted to, if it is not that of its first piece.
 	Home string `json:"home,omitempty"`
 	Gates
@@ -242,7 +244,7 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Key: l.ID, Name: l.ID, User: l.User, Account: l.Account, Priority: l.Priority,
 		Limit: l.Limit, Runtime: l.Runtime, ExitCode: l.Exit, FixedStart: l.FixedStart, Book: l.Book,
-		Held: l.StartsHeld(), KeepWaiting: l.KeepWaiting, NoRequeue: l.NoRequeue, Grace: l.Grace,
+		Held: l.StartsHeld(), KeepWaiting: l.KeepWaiting, NoRequeue: l.NoRequeue, Grace: l.Grace, Urgent: l.Urgent, Preemptible: l.Preemptible,
 	}
 	if l.Tasks > 0 {
 		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", l.Tasks-1), Throttle: l.Throttle}

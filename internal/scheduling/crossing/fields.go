@@ -11,7 +11,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners cues places visit:stays rank:stays prolong:stays job_news:stays standby:stays recount:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority:stays submitted:stays booked:stays had:stays`,
+		account:stays priority:stays submitted:stays booked:stays had:stays evicts:stays`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
 	"tutti.wire.Withdraw":     `job:job`,
@@ -20,8 +20,8 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Ask":          `id part dry precise unsurveyed unwatched firm:stays`,
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
-	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back`,
-	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope`,
+	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back clear_by:stays`,
+	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict:stays`,
 	"tutti.wire.Fallback":     `start:time until:time`,
 	"tutti.wire.Hope":         `start:time until:time`,
 	"tutti.wire.Settle":       `job:job`,
@@ -41,7 +41,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
 		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays comment:stays features:stays
-		prepare_limit:stays on_node_loss:stays restarts:stays`,
+		prepare_limit:stays on_node_loss:stays restarts:stays preemptible:stays all_nodes:stays`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
@@ -49,14 +49,14 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Inventory": `reports answers:stays`,
 	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
-		growth least hope overhead:span`,
+		growth least hope overhead:span clear_by:stays`,
 	"tutti.wire.Growth":    `from:time nodes`,
 	"tutti.wire.Estimates": `id quotes`,
 	"tutti.wire.Nudge":     `job:job revision hope_lost keeps`,
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant:stays`,
-	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal progress`,
+	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal progress emptied:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words
@@ -66,7 +66,7 @@ var fields = map[protoreflect.FullName]string{
 	// What users ask for. A JobSpec is never sent.
 	"tutti.v1.JobSpec": `key:stays name:stays user:stays account:stays priority:stays limit:stays begin:stays fixed_start:stays pieces:stays
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
-		fresh_key:stays grace:stays keep_waiting:stays book:barred`,
+		fresh_key:stays grace:stays keep_waiting:stays urgent:stays preemptible:stays book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features tasks cpus_per_task max_nodes limit alternative name
 		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss:stays
 		prepare_limit:barred account:barred partition:barred qos:barred`,

@@ -17,7 +17,7 @@ func Grace(task *wire.Task, outcome wire.Outcome, ordered bool) time.Duration {
 		return core.KillGrace
 	}
 	foreseen := outcome == wire.Outcome_OUTCOME_TIMEOUT || outcome == wire.Outcome_OUTCOME_CANCELLED ||
-		outcome == wire.Outcome_OUTCOME_REQUEUED || outcome == wire.Outcome_OUTCOME_COMPLETED && ordered
+		outcome == wire.Outcome_OUTCOME_REQUEUED || outcome == wire.Outcome_OUTCOME_PREEMPTED || outcome == wire.Outcome_OUTCOME_COMPLETED && ordered
 	if foreseen {
 		return time.Duration(*task.Grace)
 	}

@@ -18,7 +18,7 @@ func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Sum
 	return &tuttiv1.Summary{
 		Id: id, Name: spec.Name, User: spec.User, Account: spec.Account, Priority: spec.Priority,
 		Comment: spec.Comment, Where: Where(spec), Choices: Choices(spec.Pieces), Limit: spec.Limit, Submitted: submitted,
-		Limits: Limits(spec, spec.Pieces),
+		Limits: Limits(spec, spec.Pieces), Urgent: spec.Urgent, Preemptible: spec.Preemptible,
 	}
 }
 
