@@ -989,7 +989,7 @@ func (x *Dependencies) GetAfter() []*Dependency {
 	return nil
 }
 
-// Piece is whole nodes on one cluster. Each amount is a least value per node.
+// Piece is nodes on one cluster: whole machines, or slices of them. Each amount is a least value per node.
 type Piece struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Cluster is one of the site's, or a partner's as SITE/CLUSTER.
@@ -1035,9 +1035,13 @@ type Piece struct {
 	// OnNodeLoss says what follows the loss of a node once the piece has started. An alternative without it has its piece's.
 	OnNodeLoss NodeLoss `protobuf:"varint,220,opt,name=on_node_loss,json=onNodeLoss,proto3,enum=tutti.v1.NodeLoss" json:"on_node_loss,omitempty"`
 	// Account, partition and qos are for a cluster that keeps its own Slurm. An alternative has only its own.
-	Account       string `protobuf:"bytes,260,opt,name=account,proto3" json:"account,omitempty"`
-	Partition     string `protobuf:"bytes,261,opt,name=partition,proto3" json:"partition,omitempty"`
-	Qos           string `protobuf:"bytes,262,opt,name=qos,proto3" json:"qos,omitempty"`
+	Account   string `protobuf:"bytes,260,opt,name=account,proto3" json:"account,omitempty"`
+	Partition string `protobuf:"bytes,261,opt,name=partition,proto3" json:"partition,omitempty"`
+	Qos       string `protobuf:"bytes,262,opt,name=qos,proto3" json:"qos,omitempty"`
+	// Exclusive keeps the piece off slices. So does giving none of cpus, memory and gpus, if a whole machine suits it.
+	Exclusive bool `protobuf:"varint,570,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
+	// Slices is set only in the attributes of a node that is a slice. It is how many its machine has.
+	Slices        int32 `protobuf:"varint,571,opt,name=slices,proto3" json:"slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1256,20 @@ func (x *Piece) GetQos() string {
 		return x.Qos
 	}
 	return ""
+}
+
+func (x *Piece) GetExclusive() bool {
+	if x != nil {
+		return x.Exclusive
+	}
+	return false
+}
+
+func (x *Piece) GetSlices() int32 {
+	if x != nil {
+		return x.Slices
+	}
+	return 0
 }
 
 // Script is a program to run, and where.
@@ -1741,6 +1759,8 @@ type Summary struct {
 	// Cpus and gpus have, for each piece of a finished job, those of its PieceRun.
 	Cpus []int64 `protobuf:"varint,100,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	Gpus []int64 `protobuf:"varint,160,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
+	// Portions has theirs too, up to the last that is set.
+	Portions []float64 `protobuf:"fixed64,570,rep,packed,name=portions,proto3" json:"portions,omitempty"`
 	// These are the spec's.
 	Urgent        bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	Preemptible   bool `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
@@ -1984,6 +2004,13 @@ func (x *Summary) GetCpus() []int64 {
 func (x *Summary) GetGpus() []int64 {
 	if x != nil {
 		return x.Gpus
+	}
+	return nil
+}
+
+func (x *Summary) GetPortions() []float64 {
+	if x != nil {
+		return x.Portions
 	}
 	return nil
 }
@@ -2367,6 +2394,8 @@ type PieceRun struct {
 	Cpus int64 `protobuf:"varint,100,opt,name=cpus,proto3" json:"cpus,omitempty"`
 	// Gpus counts theirs in the same way.
 	Gpus int64 `protobuf:"varint,160,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	// Portion is set if any of its nodes is a slice. It is how much of a machine each counts as in node_seconds.
+	Portion float64 `protobuf:"fixed64,570,opt,name=portion,proto3" json:"portion,omitempty"`
 	// Waiting says that its script has not begun, because a piece that it needs has not been ready.
 	Waiting bool `protobuf:"varint,200,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Ready is set once a piece that has a ready command, or that another needs, has been ready.
@@ -2469,6 +2498,13 @@ func (x *PieceRun) GetCpus() int64 {
 func (x *PieceRun) GetGpus() int64 {
 	if x != nil {
 		return x.Gpus
+	}
+	return 0
+}
+
+func (x *PieceRun) GetPortion() float64 {
+	if x != nil {
+		return x.Portion
 	}
 	return 0
 }
@@ -5647,7 +5683,9 @@ type StatusResponse struct {
 	// KeepsSlurm marks a cluster that its own Slurm runs. It takes only pieces of workflows.
 	KeepsSlurm bool `protobuf:"varint,21,opt,name=keeps_slurm,json=keepsSlurm,proto3" json:"keeps_slurm,omitempty"`
 	// NoCgroup names the nodes whose scripts get no control group. A long list is cut short.
-	NoCgroup      string `protobuf:"bytes,40,opt,name=no_cgroup,json=noCgroup,proto3" json:"no_cgroup,omitempty"`
+	NoCgroup string `protobuf:"bytes,40,opt,name=no_cgroup,json=noCgroup,proto3" json:"no_cgroup,omitempty"`
+	// Unconfined names the machines that run no script in their slices, and says why.
+	Unconfined    []string `protobuf:"bytes,570,rep,name=unconfined,proto3" json:"unconfined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5771,6 +5809,13 @@ func (x *StatusResponse) GetNoCgroup() string {
 		return x.NoCgroup
 	}
 	return ""
+}
+
+func (x *StatusResponse) GetUnconfined() []string {
+	if x != nil {
+		return x.Unconfined
+	}
+	return nil
 }
 
 // NodeClass counts the nodes that have the same attributes.
@@ -6485,7 +6530,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fKIND_AFTER_CORR\x10\x04\x12\x12\n" +
 	"\x0eKIND_SINGLETON\x10\x05\":\n" +
 	"\fDependencies\x12*\n" +
-	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xee\x05\n" +
+	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xa6\x06\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -6516,7 +6561,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"onNodeLoss\x12\x19\n" +
 	"\aaccount\x18\x84\x02 \x01(\tR\aaccount\x12\x1d\n" +
 	"\tpartition\x18\x85\x02 \x01(\tR\tpartition\x12\x11\n" +
-	"\x03qos\x18\x86\x02 \x01(\tR\x03qos\"\xf9\x03\n" +
+	"\x03qos\x18\x86\x02 \x01(\tR\x03qos\x12\x1d\n" +
+	"\texclusive\x18\xba\x04 \x01(\bR\texclusive\x12\x17\n" +
+	"\x06slices\x18\xbb\x04 \x01(\x05R\x06slices\"\xf9\x03\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -6557,7 +6604,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xc6\a\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xe3\a\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6590,7 +6637,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\aearlier\x18Q \x03(\v2\x14.tutti.v1.ClusterUseR\aearlier\x12\x16\n" +
 	"\x06limits\x18R \x03(\x01R\x06limits\x12\x12\n" +
 	"\x04cpus\x18d \x03(\x03R\x04cpus\x12\x13\n" +
-	"\x04gpus\x18\xa0\x01 \x03(\x03R\x04gpus\x12\x17\n" +
+	"\x04gpus\x18\xa0\x01 \x03(\x03R\x04gpus\x12\x1b\n" +
+	"\bportions\x18\xba\x04 \x03(\x01R\bportions\x12\x17\n" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
 	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\"_\n" +
 	"\n" +
@@ -6618,7 +6666,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
 	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
-	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xff\x02\n" +
+	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\x9a\x03\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -6629,6 +6677,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fnode_seconds\x18\a \x01(\x01H\x00R\vnodeSeconds\x88\x01\x01\x12\x12\n" +
 	"\x04cpus\x18d \x01(\x03R\x04cpus\x12\x13\n" +
 	"\x04gpus\x18\xa0\x01 \x01(\x03R\x04gpus\x12\x19\n" +
+	"\aportion\x18\xba\x04 \x01(\x01R\aportion\x12\x19\n" +
 	"\awaiting\x18\xc8\x01 \x01(\bR\awaiting\x12\x15\n" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12.\n" +
 	"\tdismissed\x18\xca\x01 \x01(\x0e2\x0f.tutti.v1.StateR\tdismissed\x12\x1e\n" +
@@ -6911,7 +6960,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fSTATE_PAUSED\x10\x02\x12\x0f\n" +
 	"\vSTATE_ENDED\x10\x03\")\n" +
 	"\rStatusRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\"\xf3\x02\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\"\x94\x03\n" +
 	"\x0eStatusResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rlacks_account\x18\x1e \x01(\bR\flacksAccount\x12\x10\n" +
@@ -6926,7 +6975,10 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\tmax_limit\x18\x14 \x01(\x01R\bmaxLimit\x12\x1f\n" +
 	"\vkeeps_slurm\x18\x15 \x01(\bR\n" +
 	"keepsSlurm\x12\x1b\n" +
-	"\tno_cgroup\x18( \x01(\tR\bnoCgroup\"\xd0\x01\n" +
+	"\tno_cgroup\x18( \x01(\tR\bnoCgroup\x12\x1f\n" +
+	"\n" +
+	"unconfined\x18\xba\x04 \x03(\tR\n" +
+	"unconfined\"\xd0\x01\n" +
 	"\tNodeClass\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +

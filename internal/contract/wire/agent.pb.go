@@ -190,7 +190,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -1336,7 +1336,9 @@ type Setting struct {
 	// NodeGpus has the count of each node, if they are not all alike.
 	NodeGpus []int32 `protobuf:"varint,51,rep,packed,name=node_gpus,json=nodeGpus,proto3" json:"node_gpus,omitempty"`
 	// BatchEnv is set by a pilot. It has what Slurm told its job, which the script is told too.
-	BatchEnv      []string `protobuf:"bytes,20,rep,name=batch_env,json=batchEnv,proto3" json:"batch_env,omitempty"`
+	BatchEnv []string `protobuf:"bytes,20,rep,name=batch_env,json=batchEnv,proto3" json:"batch_env,omitempty"`
+	// Slices is set if the share's nodes are slices of a machine. It must then be confined to them.
+	Slices        *Slices `protobuf:"bytes,570,opt,name=slices,proto3" json:"slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1443,101 @@ func (x *Setting) GetBatchEnv() []string {
 	return nil
 }
 
+func (x *Setting) GetSlices() *Slices {
+	if x != nil {
+		return x.Slices
+	}
+	return nil
+}
+
+// Slices is some of one machine's.
+type Slices struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbers count from 1, up to all.
+	Numbers []int32 `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	All     int32   `protobuf:"varint,2,opt,name=all,proto3" json:"all,omitempty"`
+	// SharedAgent says that their agent stands for other machines too, so it has no one to confine them on.
+	SharedAgent bool `protobuf:"varint,6,opt,name=shared_agent,json=sharedAgent,proto3" json:"shared_agent,omitempty"`
+	// The rest is what each one has.
+	Cpus          int32 `protobuf:"varint,3,opt,name=cpus,proto3" json:"cpus,omitempty"`
+	Memory        int64 `protobuf:"varint,4,opt,name=memory,proto3" json:"memory,omitempty"`
+	Gpus          int32 `protobuf:"varint,5,opt,name=gpus,proto3" json:"gpus,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slices) Reset() {
+	*x = Slices{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slices) ProtoMessage() {}
+
+func (x *Slices) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slices.ProtoReflect.Descriptor instead.
+func (*Slices) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Slices) GetNumbers() []int32 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+func (x *Slices) GetAll() int32 {
+	if x != nil {
+		return x.All
+	}
+	return 0
+}
+
+func (x *Slices) GetSharedAgent() bool {
+	if x != nil {
+		return x.SharedAgent
+	}
+	return false
+}
+
+func (x *Slices) GetCpus() int32 {
+	if x != nil {
+		return x.Cpus
+	}
+	return 0
+}
+
+func (x *Slices) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
+func (x *Slices) GetGpus() int32 {
+	if x != nil {
+		return x.Gpus
+	}
+	return 0
+}
+
 // Endpoint is where a share that stands by takes commands.
 type Endpoint struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1457,7 +1554,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1566,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1579,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -1541,7 +1638,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1650,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1663,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Roster) GetShare() uint64 {
@@ -1650,7 +1747,7 @@ type ExtendShare struct {
 
 func (x *ExtendShare) Reset() {
 	*x = ExtendShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1759,7 @@ func (x *ExtendShare) String() string {
 func (*ExtendShare) ProtoMessage() {}
 
 func (x *ExtendShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1675,7 +1772,7 @@ func (x *ExtendShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
 func (*ExtendShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ExtendShare) GetShare() uint64 {
@@ -1703,7 +1800,7 @@ type ProlongShare struct {
 
 func (x *ProlongShare) Reset() {
 	*x = ProlongShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1812,7 @@ func (x *ProlongShare) String() string {
 func (*ProlongShare) ProtoMessage() {}
 
 func (x *ProlongShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1825,7 @@ func (x *ProlongShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProlongShare.ProtoReflect.Descriptor instead.
 func (*ProlongShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProlongShare) GetShare() uint64 {
@@ -1755,7 +1852,7 @@ type RenewFences struct {
 
 func (x *RenewFences) Reset() {
 	*x = RenewFences{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1864,7 @@ func (x *RenewFences) String() string {
 func (*RenewFences) ProtoMessage() {}
 
 func (x *RenewFences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1877,7 @@ func (x *RenewFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
 func (*RenewFences) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RenewFences) GetRenewals() []*Renewal {
@@ -1804,7 +1901,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +1913,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +1926,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Renewal) GetShare() uint64 {
@@ -1867,7 +1964,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1976,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1989,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -1926,7 +2023,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2035,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2048,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -1970,7 +2067,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2079,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2092,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -2024,7 +2121,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2133,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2146,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -2149,7 +2246,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2258,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2271,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Trouble) GetNodes() []int32 {
@@ -2207,7 +2304,7 @@ type TroublesSaved struct {
 
 func (x *TroublesSaved) Reset() {
 	*x = TroublesSaved{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2316,7 @@ func (x *TroublesSaved) String() string {
 func (*TroublesSaved) ProtoMessage() {}
 
 func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2329,7 @@ func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
 func (*TroublesSaved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TroublesSaved) GetNumbers() []uint64 {
@@ -2253,7 +2350,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2362,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2375,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -2305,7 +2402,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2414,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2427,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -2376,7 +2473,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2485,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2498,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -2443,7 +2540,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2455,7 +2552,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2468,7 +2565,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -2499,7 +2596,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2608,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2621,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -2559,14 +2656,16 @@ type Greeting struct {
 	// Place is a digest of its host's name and its folder's path, which tells it from a copy with the same credential.
 	Place uint64 `protobuf:"fixed64,4,opt,name=place,proto3" json:"place,omitempty"`
 	// NoCgroup says that it runs scripts, and cannot give them control groups.
-	NoCgroup      bool `protobuf:"varint,5,opt,name=no_cgroup,json=noCgroup,proto3" json:"no_cgroup,omitempty"`
+	NoCgroup bool `protobuf:"varint,5,opt,name=no_cgroup,json=noCgroup,proto3" json:"no_cgroup,omitempty"`
+	// Unconfined says why it runs no script in its slices, if it has any.
+	Unconfined    string `protobuf:"bytes,570,opt,name=unconfined,proto3" json:"unconfined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2677,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2690,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -2627,6 +2726,13 @@ func (x *Greeting) GetNoCgroup() bool {
 		return x.NoCgroup
 	}
 	return false
+}
+
+func (x *Greeting) GetUnconfined() string {
+	if x != nil {
+		return x.Unconfined
+	}
+	return ""
 }
 
 // ShareState is the whole state of a share.
@@ -2705,7 +2811,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2823,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2836,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -3011,7 +3117,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3023,7 +3129,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3036,7 +3142,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -3157,7 +3263,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
 	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\"\n" +
-	"\fscript_bytes\x18\xb4\x01 \x01(\x03R\vscriptBytes\"\x86\x02\n" +
+	"\fscript_bytes\x18\xb4\x01 \x01(\x03R\vscriptBytes\"\xb3\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -3168,7 +3274,15 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x03dir\x18\a \x01(\tR\x03dir\x12\x12\n" +
 	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
 	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x1b\n" +
-	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\"h\n" +
+	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\x12+\n" +
+	"\x06slices\x18\xba\x04 \x01(\v2\x12.tutti.wire.SlicesR\x06slices\"\x97\x01\n" +
+	"\x06Slices\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x05R\anumbers\x12\x10\n" +
+	"\x03all\x18\x02 \x01(\x05R\x03all\x12!\n" +
+	"\fshared_agent\x18\x06 \x01(\bR\vsharedAgent\x12\x12\n" +
+	"\x04cpus\x18\x03 \x01(\x05R\x04cpus\x12\x16\n" +
+	"\x06memory\x18\x04 \x01(\x03R\x06memory\x12\x12\n" +
+	"\x04gpus\x18\x05 \x01(\x05R\x04gpus\"h\n" +
 	"\bEndpoint\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
@@ -3244,13 +3358,16 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\bCueShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\bR\x05begin\x12\x1c\n" +
-	"\tcancelled\x18\x03 \x03(\x05R\tcancelled\"\x91\x01\n" +
+	"\tcancelled\x18\x03 \x03(\x05R\tcancelled\"\xb2\x01\n" +
 	"\bGreeting\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x06R\x06layout\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\x04R\amachine\x12\x14\n" +
 	"\x05place\x18\x04 \x01(\x06R\x05place\x12\x1b\n" +
-	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\"\x93\t\n" +
+	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
+	"\n" +
+	"unconfined\x18\xba\x04 \x01(\tR\n" +
+	"unconfined\"\x93\t\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3326,7 +3443,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),         // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
@@ -3343,93 +3460,95 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*Window)(nil),        // 12: tutti.wire.Window
 	(*StartShare)(nil),    // 13: tutti.wire.StartShare
 	(*Setting)(nil),       // 14: tutti.wire.Setting
-	(*Endpoint)(nil),      // 15: tutti.wire.Endpoint
-	(*Roster)(nil),        // 16: tutti.wire.Roster
-	(*ExtendShare)(nil),   // 17: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),  // 18: tutti.wire.ProlongShare
-	(*RenewFences)(nil),   // 19: tutti.wire.RenewFences
-	(*Renewal)(nil),       // 20: tutti.wire.Renewal
-	(*KillShare)(nil),     // 21: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 22: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 23: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 24: tutti.wire.FromAgent
-	(*Trouble)(nil),       // 25: tutti.wire.Trouble
-	(*TroublesSaved)(nil), // 26: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),  // 27: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 28: tutti.wire.Checked
-	(*Knock)(nil),         // 29: tutti.wire.Knock
-	(*SignalShare)(nil),   // 30: tutti.wire.SignalShare
-	(*CueShare)(nil),      // 31: tutti.wire.CueShare
-	(*Greeting)(nil),      // 32: tutti.wire.Greeting
-	(*ShareState)(nil),    // 33: tutti.wire.ShareState
-	(*Shed)(nil),          // 34: tutti.wire.Shed
-	(*Visit)(nil),         // 35: tutti.wire.Visit
-	(*Task)(nil),          // 36: tutti.wire.Task
-	(*Meeting)(nil),       // 37: tutti.wire.Meeting
-	(*NodeList)(nil),      // 38: tutti.wire.NodeList
-	(*Place)(nil),         // 39: tutti.wire.Place
-	(Outcome)(0),          // 40: tutti.wire.Outcome
-	(*Signals)(nil),       // 41: tutti.wire.Signals
-	(*End)(nil),           // 42: tutti.wire.End
-	(Wish)(0),             // 43: tutti.wire.Wish
+	(*Slices)(nil),        // 15: tutti.wire.Slices
+	(*Endpoint)(nil),      // 16: tutti.wire.Endpoint
+	(*Roster)(nil),        // 17: tutti.wire.Roster
+	(*ExtendShare)(nil),   // 18: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),  // 19: tutti.wire.ProlongShare
+	(*RenewFences)(nil),   // 20: tutti.wire.RenewFences
+	(*Renewal)(nil),       // 21: tutti.wire.Renewal
+	(*KillShare)(nil),     // 22: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 23: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 24: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 25: tutti.wire.FromAgent
+	(*Trouble)(nil),       // 26: tutti.wire.Trouble
+	(*TroublesSaved)(nil), // 27: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),  // 28: tutti.wire.CheckMachine
+	(*Checked)(nil),       // 29: tutti.wire.Checked
+	(*Knock)(nil),         // 30: tutti.wire.Knock
+	(*SignalShare)(nil),   // 31: tutti.wire.SignalShare
+	(*CueShare)(nil),      // 32: tutti.wire.CueShare
+	(*Greeting)(nil),      // 33: tutti.wire.Greeting
+	(*ShareState)(nil),    // 34: tutti.wire.ShareState
+	(*Shed)(nil),          // 35: tutti.wire.Shed
+	(*Visit)(nil),         // 36: tutti.wire.Visit
+	(*Task)(nil),          // 37: tutti.wire.Task
+	(*Meeting)(nil),       // 38: tutti.wire.Meeting
+	(*NodeList)(nil),      // 39: tutti.wire.NodeList
+	(*Place)(nil),         // 40: tutti.wire.Place
+	(Outcome)(0),          // 41: tutti.wire.Outcome
+	(*Signals)(nil),       // 42: tutti.wire.Signals
+	(*End)(nil),           // 43: tutti.wire.End
+	(Wish)(0),             // 44: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	11, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
 	13, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	17, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	21, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	22, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	23, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	16, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	19, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	27, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	30, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	29, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	18, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	22, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	23, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	24, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	17, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	20, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	28, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	31, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	30, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
 	4,  // 11: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
 	6,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	5,  // 13: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	26, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	35, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	31, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	18, // 17: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	27, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	36, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	32, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	19, // 17: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
 	13, // 18: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
 	0,  // 19: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
 	1,  // 20: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
 	13, // 21: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	33, // 22: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	34, // 22: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
 	1,  // 23: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
 	4,  // 24: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	36, // 25: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	37, // 25: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
 	12, // 26: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
 	14, // 27: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	37, // 28: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	15, // 29: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	38, // 30: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	39, // 31: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	20, // 32: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	40, // 33: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	32, // 34: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	33, // 35: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	28, // 36: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	29, // 37: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	25, // 38: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	7,  // 39: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	10, // 40: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	8,  // 41: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	13, // 42: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	15, // 43: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	41, // 44: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 45: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	40, // 46: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	15, // 47: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	42, // 48: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	34, // 49: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	43, // 50: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	38, // 28: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	15, // 29: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	16, // 30: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	39, // 31: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	40, // 32: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	21, // 33: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	41, // 34: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	33, // 35: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	34, // 36: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	29, // 37: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	30, // 38: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	26, // 39: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	7,  // 40: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	10, // 41: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	8,  // 42: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	13, // 43: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	16, // 44: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	42, // 45: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 46: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	41, // 47: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	16, // 48: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	43, // 49: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	35, // 50: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	44, // 51: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -3460,14 +3579,14 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Cue)(nil),
 		(*ToAgent_Prolong)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[25].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -912,6 +912,8 @@ type RunStatus struct {
 	// AllCpus is the sum over its nodes, which may later be changed or removed.
 	AllCpus int64 `protobuf:"varint,100,opt,name=all_cpus,json=allCpus,proto3" json:"all_cpus,omitempty"`
 	AllGpus int64 `protobuf:"varint,160,opt,name=all_gpus,json=allGpus,proto3" json:"all_gpus,omitempty"`
+	// Portion is as in the API. A replacement does not change it.
+	Portion float64 `protobuf:"fixed64,570,opt,name=portion,proto3" json:"portion,omitempty"`
 	// Cpus has the count of each node of a hetjob's piece.
 	Cpus []int32 `protobuf:"varint,50,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
 	// Told is as in the state of the share with the script.
@@ -1145,6 +1147,13 @@ func (x *RunStatus) GetAllCpus() int64 {
 func (x *RunStatus) GetAllGpus() int64 {
 	if x != nil {
 		return x.AllGpus
+	}
+	return 0
+}
+
+func (x *RunStatus) GetPortion() float64 {
+	if x != nil {
+		return x.Portion
 	}
 	return 0
 }
@@ -1569,7 +1578,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x8c\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xa7\n" +
 	"\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
@@ -1595,7 +1604,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\apartial\x18  \x01(\bR\apartial\x12)\n" +
 	"\x10script_unstarted\x18! \x01(\bR\x0fscriptUnstarted\x12\x19\n" +
 	"\ball_cpus\x18d \x01(\x03R\aallCpus\x12\x1a\n" +
-	"\ball_gpus\x18\xa0\x01 \x01(\x03R\aallGpus\x12\x12\n" +
+	"\ball_gpus\x18\xa0\x01 \x01(\x03R\aallGpus\x12\x19\n" +
+	"\aportion\x18\xba\x04 \x01(\x01R\aportion\x12\x12\n" +
 	"\x04cpus\x182 \x03(\x05R\x04cpus\x12\x12\n" +
 	"\x04told\x183 \x01(\x06R\x04told\x12\x1b\n" +
 	"\tcosts_try\x18F \x01(\bR\bcostsTry\x12\x16\n" +

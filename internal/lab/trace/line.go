@@ -134,7 +134,7 @@ type Line struct {
 	Part  int   `json:"-"`
 }
 
-// A Piece is whole nodes on one cluster. Each amount is a least value per node.
+// A Piece is nodes on one cluster. Each amount is a least value per node.
 type Piece struct {
 	Cluster  string   `json:"cluster"`
 	Nodes    int32    `json:"nodes"`
@@ -148,6 +148,7 @@ type Piece struct {
 	MaxNodes int32   `json:"max_nodes,omitempty"`
 	Limit    float64 `json:"limit,omitempty"`
 	// These are as in the API.
+	Exclusive  bool     `json:"exclusive,omitempty"`
 	Name       string   `json:"name,omitempty"`
 	Service    bool     `json:"service,omitempty"`
 	Needs      []string `json:"needs,omitempty"`
@@ -263,7 +264,7 @@ func (p Piece) Spec() *tuttiv1.Piece {
 	piece := &tuttiv1.Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, Cpus: p.CPUs, Memory: int64(p.Memory),
 		Gpus: p.GPUs, GpuType: p.GPUType, OnNodeLoss: nodeLossOf(p.OnNodeLoss), Storage: int64(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
-		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
+		Exclusive: p.Exclusive, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, other.Spec())
@@ -276,7 +277,7 @@ func PieceOf(p *tuttiv1.Piece) Piece {
 	piece := Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, CPUs: p.Cpus, Memory: Size(p.Memory),
 		GPUs: p.Gpus, GPUType: p.GpuType, OnNodeLoss: nodeLosses[p.OnNodeLoss], Storage: Size(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
-		Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
+		Exclusive: p.Exclusive, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, PieceOf(other))

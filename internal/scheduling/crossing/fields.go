@@ -58,7 +58,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant:stays`,
 	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal progress emptied:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
-		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus told costs_try untold frozen:span out_of_memory
+		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words
 		whole_pieces:stays lasted:stays cpus:stays if_alive:stays changes:stays`,
 	"tutti.wire.Silence": `nodes since:time awaited`,
@@ -67,7 +67,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.v1.JobSpec": `key:stays name:stays user:stays account:stays priority:stays limit:stays begin:stays fixed_start:stays pieces:stays
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
 		fresh_key:stays grace:stays keep_waiting:stays urgent:stays preemptible:stays book:barred`,
-	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features tasks cpus_per_task max_nodes limit alternative name
+	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features exclusive slices tasks cpus_per_task max_nodes limit alternative name
 		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss:stays
 		prepare_limit:barred account:barred partition:barred qos:barred`,
 	"tutti.v1.Script": `text env dir output error input args patterns append umask warning ready
