@@ -153,7 +153,7 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 	}
 	lowest := slices.Min(j.priorities(-never, due))
 	for _, other := range h.jobs {
-		if other.submit == nil || other.sent() > due || slices.Max(other.priorities(-never, due)) <= lowest {
+		if other.submit == nil || other.isUrgent() || other.sent() > due || slices.Max(other.priorities(-never, due)) <= lowest {
 			continue
 		}
 		if other.waitedAfter(p.At-lag) && slices.ContainsFunc(other.wants(), func(s share) bool { return slices.Contains(groups, s.cluster) }) {
@@ -166,7 +166,7 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 // waitedAfter reports whether the job may have been in a queue after the given time.
 func (j *job) waitedAfter(when float64) bool {
 	if n := len(j.attempts); n > 0 {
-		if last := j.attempts[n-1]; last.firstStart < when && !last.has(record.NodeFailure, record.KilledAlone) {
+		if last := j.attempts[n-1]; last.firstStart < when && !last.has(record.NodeFailure, record.KilledAlone, record.Preempted) {
 			return false
 		}
 	}

@@ -295,7 +295,7 @@ func (all faults) deadline(from, allowance float64, harm harm, groups []string) 
 // news comes from the nodes of the sources, if there are any.
 func (h *history) outlives(j *job, run *record.Run, news float64, sources ...*record.Run) bool {
 	end := min(endOf(run), h.closed)
-	if slices.Contains([]string{record.Timeout, record.Cancelled, record.Requeued, record.Completed}, run.Outcome) {
+	if slices.Contains([]string{record.Timeout, record.Cancelled, record.Requeued, record.Preempted, record.Completed}, run.Outcome) {
 		end -= j.extraGrace()
 	}
 	if end <= news+cleanUp {

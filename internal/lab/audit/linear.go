@@ -107,7 +107,9 @@ func (l life) step(c call, requeues bool) (life, bool) {
 
 func (h *history) linearizable(j *job, calls []call) bool {
 	requeues := h.faults.during(j.submit.Due-cleanUp, never, down|cut|silent|nodeLost, j.groups()) ||
-		slices.ContainsFunc(j.attempts, func(a *attempt) bool { return a.has(record.NodeFailure, record.KilledAlone) || j.recalled(a) })
+		slices.ContainsFunc(j.attempts, func(a *attempt) bool {
+			return a.has(record.NodeFailure, record.KilledAlone, record.Preempted) || j.recalled(a)
+		})
 	operations := make([]porcupine.Operation, len(calls))
 	for i, c := range calls {
 		operations[i] = porcupine.Operation{Input: c, Call: nanoseconds(c.sent), Return: nanoseconds(max(c.sent, c.replied))}

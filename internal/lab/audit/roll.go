@@ -158,7 +158,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		ended := a.lastEnd < r.now-cleanUp
 		inFull = inFull || !ended
 		// A workflow that is stopped to run again counts for the time that it has had, and in full once more.
-		recalled := j.workflow && j.recalledBy(a, r.now+lag)
+		recalled := j.workflow && (j.recalledBy(a, r.now+lag) || a.preemptedAt() <= r.now+lag)
 		if a.lastEnd < r.now+lag || recalled {
 			u.most += nodes * (min(a.lastEnd, r.now+lag) - a.firstStart + lag)
 		}
@@ -172,7 +172,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		case a.firstEnd > r.now+lag && !j.uncoupled:
 			u.least += ran * math.Ceil(shortest)
 		case a.completed() && !r.resultLost(j, a):
-			u.least += ran * max(0, min(r.chargedUntil(j, a)-a.lastStart, shortest)-lag-j.shortFor(a)) * r.decay(r.now-a.firstEnd+2*decayStep)
+			u.least += r.leastRate(j) * ran * max(0, min(r.chargedUntil(j, a)-a.lastStart, shortest)-lag-j.shortFor(a)) * r.decay(r.now-a.firstEnd+2*decayStep)
 		}
 	}
 	for _, c := range j.stages {

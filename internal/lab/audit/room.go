@@ -49,10 +49,19 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 	if margin := r.margins[r.cluster]; margin > 0 {
 		spares += (3*nodes + 4*float64(len(j.submit.Pieces))) * (margin + padding)
 	}
+	if j.mayEvict() {
+		// It keeps its nodes while its partners' are prepared.
+		for _, want := range j.wants() {
+			spares += nodes * (r.margins[want.cluster] + window)
+		}
+	}
 	for _, a := range j.attempts {
 		if a.firstStart <= r.now+lag && a.lastEnd >= r.now-lag {
 			if a.lastStart < r.now && a.firstEnd > r.now+lag {
 				least = nodes * (a.firstStart + shortest - r.now)
+			}
+			if j.yieldsBy(a, r.now+lag) {
+				least = min(least, nodes*(a.firstEnd-lag-r.now))
 			}
 			return least, nodes*(max(0, a.lastStart+longest-r.now)+padding) + spares
 		}

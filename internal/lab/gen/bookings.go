@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/lab/trace"
 )
 
 // addBookings has the accounts that may book ask for starts from ten minutes to two days ahead.
@@ -24,10 +25,16 @@ func (g *generator) addBookings() error {
 			s = g.workflow()
 		}
 		l, account := g.add(s, at, g.pick(g.arriving)), accounts[g.IntN(len(accounts))]
-		l.Book, l.Begin, l.Account = true, new(milli(at+g.spread(600, 2*86400)/g.Compress)), account.Name
-		if members := slices.Sorted(maps.Keys(account.Users)); len(members) > 0 {
-			l.User = members[g.IntN(len(members))]
-		}
+		l.Book, l.Begin = true, new(milli(at+g.spread(600, 2*86400)/g.Compress))
+		g.giveTo(account, l)
 	}
 	return nil
+}
+
+// giveTo has a job charged to an account, and owned by one of its members if it has any.
+func (g *generator) giveTo(account site.Account, l *trace.Line) {
+	l.Account = account.Name
+	if members := slices.Sorted(maps.Keys(account.Users)); len(members) > 0 {
+		l.User = members[g.IntN(len(members))]
+	}
 }

@@ -63,6 +63,12 @@ type Config struct {
 	// UrgentWorkflows is how many of the backlog's workflows have admin priority.
 	UrgentWorkflows int
 
+	// UrgentStarts is the rate of urgent workflows, and Preemptible the share of the other jobs that are so.
+	UrgentStarts Rate
+	Preemptible  float64
+	// UrgentKills has a leader killed as each of those is on its way.
+	UrgentKills bool
+
 	FaultKinds []string
 	// KillLeader names a group whose leader is killed in mid-run.
 	KillLeader string
@@ -112,7 +118,7 @@ func (c *Config) check(s *site.Site) error {
 	if c.IdleKinds > 0 && c.Tied == Auto {
 		c.Tied = 1
 	}
-	for _, share := range []float64{math.Abs(c.Tied), c.Wide, c.Cancels, c.Begins, c.Urgent, c.Silent, c.Forever, c.Sick} {
+	for _, share := range []float64{math.Abs(c.Tied), c.Wide, c.Cancels, c.Begins, c.Urgent, c.Silent, c.Forever, c.Sick, c.Preemptible} {
 		if !(share >= 0 && share <= 1) {
 			return fmt.Errorf("a share must be from 0 to 1, not %v", share)
 		}

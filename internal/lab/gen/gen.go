@@ -49,7 +49,7 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 		g.largest.tie(largest, c.Tied, c.IdleKinds)
 	}
 	lines := float64(c.Backlog) + float64(c.Ensembles)*float64(c.EnsembleSize) +
-		g.stop*float64(max(c.Jobs, 0)+c.Trickle+c.Workflows+c.Bookings+c.Queries+c.NodeFailures+c.Faults) + c.Sick*Nodes(s)*g.stop*c.Compress/meanSickness
+		g.stop*float64(max(c.Jobs, 0)+c.Trickle+c.Workflows+c.Bookings+c.UrgentStarts+c.Queries+c.NodeFailures+c.Faults) + c.Sick*Nodes(s)*g.stop*c.Compress/meanSickness
 	if lines > MaxLines {
 		return nil, tooLong(lines)
 	}
@@ -62,8 +62,13 @@ func Generate(s *site.Site, c Config) (*trace.Trace, error) {
 	if err := g.addBookings(); err != nil {
 		return nil, err
 	}
+	g.makePreemptible()
+	kills, err := g.addUrgent()
+	if err != nil {
+		return nil, err
+	}
 	g.nameJobs()
-	return sorted(slices.Concat(g.jobs, g.cancels(), g.queries(), g.nodeFailures(), g.faults(), g.prologs(), g.sicknesses()), g.stop), nil
+	return sorted(slices.Concat(g.jobs, g.cancels(), g.queries(), g.nodeFailures(), g.faults(), kills, g.prologs(), g.sicknesses()), g.stop), nil
 }
 
 func tooLong(lines float64) error {
@@ -109,7 +114,7 @@ func (g *generator) add(s shape, at float64, user int) *trace.Line {
 	return l
 }
 
-// addSingle appends a job that may be urgent, or may ask to begin later.
+// addSingle appends a job that may have admin priority, or may ask to begin later.
 func (g *generator) addSingle(s shape, at float64, user int) {
 	l := g.add(s, at, user)
 	if at >= 0 && g.chance(g.Begins) {

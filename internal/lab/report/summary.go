@@ -31,6 +31,7 @@ type Summary struct {
 	Latency    Latency     `json:"latency"`
 	Failovers  []Failover  `json:"failovers,omitempty"`
 	Losses     *Losses     `json:"losses,omitempty"`
+	Urgency    *Urgency    `json:"urgency,omitempty"`
 	// Queued is the number of jobs that had not started, at even steps in time.
 	Queued []int `json:"queued"`
 
@@ -60,7 +61,7 @@ func Summarize(rec, uncoupled *record.Record) *Summary {
 		Site: rec.Site.Name, Duration: Seconds(r.stop), Compared: uncoupled != nil,
 		Answers: map[string]int{}, States: map[string]int{},
 		Clusters: r.clusters(), Waits: r.waits(), Agreements: r.agreements(), Latency: r.latency(), Queued: r.queued(),
-		Forecasts: r.forecasts(), Failovers: r.failovers(), Losses: r.losses(), Audit: audit.Check(rec),
+		Forecasts: r.forecasts(), Failovers: r.failovers(), Losses: r.losses(), Urgency: r.urgency(), Audit: audit.Check(rec),
 	}
 	s.Passed = s.Audit.OK()
 	first, last := never, -never

@@ -60,6 +60,7 @@ func (s *Summary) facts() []string {
 		facts = append(facts, fmt.Sprintf("Process faults: %d.", s.Faults))
 	}
 	facts = append(facts, s.Losses.facts()...)
+	facts = append(facts, s.Urgency.facts()...)
 	if a := s.Agreements; a.Promised > 0 {
 		facts = append(facts, fmt.Sprintf("Workflows promised a start: %d, with %s of new ones promised at once and %d promises withdrawn.",
 			a.Promised, percent(a.AtOnce, 1), a.Withdrawn),
