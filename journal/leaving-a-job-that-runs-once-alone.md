@@ -19,3 +19,7 @@ We first allowed that from the first moment of doubt. An older scenario settles 
 Only having no fence avoids that, at the price above. When a machine is really dead and the rest hangs, its nodes are taken until the limit, a settlement, a cancel or `tutti dead`.
 
 **The audit** gave such a job's other nodes until the fence, and now until the limit. In return it blames any ordinary one that is lost to a silence before its limit. It accepts a settlement after a silence of the node timeout.
+
+**That failure is no guess.** It was listed as a breach of the contract, and is none. At its limit the job is held, and its dependents wait. It ends only when the machine is heard: as completed if its work had ended,
+and as failed if the machine reports it frozen and kills it. `TestAJobThatMayNotBeRequeuedAndIsAwayPastItsLimitEndsOnlyAsItsMachineSays` shows both, and needed no fix.
+The audit raised a false alarm on it, since a run that is killed frozen is dated by its freeze. For this rule it now goes by the machine's return, or by any earlier kill of another node.

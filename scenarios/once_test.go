@@ -129,3 +129,17 @@ func TestATaskInDoubtOutlastsItsArraysReleaseAndKeepsItsTurnOnceSettled(t *testi
 		})
 	}
 }
+
+// Its other nodes went back at its limit, so it cannot be thawed. The verdict still waits for the machine's own word.
+func TestAJobThatMayNotBeRequeuedAndIsAwayPastItsLimitEndsOnlyAsItsMachineSays(t *testing.T) {
+	for runtime, end := range map[float64]tuttiv1.State{10 * minute: completed, hour: tuttiv1.State_STATE_FAILED} {
+		withOnce(t, end.String(), runtime, func(s *stage, queued tuttiv1.State) {
+			s.silence(trace.Isolate, s.nodeOf("j", 0), 2*hour+7*minute)
+			s.wantAt(2*hour+9*minute, "j", queued)
+			s.wantAt(s.Now(), "ok", pending)
+			s.wantAt(s.Now(), "notok", pending)
+			s.wantAt(2*hour+11*minute, "j", end)
+			s.finish(2*hour + 12*minute)
+		})
+	}
+}

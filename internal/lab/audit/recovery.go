@@ -90,7 +90,25 @@ func (h *history) leftAlone(j *job, a *attempt, by float64) bool {
 		return false
 	}
 	limit, _ := j.limits(a.runs[0])
-	return !j.workflow && by < a.firstStart+limit-lag || !own.lasted(longOutage, a.firstStart, by, down|silent, groups)
+	return !j.workflow && max(by, h.firstKill(a)) < a.firstStart+limit-lag || !own.lasted(longOutage, a.firstStart, by, down|silent, groups)
+}
+
+// firstKill returns when an attempt was first beyond saving. A run that is killed frozen is dated by its freeze,
+// and could have been thawed until its machine was back.
+func (h *history) firstKill(a *attempt) float64 {
+	first := never
+	for _, run := range a.own() {
+		at := endOf(run)
+		for _, o := range h.faults.on(run) {
+			if n := len(run.Frozen); n > 0 && run.Frozen[n-1].Until == nil && o.harm&mute != 0 && o.from <= at {
+				at = max(at, o.back)
+			}
+		}
+		if run.Outcome != record.Completed {
+			first = min(first, at)
+		}
+	}
+	return first
 }
 
 func (h *history) checkLoss(v *Verdict, j *job, a *attempt) {
