@@ -3,6 +3,7 @@ package scenarios
 import (
 	"testing"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -33,4 +34,37 @@ func TestAHoldThatMakesWayForABookingLeavesAWaitingJobItsNode(t *testing.T) {
 	r := s.finish(11 * hour)
 	r.wantUndisturbed("any", "gpu")
 	r.wantStart("picky", 700, 710)
+}
+
+// Each of a's other nodes is of its own kind, and has a short hold ahead. One node could serve them all.
+func TestAWorkflowWhoseMachineIsDeclaredDeadHasHoldsMovedToMakeRoom(t *testing.T) {
+	t.Parallel()
+	text := "name = 'stage'\n"
+	for _, cluster := range groups[1:] {
+		text += "[[cluster]]\nname = '" + cluster + "'\nnodes_per_agent = 1\n"
+		for _, n := range []string{"1", "2", "3"} {
+			text += "[[cluster.nodes]]\nnames = '" + cluster + n + "'\nmemory = '1G'\ncpus = " + n + "\n"
+		}
+	}
+	config, err := site.Parse("stage.toml", []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := stageOf(t, config, sim.Options{Full: true})
+	s.send(0, job("j", "ann", hour, on("a", 1), on("b", 1)))
+	s.send(5, job("busy", "bob", hour, on("a", 1), on("b", 1)))
+	for i, id := range []string{"first", "second"} {
+		w := from(float64(300+200*i), job(id, "bob", minute, on("a", 1), on("b", 1)))
+		w.FixedStart = true
+		s.send(float64(10+20*i), w)
+	}
+	s.send(15, &trace.Line{Cancel: "busy"})
+	s.RunUntil(minute)
+	node := s.nodeOf("j", 0)
+	s.silence(trace.Die, node, 0)
+	s.RunUntil(minute + 15)
+	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node, Dead: true})
+	r := s.finish(10 * minute)
+	r.wantRerun("j", minute+15, minute+20)
+	r.wantUndisturbed("first", "second")
 }

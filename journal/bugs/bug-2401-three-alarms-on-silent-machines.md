@@ -1,6 +1,6 @@
 # Three alarms of the outside check
 
-`check run` raised these at 1066cbab, on 8 cores each. All are open, with no test, and no cause is confirmed. The five promises had no failure in either run. Times are the check's.
+`check run` raised these at 1066cbab, on 8 cores each. Each cause was read from the records and backups of those runs, and then shown by a test in virtual time. The five promises had no failure in either run. Times are the check's.
 
 ## A workflow is charged too little
 
@@ -15,14 +15,35 @@
 | 9175.0 | The next attempt starts, and completes a second later |
 | 9184.6 | The cut ends |
 
-A guess: an attempt that goes silent in its grace for a requeue is charged up to some earlier word, and the later report does not correct that.
+We guessed that the later report did not correct the charge. It did, but only for the script's own node. The other node was empty after 1 s and was kept for the script, which makes it count for as long as that.
+It was freed before the script's end was heard of, and a freed node's charge was never raised. The sum agrees: 9 node-seconds were missing. Neither the requeue nor the grace matters.
+
+A run now saves how long such nodes had waited, and is charged as much of that as its script turns out to have lasted. Charging the whole wait at once, and leaving it to the existing cap, would have overcharged by the graces that the cap allows.
+The test is `TestNodesThatWereFreedWithNoWordOfTheirScriptAreChargedAsLongAsItRan`.
 
 ## A start is lost for busy nodes
 
 `--plan mixed --seed 4`, job `j818`, a hetjob of 7 and 1 nodes on one cluster. It was moved to T = 8906.0 at 8856.0, and gave that up at 8909.5: "its nodes were not free at the start time".
-Three of that cluster's agents were silent then, since 8819, 8867 and 8884. It ran 52 s later. The reason is that of [bug 29](bug-029-start-moved-for-busy-nodes.md), which has no cause either.
+Three of that cluster's agents were silent then, since 8819, 8867 and 8884. It ran 52 s later. The reason is that of [bug 29](bug-029-start-moved-for-busy-nodes.md).
+
+A backup shows that its hold counted on two of the silent nodes, each the only one of its kind. Over ten other nodes were idle at T, but each had some later hold within the job's 60 s, and by a rough count all could have had room.
+Holds were moved to other kinds for a drain or a booking, and never for a failure. With 30 kinds in 48 nodes, that broke the promise that a start is lost only if it cannot be filled without taking another's.
+Bug 29 was on the same kind of site, so this is its likely cause. The test is `TestAHoldThatLosesANodeHasLaterHoldsMovedToMakeRoom`.
 
 ## A job runs again late after `tutti dead`
 
 The same run, job `declared-dead`, with one node on each of two clusters. It was requeued at 8998.4 and ran at 9064.4, where the check allows 30 s. It was promised a start at once, and moved five times.
-Many machines of both clusters were dead or silent. A guess: this is the policy that such a job waits for the backfill to which its nodes were lent, and the check's excuse for that was narrowed in f596e057.
+Many machines of both clusters were dead or silent. We guessed that it waited for backfill, and that the check's excuse was too narrow. That was wrong too. In a backup of three seconds later, every live node of `a` has
+a hold of 8 to 60 s somewhere in the job's 530 s, and at no moment do the holds need much over half of them. The cause is the one above. The tests are `TestAJobThatLosesItsNodeHasHoldsMovedToMakeRoom` and `TestAWorkflowWhoseMachineIsDeclaredDeadHasHoldsMovedToMakeRoom`.
+
+## Making room
+
+| Option | Verdict |
+| --- | --- |
+| Excuse both in the check | It cannot see a hold's kinds, so the excuse would cover any wait on a busy cluster. Not built |
+| Lay all holds down again, as a drain does | That needs every one to fit, and under failures some other hold is often short. Not built |
+| Move holds for any waiting job | Better packing, at a cost to every pass and every site. Not built |
+| Move only the holds that are in the way, and only for work that has lost a node | Chosen: `planner/makeroom.go` |
+
+It picks nodes that no run has, gives other kinds to the holds that clash, and tries again without the kinds that it could not clear. No start changes. For a job that runs again, the room of higher waiting jobs is kept out of it.
+A new leader does not know which jobs those are, so they then wait as any new job would.

@@ -140,6 +140,8 @@ type FleetRun struct {
 	// Nodes is how many a run with a script has. Graces is the node-seconds that those without the script took to stop.
 	Nodes  int32   `protobuf:"varint,103,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	Graces float64 `protobuf:"fixed64,104,opt,name=graces,proto3" json:"graces,omitempty"`
+	// Waited is the uncharged node-seconds of those that were kept for the script, and freed with no word of its end.
+	Waited float64 `protobuf:"fixed64,400,opt,name=waited,proto3" json:"waited,omitempty"`
 	// Traceless says that the script's machine came back with no record of it, or that a restore took some machine's.
 	Traceless bool `protobuf:"varint,105,opt,name=traceless,proto3" json:"traceless,omitempty"`
 	// TasksLostAt is when a share first said that it was lost with tasks still running.
@@ -447,6 +449,13 @@ func (x *FleetRun) GetNodes() int32 {
 func (x *FleetRun) GetGraces() float64 {
 	if x != nil {
 		return x.Graces
+	}
+	return 0
+}
+
+func (x *FleetRun) GetWaited() float64 {
+	if x != nil {
+		return x.Waited
 	}
 	return 0
 }
@@ -1411,7 +1420,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x98\f\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xb1\f\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1454,7 +1463,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\x12!\n" +
 	"\fscript_ended\x18f \x01(\x03R\vscriptEnded\x12\x14\n" +
 	"\x05nodes\x18g \x01(\x05R\x05nodes\x12\x16\n" +
-	"\x06graces\x18h \x01(\x01R\x06graces\x12\x1c\n" +
+	"\x06graces\x18h \x01(\x01R\x06graces\x12\x17\n" +
+	"\x06waited\x18\x90\x03 \x01(\x01R\x06waited\x12\x1c\n" +
 	"\ttraceless\x18i \x01(\bR\ttraceless\x12\"\n" +
 	"\rtasks_lost_at\x18j \x01(\x03R\vtasksLostAt\x12#\n" +
 	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\x127\n" +

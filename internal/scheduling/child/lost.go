@@ -13,6 +13,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/planner"
 )
 
 // An attempt can end without word from some of its nodes. Its job is then fenced for as long as
@@ -136,4 +137,16 @@ func (c *Child) declareDead(nodes []int32) error {
 		return connect.Errorf(connect.CodeFailedPrecondition, "the agent of %s is in touch, so its machine is not dead", alive)
 	}
 	return c.fleet.DeclareDead(nodes)
+}
+
+// expectRerun follows the end of a run.
+func (c *Child) expectRerun(run *fleet.Run) {
+	if id := run.ID.Job; jobspec.Lost(run.Status.Outcome) && run.Status.Started != 0 {
+		c.planner.ExpectRerun(id, max(c.env.Now(), core.Time(run.Status.Fence)), func() *planner.Entry {
+			if j := c.jobs.get(id); j != nil && j.queued() {
+				return &j.Entry
+			}
+			return c.planner.Part(id)
+		})
+	}
 }

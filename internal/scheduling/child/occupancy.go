@@ -72,6 +72,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 		return
 	case run.Status.GetEnded() != 0:
 		l.occupancy.vacate(o)
+		l.expectRerun(run)
 		l.occupancy.followRemains(run)
 	case !slices.Equal(run.Take, o.take):
 		l.occupancy.reserve(o, o.until)

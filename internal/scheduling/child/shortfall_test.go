@@ -68,3 +68,45 @@ func TestAShortHoldKeepsNoMoreThanItLacksOfSeveralLots(t *testing.T) {
 	// Of the 15 nodes that are up, the hold needs 4.
 	r.want(r.submit(spec("u", 11, 1000, 1000)), "running", 0)
 }
+
+// fragmented has three kinds of one node each, and an hour's hold on a01 at 100 s. Each of the others has a short one within that hour.
+func fragmented(t *testing.T) *rig {
+	r := rigOf(t, siteOf("x", "y", "z"))
+	for i, start := range []float64{100, 400, 700, 700} {
+		p := r.partOf(uint64(1000*(i+1)), "w", 1, time.Minute)
+		if p.FixedStart = true; i == 0 {
+			p.Limit = int64(time.Hour)
+		}
+		if !r.tryToBook(p, start) {
+			t.Fatal("a hold was refused")
+		}
+	}
+	r.cancelHold(3000)
+	return r
+}
+
+func (r *rig) cancelHold(job uint64) {
+	r.tell(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: job, Attempt: 1, Outcome: wire.Outcome_OUTCOME_CANCELLED}}})
+}
+
+func TestAHoldThatLosesANodeHasLaterHoldsMovedToMakeRoom(t *testing.T) {
+	r := fragmented(t)
+	r.agent.SetDown([]string{"a01"}, true)
+	r.until(99)
+	if phase := r.Child.book.find(1000, 1).Row.Phase; phase != armed || len(r.planner.Placed()) != 2 {
+		t.Errorf("the first is %v, and %d others are left", phase, len(r.planner.Placed()))
+	}
+	r.checkClaims()
+}
+
+func TestAJobThatLosesItsNodeHasHoldsMovedToMakeRoom(t *testing.T) {
+	r := fragmented(t)
+	r.cancelHold(1000)
+	id := r.submit(spec("u", 1, 3600, 3600))
+	r.until(10)
+	r.want(id, "running", 0)
+	r.agent.SetDown([]string{"a01"}, true)
+	r.until(12)
+	r.want(id, "running", 10)
+	r.checkClaims()
+}

@@ -66,6 +66,15 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 	}
 }
 
+// noteWait comes before a kept share is freed. Late word may yet show that the script lasted until now.
+func (f *Fleet) noteWait(s *share) {
+	if r := s.run; r.row.Scripted && r.Status.ScriptEnded == 0 && !s.row.Lead && !s.hasLeft() {
+		had := f.env.Now().Sub(max(s.start(), core.Time(r.Status.Started)))
+		r.row.Waited += float64(len(s.row.Nodes)) * max(0, had-time.Duration(s.row.Charged)).Seconds()
+		f.save(r)
+	}
+}
+
 // used is what an ended run costs. Nodes that stood by are free unless their script is known to have begun.
 func (r *Run) used() float64 {
 	row := r.row
@@ -74,7 +83,8 @@ func (r *Run) used() float64 {
 		return 0
 	case row.Nodes > 0 && !r.servesHetjob():
 		// Its other nodes may have been charged, and freed, before the script's end was heard of, or its machine given up.
-		return row.FormerSeconds + min(row.NodeSeconds, max(0, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()-row.Lags)+row.Graces)
+		script := max(0, float64(row.Nodes)*time.Duration(row.ScriptLasted).Seconds()-row.Lags)
+		return row.FormerSeconds + max(min(row.NodeSeconds, script+row.Graces), min(row.NodeSeconds+row.Waited, script))
 	}
 	return row.FormerSeconds + row.NodeSeconds
 }

@@ -165,6 +165,7 @@ func (f *Fleet) releaseKept(r *Run) {
 	r.releasing = true
 	f.releasing++
 	f.fanOut(urgent, &fanout{count: len(r.kept), step: func(int) {
+		f.noteWait(r.kept[0])
 		f.retire(r.kept[0])
 		r.kept = r.kept[1:]
 	}, done: func() {

@@ -83,3 +83,19 @@ func TestOtherNodesAreChargedOnlyUntilTheLastWordOfTheirScriptsMachine(t *testin
 	w.pass(time.Second)
 	w.wantUsed(3 * 50)
 }
+
+func TestNodesThatWereFreedWithNoWordOfTheirScriptAreChargedAsLongAsItRan(t *testing.T) {
+	w := newWorld(t, newCluster(2, 1, 1))
+	actors := withActors(w)
+	plot{limit: time.Minute}.begin(w, actors)
+	w.pass(time.Second)
+	w.cut(w.hosts[0])
+	w.kill(job1)
+	w.pass(39 * time.Second)
+	actors[0].exit(0)
+	w.wantFreeAfter(time.Minute, 1)
+	w.failOver()
+	w.connectAll()
+	w.pass(time.Second)
+	w.wantCharge(2 * 40)
+}

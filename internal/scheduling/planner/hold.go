@@ -34,6 +34,8 @@ type Hold struct {
 	rest time.Duration
 	// reachedAt is when it was laid, or a pass last came to it.
 	reachedAt int64
+	// roomAt is when other holds may next be moved, to make up nodes that it has lost.
+	roomAt int64
 	// foundBySurvey is set from a survey's nudge until the next quote from the background.
 	foundBySurvey bool
 	// slot is its index in the list of placed holds, or of armed ones.
@@ -57,6 +59,9 @@ type holds struct {
 	unreached bool
 	rousing   rousing
 	deep      deepMoves
+	reruns    []*rerun
+	// relaid is set from when room has been made, until the spares have followed.
+	relaid bool
 	// scratch is memory that coverShortfalls reuses.
 	scratch plan.Timeline
 }

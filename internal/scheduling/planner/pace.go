@@ -177,7 +177,7 @@ func (p *Planner) takeScope() (s scope) {
 func (p *Planner) reviewHolds(now core.Time) {
 	p.rouseHolds(now)
 	p.shiftForBookings(now)
-	p.coverShortfalls(now)
+	p.makeRoomForLosses(now)
 	p.dropSparesOnBookings(now)
 	p.yieldToPriority(now)
 }

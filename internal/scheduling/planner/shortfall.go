@@ -13,7 +13,8 @@ import (
 // and not claimed, because the failed nodes may return and others may not be free yet.
 
 // coverShortfalls gives each hold that would be short at its start the spares to make that up.
-func (p *Planner) coverShortfalls(now core.Time) {
+// It returns those that may be, and those of them for which no nodes are sure.
+func (p *Planner) coverShortfalls(now core.Time) (short, stuck []*Hold) {
 	for _, h := range p.holds.covered {
 		if h.part != nil && h.Row.Committed != nil {
 			p.setSpare(h, h.spareOf(h.Row.Committed))
@@ -22,7 +23,7 @@ func (p *Planner) coverShortfalls(now core.Time) {
 	p.holds.covered = nil
 	short, line := p.shortHolds(int64(now)), &p.holds.scratch
 	if len(short) == 0 {
-		return
+		return nil, nil
 	}
 	line.CopyFrom(p.base)
 	for _, h := range short {
@@ -30,12 +31,16 @@ func (p *Planner) coverShortfalls(now core.Time) {
 		held.From = max(held.From, int64(now))
 		sure, wanted := held, held
 		sure.Take, wanted.Take = p.takeInstead(line, h, held)
+		if Total(sure.Take) < Total(held.Take) {
+			stuck = append(stuck, h)
+		}
 		if wanted.Take != nil {
 			swap(line, []Span{held}, []Span{sure})
 			p.setSpare(h, append(h.spareOf(h.Row.Committed), wanted.beyond(held)...))
 			p.holds.covered = append(p.holds.covered, h)
 		}
 	}
+	return short, stuck
 }
 
 // shortHolds returns, in order of start, the committed holds that begin while a lot is oversubscribed.
