@@ -60,7 +60,9 @@ func (c *Client) checkCircle(ctx context.Context, id uint64, after []*tuttiv1.De
 			}
 			seen[line[0]] = true
 			job, err := c.Peek(ctx, line[0])
-			if err != nil {
+			if refusedAs(err, connect.CodeOutOfRange) {
+				continue // It has expired, and so waits for nothing.
+			} else if err != nil {
 				return err
 			}
 			if line[0] == id || job.Summary.ArrayId == id {

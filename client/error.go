@@ -32,6 +32,8 @@ type Error struct {
 	Scheduler string
 	// Key is the key of a submission.
 	Key string
+	// Expired is set if the call named a job, or repeated the key of one, that is no longer kept.
+	Expired *tuttiv1.Expired
 
 	// cause is the context's error, if that is what ended the call.
 	cause error

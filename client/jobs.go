@@ -63,7 +63,7 @@ func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, sch
 		switch {
 		case response.GetJob() != nil:
 			found()
-		case refusedAs(err, connect.CodeAlreadyExists):
+		case refusedAs(err, connect.CodeAlreadyExists), refusedAs(err, connect.CodeOutOfRange):
 			different.Store(&err)
 		case refusedAs(err, connect.CodeNotFound), refusedAs(err, connect.CodeInvalidArgument):
 			// A bridge takes no submissions at all.

@@ -129,7 +129,7 @@ func (s *scheduler) lastWord(answer *connect.Error, uncertain bool) error {
 	if answer == nil {
 		return nil
 	}
-	err := &Error{Kind: ErrRefused, Code: answer.Code(), Message: answer.Message(), Scheduler: s.name, stale: jobspec.StaleTryIn(answer)}
+	err := &Error{Kind: ErrRefused, Code: answer.Code(), Message: answer.Message(), Scheduler: s.name, Expired: jobspec.ExpiredIn(answer), stale: jobspec.StaleTryIn(answer)}
 	// A refusal speaks only for its own try. An earlier one may have met another site file, another
 	// list of revocations or more room, or may be still on its way. But no try finds a job that never was.
 	if uncertain && err.Code != connect.CodeNotFound {

@@ -18,17 +18,19 @@ const (
 	exitNoSuchJob    = 4
 	exitUnavailable  = 5
 	exitUnknown      = 6
+	exitExpired      = 7
 	exitJobFailed    = 10
 	exitJobTimeout   = 11
 	exitJobCancelled = 12
 )
 
 const exitCodeHelp = `Exit codes:
-  0  success                  5  unavailable; nothing changed
-  1  any other failure        6  no answer; the request may have taken effect
-  2  bad input               10  the awaited job failed
-  3  not permitted           11  the awaited job reached its time limit
-  4  no such job             12  the awaited job was cancelled`
+  0  success                       6  no answer; the request may have taken effect
+  1  any other failure             7  the job has expired, and is no longer kept
+  2  bad input                    10  the awaited job failed
+  3  not permitted                11  the awaited job reached its time limit
+  4  no such job                  12  the awaited job was cancelled
+  5  unavailable; nothing changed`
 
 // An exitError carries the exit code that it should cause.
 type exitError struct {
@@ -72,6 +74,8 @@ func exitCodeOf(err error) int {
 		return exitDenied
 	case connect.CodeNotFound:
 		return exitNoSuchJob
+	case connect.CodeOutOfRange:
+		return exitExpired
 	default:
 		return exitFailure
 	}

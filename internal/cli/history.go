@@ -13,7 +13,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/term"
 	"tutti/internal/text/units"
@@ -27,8 +26,6 @@ type historyFlags struct {
 	search       client.Search
 	mine         bool
 	since, until string
-	// end is until as a time, once jobs has read it.
-	end float64
 }
 
 func addHistoryFlags(cmd *cobra.Command, since string) *historyFlags {
@@ -43,31 +40,43 @@ func addHistoryFlags(cmd *cobra.Command, since string) *historyFlags {
 	return h
 }
 
-func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summary, error) {
-	now := time.Now()
-	h.end = core.Never.Seconds()
-	since, err := units.ParsePast(h.since, now)
-	if err != nil {
-		return nil, badInput(fmt.Errorf("--since: %w", err))
+// parse completes the search.
+func (h *historyFlags) parse(v *userVerb) (err error) {
+	now, since := time.Now(), time.Unix(0, 0)
+	if h.since != "" {
+		if since, err = units.ParsePast(h.since, now); err != nil {
+			return badInput(fmt.Errorf("--since: %w", err))
+		}
 	}
 	if h.until != "" {
 		end, err := units.ParsePast(h.until, now)
 		if err != nil {
-			return nil, badInput(fmt.Errorf("--until: %w", err))
+			return badInput(fmt.Errorf("--until: %w", err))
 		} else if !end.After(since) {
-			return nil, badInput(errors.New("--until is not after --since, which is " + since.Format(time.DateTime)))
+			return badInput(errors.New("--until is not after --since, which is " + since.Format(time.DateTime)))
 		}
-		h.end = float64(end.UnixMilli()) / 1000
+		h.search.Until = float64(max(end.UnixMilli(), 1)) / 1000 // Zero would mean none.
 	}
 	h.search.Since, h.search.ByRecorded = float64(since.UnixMilli())/1000, true
 	if h.mine {
 		h.search.User = v.User()
 	}
+	return nil
+}
+
+func (h *historyFlags) jobs(ctx context.Context, v *userVerb) ([]*tuttiv1.Summary, error) {
+	if err := h.parse(v); err != nil {
+		return nil, err
+	}
+	h.search.Expired = func(until float64) { fmt.Fprintln(v.stderr, "tutti:", expiredUntil(until)) }
 	defer term.Gather()()
 	ctx, cancel := v.timed(ctx)
 	defer cancel()
-	jobs, err := v.History(ctx, h.search)
-	return slices.DeleteFunc(jobs, func(job *tuttiv1.Summary) bool { return jobspec.Recorded(job) >= h.end }), err
+	return v.History(ctx, h.search)
+}
+
+func expiredUntil(until float64) string {
+	return "some jobs up to " + showTime(until) + " have expired, and are left out"
 }
 
 type pastJSON struct {
@@ -90,8 +99,9 @@ func newHistoryCommand() *cobra.Command {
 		Use:   "history",
 		Short: "List finished jobs",
 		Long: `List finished jobs, in the order of their ends. NODE-HOURS covers all of a job's
-pieces and attempts. The list is whole, or the command fails. A job whose end was
-heard of late is in the period in which it was heard, so adjoining periods miss none.`,
+pieces and attempts. The list is whole, or the command fails. It says so if jobs of
+the period have expired. A job whose end was heard of late is in the period in which
+it was heard, so adjoining periods miss none.`,
 		Example: `  tutti history --me --state failed,timeout
   tutti history --account physics --since 2027-03-01 --until 2027-04-01`,
 		Args: cobra.NoArgs,

@@ -45,6 +45,7 @@ var verbs = []verb{
 	{"web", newWebCommand},
 	{"history", newHistoryCommand},
 	{"usage", newUsageCommand},
+	{"export", newExportCommand},
 	{"demo", newDemoCommand},
 	{"up", newUpCommand},
 	{"down", newDownCommand},

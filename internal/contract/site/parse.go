@@ -93,7 +93,7 @@ func Parse(filename string, data []byte) (*Site, error) {
 }
 
 func readPolicy(t tomlfile.Table) Policy {
-	t.Allow("horizon", "half_life", "max_limit", "max_grace", "node_timeout", "preemptible_rate", "max_jobs", "max_rate", "users")
+	t.Allow("horizon", "half_life", "max_limit", "max_grace", "keep", "node_timeout", "preemptible_rate", "max_jobs", "max_rate", "users")
 	const year = 365 * units.Day
 	return Policy{
 		Horizon:         readSpan(t, "horizon", 5*time.Minute, time.Second, 10*year),
@@ -102,6 +102,7 @@ func readPolicy(t tomlfile.Table) Policy {
 		MaxGrace:        readSpan(t, "max_grace", 5*time.Minute, core.KillGrace, core.LongestGrace),
 		NodeTimeout:     readSpan(t, "node_timeout", 2*time.Minute, core.SilenceShown, units.Day),
 		PreemptibleRate: readNumber(t, "preemptible_rate", 0.5, 1),
+		Keep:            readSpan(t, "keep", 0, time.Second, 100*year),
 		maxJobs:         readLimit(t, "max_jobs", 0, defaultMaxJobs),
 		maxRate:         readLimit(t, "max_rate", 1, defaultMaxRate),
 	}

@@ -46,6 +46,8 @@ type Policy struct {
 	MaxGrace time.Duration
 	// NodeTimeout is how long a node may be silent before its job is given up.
 	NodeTimeout time.Duration
+	// Keep is how long finished jobs are kept, or zero for ever.
+	Keep time.Duration
 	// PreemptibleRate is the share of a preemptible run's node-seconds that fair-share counts.
 	PreemptibleRate float64
 

@@ -83,7 +83,7 @@ func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 // A booking that was not made keeps its key, so its refusal is final.
 func (t Try) leavesOpen(failure *client.Error) bool {
 	switch failure.Code {
-	case connect.CodeInvalidArgument, connect.CodeAlreadyExists, connect.CodePermissionDenied:
+	case connect.CodeInvalidArgument, connect.CodeAlreadyExists, connect.CodePermissionDenied, connect.CodeOutOfRange:
 		return false
 	case connect.CodeFailedPrecondition:
 		return !t.Spec.Book

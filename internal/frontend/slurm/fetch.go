@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -16,9 +17,9 @@ import (
 // whether or not they have finished.
 type reach struct {
 	needs trait
-	// finished adds the jobs that ended at since or later.
+	// finished adds the jobs that were unfinished at some time in the period.
 	finished bool
-	since    float64
+	period
 	// stateless takes a workflow even if a cluster that knows its state is out of reach.
 	stateless bool
 }
@@ -35,6 +36,14 @@ func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tu
 		filter.User = ""
 	}
 	filter.IDs = s.ids()
+	var mu sync.Mutex
+	filter.Expired = func(jobs []*tuttiv1.Expired) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, job := range jobs {
+			c.say("warning", jobspec.ExpiredError(job).Message())
+		}
+	}
 	if len(filter.IDs) > 0 || !how.finished {
 		return c.List(ctx, filter)
 	}
@@ -43,8 +52,11 @@ func (s *selection) fetchOnce(ctx context.Context, c *command, how reach) ([]*tu
 		name = ""
 	}
 	return c.Jobs(ctx, client.Search{
-		User: filter.User, Account: only(s.accounts), Name: name, Since: how.since, ByRecorded: true, Schedulers: filter.Schedulers,
-		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces, Clusters: filter.Clusters,
+		User: filter.User, Account: only(s.accounts), Name: name, Since: how.from, ByRecorded: true, Schedulers: filter.Schedulers,
+		Estimates: !filter.SkipEstimates, Pieces: filter.Pieces, Clusters: filter.Clusters, SubmittedBefore: how.until,
+		Expired: func(until float64) {
+			c.say("warning", "some jobs up to "+moments("")(until)+" have expired, and are left out")
+		},
 	})
 }
 

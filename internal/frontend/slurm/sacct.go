@@ -72,7 +72,7 @@ func (c *command) sacct(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		jobs, err := s.fetch(ctx, c, reach{needs: l.traits(), finished: true, since: p.from})
+		jobs, err := s.fetch(ctx, c, reach{needs: l.traits(), finished: true, period: p})
 		if err != nil {
 			return err
 		}

@@ -92,7 +92,7 @@ func (c *command) queue(ctx context.Context, s *selection, needs trait, fold boo
 		return nil, err
 	}
 	since := float64(c.now.Add(-minJobAge).Unix())
-	jobs, err := s.fetch(ctx, c, reach{needs: needs, finished: s.wantsFinished(), since: since})
+	jobs, err := s.fetch(ctx, c, reach{needs: needs, finished: s.wantsFinished(), period: period{from: since}})
 	if err != nil {
 		return nil, err
 	}

@@ -115,7 +115,7 @@ func handler(group, replica int, answer func(Call) (proto.Message, error)) http.
 		"Status": &tuttiv1.StatusRequest{}, "Share": &tuttiv1.ShareRequest{}, "Update": &tuttiv1.UpdateRequest{},
 		"History": &tuttiv1.HistoryRequest{}, "Nodes": &tuttiv1.NodesRequest{}, "Drain": &tuttiv1.DrainRequest{},
 		"Maintain": &tuttiv1.MaintainRequest{}, "Details": &tuttiv1.DetailsRequest{}, "Signal": &tuttiv1.SignalRequest{},
-		"Change": &tuttiv1.ChangeRequest{},
+		"Change": &tuttiv1.ChangeRequest{}, "Usage": &tuttiv1.UsageRequest{},
 	}
 	server := connect.NewServer()
 	for method, empty := range requests {

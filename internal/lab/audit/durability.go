@@ -38,6 +38,7 @@ func (h *history) checkDurability(v *Verdict) {
 			h.checkCancel(v, j)
 		}
 	}
+	h.checkExpiries(v)
 	v.Checked = acknowledged + cancels
 	v.Detail = fmt.Sprintf("%d acknowledged jobs, %d cancels", acknowledged, cancels)
 }

@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/lab/record"
 )
 
 // asker is the record.Asker of a live site.
@@ -31,7 +32,7 @@ func (a asker) Get(numbers []uint64) ([]*tuttiv1.Summary, error) {
 	for i, number := range numbers {
 		calls.Go(func() error {
 			job, e := exchange(ctx, a.player, changeWait, number, a.client().Peek)
-			jobs[i] = job.GetSummary()
+			jobs[i], e.Err = record.OrExpired(job.GetSummary(), e.Err)
 			if e.Err != nil && connect.CodeOf(e.Err) != connect.CodeNotFound {
 				return e.Err
 			}

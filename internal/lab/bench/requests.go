@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // How long the client goes on trying.
@@ -143,6 +144,8 @@ func coded(err error) error {
 		return err
 	case failure.Is(client.ErrUnknown):
 		return connect.NewError(connect.CodeUnknown, err.Error())
+	case failure.Expired != nil:
+		return jobspec.ExpiredError(failure.Expired)
 	}
 	if refusal := connect.NewError(failure.Code, err.Error()); record.IsRefusal(refusal) {
 		return refusal

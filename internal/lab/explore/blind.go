@@ -76,6 +76,11 @@ func (r *run) readSiteClock(played *record.Record) error {
 			return fmt.Errorf("site time was %.1f s out at %.3f, but wall clocks only by %.1f s", run.SiteAhead, ordered, r.blind.most)
 		}
 	}
+	for i, expiry := range played.Expiries {
+		if r.blind != nil && expiry.At >= r.blind.since {
+			played.Expiries[i].SiteAhead = r.blind.most
+		}
+	}
 	return checkOneClock(played.Runs)
 }
 

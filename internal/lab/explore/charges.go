@@ -29,12 +29,20 @@ type bill struct {
 	// jobs is from the history, by job number, and users from fair-share, over all clusters.
 	jobs  map[uint64]*tuttiv1.Summary
 	users map[string]float64
+	// totals is from the ledgers, by user.
+	totals map[string]float64
 }
 
 // readBill asks an idle site, whose history fits on one page.
 func (r *run) readBill() (bill, error) {
-	b := bill{map[uint64]*tuttiv1.Summary{}, map[string]float64{}}
+	b := bill{map[uint64]*tuttiv1.Summary{}, map[string]float64{}, map[string]float64{}}
+	if err := r.awaitExpiry(); err != nil {
+		return b, err
+	}
 	for group := range r.site.Groups() {
+		if err := r.readTotals(b, group); err != nil {
+			return b, fmt.Errorf("reading the ledger: %w", err)
+		}
 		history, err := sim.Ask[*tuttiv1.HistoryResponse](r.sim, group, &tuttiv1.HistoryRequest{})
 		if err != nil {
 			return b, fmt.Errorf("reading the history: %w", err)
@@ -59,6 +67,7 @@ func (r *run) readBill() (bill, error) {
 // check holds each job's charge against what its nodes ran, and fair-share against the
 // charges. Every run must have ended.
 func (b bill) check(played *record.Record) error {
+	b.addExpired(played)
 	charged, leastStaged, mostStaged := map[string]float64{}, map[string]float64{}, map[string]float64{}
 	for _, submit := range played.Submits {
 		var least, most float64
@@ -84,7 +93,7 @@ func (b bill) check(played *record.Record) error {
 			return fmt.Errorf("%s is charged from %.1f to %.1f node-seconds with stage-ins, but fair-share counts %.1f", user, least, most, b.users[user])
 		}
 	}
-	return nil
+	return b.checkTotals(charged)
 }
 
 // staged bounds what fair-share alone counts for a job's stage-ins. A leader that dies may not have charged for its last minute.

@@ -111,6 +111,7 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if err != nil {
 		return err
 	}
+	r.drawKeep()
 	r.trace = draw()
 	drawn := timeInTurn(r.trace.Lines)
 	if r.seed&choiceSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0 {

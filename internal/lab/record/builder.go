@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"sync"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
@@ -25,6 +26,8 @@ type Builder struct {
 	numbered map[uint64]*job
 	// submitted holds the jobs in the order in which they were answered.
 	submitted []*job
+	// nameless holds the final states that came with only a number, as those of expired jobs do.
+	nameless []*tuttiv1.Summary
 	// changes holds the cancels and updates.
 	changes   []observation
 	upkeep    []upkeep
@@ -73,6 +76,7 @@ func (b *Builder) AgentKilled(agent core.Peer, at core.Time) {
 func (b *Builder) Finish(zero, stop, closed core.Time) *Record {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.nameExpired()
 	f := &finisher{Builder: b, zero: zero, closed: closed}
 	r := &Record{Site: f.describeSite(), Stop: &Stop{At: f.seconds(stop), Closed: f.seconds(closed)}}
 	f.addClients(r)
@@ -102,6 +106,7 @@ func (f *finisher) addWitnesses(r *Record) {
 		seen = seen[:len(seen)-1]
 	}
 	r.Promises, r.Passes, r.Halts = f.promises(seen), f.passes(seen), f.halts(seen)
+	r.Expiries = f.expiries(seen)
 	shares := f.shares(seen)
 	r.Holds = f.holds(seen, shares)
 	f.addChores(r, seen)

@@ -51,6 +51,10 @@ type job struct {
 
 // Submitted notes the answer to a job line. Reply is nil if there was an error.
 func (b *Builder) Submitted(line *trace.Line, e Exchange, reply *tuttiv1.Summary) {
+	if made := jobspec.ExpiredIn(e.Err); made != nil {
+		// An earlier try made the job, and its answer was lost.
+		reply, e.Err = &tuttiv1.Summary{Id: made.Id}, connect.NewError(connect.CodeUnknown, e.Err.Error())
+	}
 	j := &job{observation: observation{line: line, Exchange: e, state: reply.GetState(), start: reply.GetStart(), forecast: reply.GetForecast()}}
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -106,6 +110,7 @@ func (b *Builder) Changed(line *trace.Line, e Exchange) {
 
 // Queried notes the answer to a status line. Reply is nil if there was an error.
 func (b *Builder) Queried(line *trace.Line, e Exchange, reply *tuttiv1.Summary) {
+	reply, e.Err = OrExpired(reply, e.Err)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.queries = append(b.queries, observation{line: line, Exchange: e, state: reply.GetState()})

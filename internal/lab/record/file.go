@@ -32,6 +32,7 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "stage", r.Stages),
 		writeLines(out, "epilog", r.Epilogs),
 		writeLines(out, "halt", r.Halts),
+		writeLines(out, "expiry", r.Expiries),
 		writeLines(out, "pass", r.Passes),
 		writeLines(out, "fault", r.Faults),
 		writeLines(out, "final", r.Finals),
@@ -107,6 +108,8 @@ func (r *Record) decoder(kind string) decoder {
 		return appendTo(&r.Epilogs)
 	case "halt":
 		return appendTo(&r.Halts)
+	case "expiry":
+		return appendTo(&r.Expiries)
 	case "pass":
 		return appendTo(&r.Passes)
 	case "fault":

@@ -16,7 +16,7 @@ import (
 type Asker interface {
 	// List returns all of one group's unfinished jobs.
 	List(group int) ([]*tuttiv1.Summary, error)
-	// Get describes each job, with nil for one that its scheduler does not know.
+	// Get describes each job, with nil for one that its scheduler does not know. One that has expired has only its id and state.
 	Get(numbers []uint64) ([]*tuttiv1.Summary, error)
 }
 
@@ -30,6 +30,9 @@ func (b *Builder) ReadFinals(ask Asker) error {
 				continue
 			}
 			read[j.Id] = true
+			if j.User == "" {
+				b.nameless = append(b.nameless, j)
+			}
 			b.Name(trace.IDOf(j), cmp.Or(j.ArrayId, j.Id))
 			if j.ArrayId == 0 {
 				b.Final(trace.IDOf(j), j.State)

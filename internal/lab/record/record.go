@@ -57,6 +57,7 @@ type Record struct {
 	Prepares, Stages, Epilogs []Chore
 	PrologSettings            []PrologSetting
 	Halts                     []Halt
+	Expiries                  []Expiry
 	Passes                    []Pass
 	Faults                    []Fault
 	Finals                    []Final
@@ -74,6 +75,8 @@ type Site struct {
 	HalfLife float64 `json:"half_life,omitempty"`
 	// NodeTimeout is how long a cluster waits for silent nodes.
 	NodeTimeout float64 `json:"node_timeout,omitempty"`
+	// Keep is how long finished jobs are kept, if not for ever.
+	Keep float64 `json:"keep,omitempty"`
 	// Accounts counts those of the site file.
 	Accounts int `json:"accounts,omitempty"`
 	// UrgentNodeHours has the right of each account that has one.

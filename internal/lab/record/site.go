@@ -11,7 +11,7 @@ import (
 func (f *finisher) describeSite() *Site {
 	s := &Site{
 		Name: f.site.Name, Zero: int64(f.zero), Accounts: len(f.site.AccountNames()),
-		HalfLife: f.site.Policy.HalfLife.Seconds(), NodeTimeout: f.site.Policy.NodeTimeout.Seconds(),
+		HalfLife: f.site.Policy.HalfLife.Seconds(), NodeTimeout: f.site.Policy.NodeTimeout.Seconds(), Keep: f.site.Policy.Keep.Seconds(),
 		Uncoupled: slices.ContainsFunc(f.submitted, func(j *job) bool { return j.line.Whole != nil }),
 	}
 	s.PreemptibleRate, s.UrgentNodeHours = f.site.Policy.PreemptibleRate, urgentRights(f.site)

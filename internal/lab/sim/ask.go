@@ -47,7 +47,7 @@ func (a asker) Get(numbers []uint64) ([]*tuttiv1.Summary, error) {
 				request := &tuttiv1.GetRequest{Id: numbers[i], SkipEstimates: true}
 				exchange(a.Sim, core.GroupOf(numbers[i]), admin, request, func(r *tuttiv1.GetResponse, e record.Exchange) {
 					left--
-					jobs[i] = r.GetJob().GetSummary()
+					jobs[i], e.Err = record.OrExpired(r.GetJob().GetSummary(), e.Err)
 					if e.Err != nil && connect.CodeOf(e.Err) != connect.CodeNotFound {
 						failure = fmt.Errorf("job %d: %w", numbers[i], e.Err)
 					}

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/lab/record"
@@ -94,6 +95,11 @@ func (s *Sim) Call(group int, user string, request proto.Message, done func(prot
 
 var errRefused = errors.New("connection refused")
 
+func (r *request) onlyAsks() bool {
+	_, asks := r.message.(*tuttiv1.GetRequest)
+	return asks
+}
+
 func (r *request) following() int { return r.target%len(r.replicas[r.group]) + 1 }
 
 func (r *request) retry(target int, after time.Duration) {
@@ -106,8 +112,8 @@ func (r *request) answer(from int, response proto.Message, err error) {
 	}
 	elsewhere, notLeader := errors.AsType[*core.NotLeaderError](err)
 	switch code := connect.CodeOf(err); {
-	case (code == connect.CodeResourceExhausted || code == connect.CodeFailedPrecondition) && r.unsure > 1:
-		// Other refusals would have met every try. A lack of room, or a job's start, may be new.
+	case (code == connect.CodeResourceExhausted || code == connect.CodeFailedPrecondition || code == connect.CodeOutOfRange && !r.onlyAsks()) && r.unsure > 1:
+		// Other refusals would have met every try. A lack of room, or a job's start or expiry, may be new.
 		r.finish(nil, connect.NewError(connect.CodeUnavailable, err.Error()))
 		return
 	case err == nil || record.IsRefusal(err):

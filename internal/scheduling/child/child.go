@@ -71,7 +71,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 		upkeep:  upkeep{calendar: wholeClasses(cluster)},
 	}
 	c.fleet = fleet.New(env, cluster, s.Policy.NodeTimeout, listener{c})
-	c.lobby = lobby.New(env, &c.timers, s, group, host{c})
+	c.lobby = lobby.New(env, &c.timers, s, group, host{c}, records)
 	c.planner = planner.New(env, &c.timers, s, cluster, plannerHost{c})
 	c.forecaster = c.newForecaster()
 	c.occupancy = occupancy{

@@ -9,11 +9,17 @@ import (
 	"tutti/internal/scheduling/lobby"
 )
 
-var records = lobby.Records{Finished: tableArchive, Paths: tablePaths, Scripts: tableScripts, Decode: func(value []byte) (lobby.Facts, error) {
-	row := &rows.ChildJob{}
-	err := proto.Unmarshal(value, row)
-	return factsOf(row), err
-}}
+var records = lobby.Records{
+	Finished: archive, Paths: tablePaths, Scripts: tableScripts, Others: []byte{tablePaths, tableScripts},
+	Decode: func(value []byte) (lobby.Facts, error) {
+		row := &rows.ChildJob{}
+		err := proto.Unmarshal(value, row)
+		return factsOf(row), err
+	},
+}
+
+// Unheard implements lobby.Host.
+func (c host) Unheard() []uint64 { return c.fleet.Jobs() }
 
 func (c *Child) liveFacts(id uint64) (lobby.Facts, bool) {
 	if j := c.jobs.get(id); j != nil {

@@ -260,7 +260,7 @@ func (c *Child) record(row *rows.ChildJob) {
 		row.Corrections = jobspec.Correct(row.Corrections, c.env.Now(), c.cluster.Name, charged-*row.Charged)
 	}
 	row.Charged = &charged
-	archive.Put(c.env, row.Id, row)
+	c.lobby.History.Put(row.Id, row)
 }
 
 // findJob returns a job's row, whether or not it has finished, or nil.

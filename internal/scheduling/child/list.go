@@ -26,7 +26,8 @@ type lister struct {
 	call    *core.Call
 	request *tuttiv1.ListRequest
 	// chunks have up to listSlice views each, so that no batch copies many.
-	chunks [][]view
+	chunks  [][]view
+	expired []*tuttiv1.Expired
 	// waiting counts the jobs that await news, and one for the walk through them all.
 	waiting int
 }
@@ -61,7 +62,13 @@ func inSlices[T any](l *lister, items []T, size int, visit func(T)) {
 
 func (l *lister) visitID(id uint64) {
 	row := l.findJob(id)
-	if row == nil || l.request.User != "" && l.request.User != row.Spec.User {
+	if row == nil {
+		if job := l.lobby.History.Expired(id); job != nil {
+			l.expired = append(l.expired, job)
+		}
+		return
+	}
+	if l.request.User != "" && l.request.User != row.Spec.User {
 		return
 	}
 	if j := l.jobs.get(id); j != nil {
@@ -106,7 +113,11 @@ func (l *lister) done() {
 	var newest []*planner.Entry
 	choose := func() { newest = newestQueued(l.chunks) }
 	answer := func() {
-		l.describe(l.call, newest, func(o outlook) proto.Message { return listing(slices.Concat(l.chunks...), o, l.request.Pieces) })
+		l.describe(l.call, newest, func(o outlook) proto.Message {
+			response := listing(slices.Concat(l.chunks...), o, l.request.Pieces)
+			response.Expired = l.expired
+			return response
+		})
 	}
 	switch {
 	case l.request.SkipEstimates:

@@ -38,9 +38,11 @@ func (c *Child) Serve(call *core.Call) {
 	case *tuttiv1.ListRequest:
 		c.serveList(call, request)
 	case *tuttiv1.DetailsRequest:
-		c.lobby.Details(call, request.Ids, c.liveFacts, records)
+		c.lobby.Details(call, request.Ids, c.liveFacts)
 	case *tuttiv1.HistoryRequest:
-		err = archive.Serve(c.env, call, request)
+		err = c.lobby.History.Search(call, request)
+	case *tuttiv1.UsageRequest:
+		err = c.lobby.History.Usage(call, request)
 	case *tuttiv1.StatusRequest:
 		c.env.Reply(call, c.status(), nil)
 	case *tuttiv1.NodesRequest:
@@ -93,7 +95,7 @@ func (c *Child) summaryOf(id uint64) *tuttiv1.Summary {
 	if row := c.findJob(id); row != nil {
 		return c.viewOf(row, nil).summary(outlook{})
 	}
-	return c.lobby.Describe(id).Summary
+	return c.lobby.Summary(id)
 }
 
 func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {

@@ -1,13 +1,15 @@
-// Package history searches a scheduler's finished jobs, which are archived by id.
+// Package history has a scheduler's finished jobs, and the ledger of what they were charged.
 //
-// Each block of consecutive ids has a mark that says when one of them was last recorded,
-// so a search for recent jobs reads only the blocks that hold any. A block without
-// a mark is always read.
+// Jobs are archived by id, and may expire. The ledger only grows. It has a posting for each charge, on
+// pages, and above those a tree of sums. It serves both for bills and as the index by time and owner.
+//
+// The invariants:
+//  1. A job's postings add up, at each moment, to the [jobspec.Charges] of its row, or of the last that it had.
+//  2. The only exceptions are the jobs from the head's Unposted on, which have none. No search or bill is answered meanwhile.
+//  3. A sheet never changes. The head counts it from the batch that saves it.
 package history
 
 import (
-	"bytes"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -20,12 +22,13 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
+// Formats 1 to 5 may have left rows in 'E', which nothing reads.
 const (
-	markTable = 'E'
-	blockIDs  = 256 * core.MaxGroups
-	// A page ends after pageJobs matches, or after reading pageBytes.
-	pageJobs  = 10_000
-	pageBytes = 64 << 20
+	endingTable = 'G'
+	ledgerTable = 'H'
+	ownerTable  = 'N'
+
+	headKey = core.Key(ledgerTable)
 )
 
 // A Table is an archive of finished jobs, keyed by id.
@@ -35,101 +38,117 @@ type Table struct {
 	Summarize func(value []byte) (*tuttiv1.Summary, error)
 }
 
-// Put archives a job that has ended, or replaces its row.
-func (t Table) Put(env core.SchedulerEnv, id uint64, row proto.Message) {
-	env.Put(core.NumberKey(t.Name, id), row)
-	// An agent's clock may put an end a little ahead of the scheduler's.
-	env.Put(core.NumberKey(markTable, id/blockIDs), &rows.HistoryMark{Ended: int64(env.Now().Add(core.StartWindow))})
+// A History belongs to one scheduler.
+type History struct {
+	env   core.SchedulerEnv
+	table Table
+	group int
+	// opened is nil until the ledger is first needed.
+	opened *ledger
+	// overtaken has the unposted jobs that have been put since the present slice of them began to be read.
+	overtaken map[uint64]*tuttiv1.Summary
+	// unreadable is why they could not be posted.
+	unreadable error
 }
 
-// Serve answers a History call.
-func (t Table) Serve(env core.SchedulerEnv, call *core.Call, request *tuttiv1.HistoryRequest) error {
-	if request.Since > 0 && !request.ByRecorded {
-		return connect.NewError(connect.CodeInvalidArgument, "a period that goes by ends would miss jobs whose ends are heard late; "+
-			"upgrade tutti on this machine, or set by_recorded and go by each job's recorded")
+// New does not use env.
+func New(env core.SchedulerEnv, group int, table Table) *History {
+	return &History{env: env, group: group, table: table, overtaken: map[uint64]*tuttiv1.Summary{}}
+}
+
+func (h *History) ledger() *ledger {
+	if h.opened == nil {
+		h.opened = openLedger(h.env)
 	}
-	var from uint64
-	if len(request.Page) == 8 {
-		from = binary.BigEndian.Uint64(request.Page)
-	} else if len(request.Page) != 0 {
-		return connect.NewError(connect.CodeInvalidArgument, "the page is not one that History gave")
+	return h.opened
+}
+
+// Put archives a job that has ended, as it is now, or replaces its row.
+func (h *History) Put(id uint64, row proto.Message) {
+	key := core.NumberKey(h.table.Name, id)
+	value, err := proto.MarshalOptions{Deterministic: true}.Marshal(row)
+	if err != nil {
+		h.env.Put(key, row) // The host stops, and says why.
+		return
 	}
-	env.ReplyFromArchive(call, func(archive core.Archive) (proto.Message, error) {
-		s := &search{Table: t, request: request, page: &tuttiv1.HistoryResponse{}}
-		if err := s.run(archive, from); err != nil {
-			return nil, connect.Errorf(connect.CodeUnavailable, "the history cannot be read: %v", err)
+	var was *tuttiv1.Summary
+	stored := &rows.Verbatim{}
+	if h.env.Get(key, stored) {
+		was, _ = h.table.Summarize(stored.ProtoReflect().GetUnknown()) // The caller has read it.
+	}
+	stored.ProtoReflect().SetUnknown(value)
+	h.env.Put(key, stored)
+
+	is, _ := h.table.Summarize(value) // It has just been encoded.
+	if from := h.ledger().head.Unposted; from != nil && id >= *from {
+		h.overtaken[id] = is
+	} else {
+		h.ledger().post(h.ledger().postings(is, changes(was, is)))
+	}
+}
+
+// changes returns the charges that turn those of one summary, which may be nil, into those of another.
+func changes(was, is *tuttiv1.Summary) []jobspec.Charge {
+	added := jobspec.Charges(is)
+	if was == nil {
+		return added
+	}
+	var undone []jobspec.Charge
+	for _, old := range jobspec.Charges(was) {
+		if i := slices.IndexFunc(added, func(c jobspec.Charge) bool { return same(c, old) }); i >= 0 {
+			added = slices.Delete(added, i, i+1)
+			continue
 		}
-		return s.page, nil
+		old.Jobs = -old.Jobs
+		for i := range old.NodeSeconds {
+			old.NodeSeconds[i] *= -1
+		}
+		undone = append(undone, old)
+	}
+	return append(undone, added...)
+}
+
+func same(a, b jobspec.Charge) bool {
+	return a.At == b.At && a.Jobs == b.Jobs && slices.Equal(a.Clusters, b.Clusters) &&
+		slices.EqualFunc(a.NodeSeconds, b.NodeSeconds, func(x, y float64) bool { return math.Abs(x-y) < jobspec.Negligible })
+}
+
+// answer replies with what read makes of a whole ledger, on any goroutine.
+func (h *History) answer(call *core.Call, read func(*reader) (proto.Message, error)) error {
+	if h.unreadable != nil {
+		return cannotRead(h.unreadable)
+	} else if from := h.ledger().head.Unposted; from != nil {
+		return connect.Errorf(connect.CodeUnavailable, "the history is being indexed after an upgrade, which has reached job %d", *from)
+	}
+	h.env.ReplyFromArchive(call, func(archive core.Archive) (response proto.Message, _ error) {
+		r, err := newReader(archive)
+		if err == nil {
+			response, err = read(r)
+		}
+		if err != nil {
+			return nil, cannotRead(err)
+		}
+		return response, nil
 	})
 	return nil
 }
 
-// A search fills one page.
-type search struct {
-	Table
-	request *tuttiv1.HistoryRequest
-	page    *tuttiv1.HistoryResponse
-	read    int
-	err     error
+func cannotRead(err error) error {
+	return connect.Errorf(connect.CodeUnavailable, "the history cannot be read: %v", err)
 }
 
-// run reads the stretches of ids between the blocks that are too old to matter.
-func (s *search) run(archive core.Archive, from uint64) error {
-	old, err := oldBlocks(archive, from/blockIDs, s.request.Since)
+// scan visits a table's rows from an id on, until visit returns false or fails.
+func scan(archive core.Archive, table byte, from uint64, visit func(id uint64, value []byte) (more bool, _ error)) (failure error) {
+	err := archive.Scan(core.NumberKey(table, from), core.NumberKey(table+1), func(key, value []byte) (more bool) {
+		more, failure = visit(core.Key(key).Number(), value)
+		return more && failure == nil
+	})
 	if err != nil {
 		return err
 	}
-	for _, block := range append(old, math.MaxUint64/blockIDs) {
-		if before := block * blockIDs; from < before {
-			if err := archive.Scan(core.NumberKey(s.Name, from), core.NumberKey(s.Name, before), s.visit); err != nil {
-				return err
-			}
-		}
-		if s.err != nil || s.page.NextPage != nil {
-			break
-		}
-		from = (block + 1) * blockIDs
-	}
-	return s.err
+	return failure
 }
 
-// oldBlocks lists the blocks, from first on, in which nothing has ended since a time.
-func oldBlocks(archive core.Archive, first uint64, since float64) (old []uint64, err error) {
-	var mark rows.HistoryMark
-	err = archive.Scan(core.NumberKey(markTable, first), core.NumberKey(markTable+1), func(key, value []byte) bool {
-		if proto.Unmarshal(value, &mark) == nil && core.Time(mark.Ended).Seconds() < since {
-			old = append(old, core.Key(key).Number())
-		}
-		return true
-	})
-	return old, err
-}
-
-func (s *search) visit(key, value []byte) bool {
-	if len(s.page.Jobs) == pageJobs || s.read >= pageBytes {
-		s.page.NextPage = bytes.Clone(key[1:])
-		return false
-	}
-	s.read += len(value)
-	// A row holds its text as it is, so most rows can be passed over undecoded.
-	for _, text := range [...]string{s.request.User, s.request.Account, s.request.Name} {
-		if !bytes.Contains(value, []byte(text)) {
-			return true
-		}
-	}
-	var job *tuttiv1.Summary
-	job, s.err = s.Summarize(value)
-	if s.err != nil {
-		return false
-	}
-	if s.recent(job) && jobspec.Matches(s.request, job) {
-		s.page.Jobs = append(s.page.Jobs, job)
-	}
-	return true
-}
-
-func (s *search) recent(job *tuttiv1.Summary) bool {
-	since := s.request.Since
-	return job.Ended >= since || job.Recorded >= since ||
-		s.request.Corrected && slices.ContainsFunc(job.Corrections, func(c *tuttiv1.Correction) bool { return c.At >= since })
+func find(archive core.Archive, key core.Key, row proto.Message) error {
+	return archive.Find(key, func(value []byte) error { return proto.Unmarshal(value, row) })
 }

@@ -1,8 +1,6 @@
 package jobspec
 
 import (
-	"errors"
-
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -38,13 +36,4 @@ func (s *Submission) Stale() error {
 const staleTry = "tutti.v1.StaleTry"
 
 // StaleTryIn returns the detail of an error that Stale returned, or nil for any other.
-func StaleTryIn(err error) *tuttiv1.StaleTry {
-	if coded, ok := errors.AsType[*connect.Error](err); ok {
-		for _, detail := range coded.Details() {
-			if stale := new(tuttiv1.StaleTry); detail.Type == staleTry && proto.Unmarshal(detail.Value, stale) == nil {
-				return stale
-			}
-		}
-	}
-	return nil
-}
+func StaleTryIn(err error) *tuttiv1.StaleTry { return detailIn(err, &tuttiv1.StaleTry{}) }

@@ -22,6 +22,7 @@ func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
 // Unloaded undoes Loaded.
 func (l *Lobby) Unloaded(id uint64, t *rows.Ticket) {
 	delete(l.census.dependents, id)
+	delete(l.names, id)
 	l.census.count(t, -1)
 }
 

@@ -31,15 +31,18 @@ type Facts struct {
 
 // Records names a scheduler's archives, which are keyed by id.
 type Records struct {
-	Finished byte
+	Finished history.Table
 	// Paths spares reading Scripts, whose rows are long. Jobs from older versions are not in it.
 	Paths, Scripts byte
+	// Others are the tables whose rows expire with their job. If Unheard is one, a row in it keeps the job from that.
+	Others  []byte
+	Unheard byte
 	// Decode reads a row of Finished, on any goroutine.
 	Decode func(value []byte) (Facts, error)
 }
 
 // Details answers a Details call. Only the live jobs are looked at in this batch.
-func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Facts, bool), records Records) {
+func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Facts, bool)) {
 	q := &inquiry{call: call, found: make(map[uint64]*finding, len(ids))}
 	ids = slices.Compact(slices.Sorted(slices.Values(ids)))
 	facts := make(map[uint64]Facts, len(ids))
@@ -52,11 +55,15 @@ func (l *Lobby) Details(call *core.Call, ids []uint64, live func(id uint64) (Fac
 		for id, f := range facts { //nolint:gocritic // into another map
 			q.add(id, f)
 		}
-		err := q.read(archive, ids, records)
+		expired, err := l.History.ExpiredAmong(archive, ids)
+		if err == nil {
+			err = q.read(archive, ids, l.records)
+		}
 		if err != nil && !errors.Is(err, errTooLong) {
 			return nil, connect.Errorf(connect.CodeUnavailable, "the jobs' details cannot be read: %v", err)
 		}
 		response := q.response(ids)
+		response.Expired = expired
 		if err != nil || proto.Size(response) > maxDetails {
 			return nil, connect.NewError(connect.CodeResourceExhausted, errTooLong.Error())
 		}
@@ -117,7 +124,7 @@ func (q *inquiry) read(archive core.Archive, ids []uint64, records Records) erro
 		return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !wanted(q.found[id]) })
 	}
 	missing := func(f *finding) bool { return f == nil }
-	err := history.Pick(archive, records.Finished, where(missing), func(id uint64, value []byte) error {
+	err := history.Pick(archive, records.Finished.Name, where(missing), func(id uint64, value []byte) error {
 		f, err := records.Decode(value)
 		if err != nil {
 			return err

@@ -25,6 +25,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -56,6 +57,8 @@ type Host interface {
 	Weight(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
+	// Unheard returns, in any order, some ids among which are the finished jobs whose charges may yet be corrected.
+	Unheard() []uint64
 	// Summary describes a job or an array that exists, or says why it cannot just now.
 	Summary(id uint64) (*tuttiv1.Summary, error)
 	// SetTicket saves an unfinished job's new ticket, and has the job join or leave the queue.
@@ -121,6 +124,13 @@ type Lobby struct {
 	MayCross func(*tuttiv1.JobSpec) error
 	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.
 	MayUpdate func(*tuttiv1.UpdateRequest) error
+	// History has the host's finished jobs.
+	History *history.History
+
+	records Records
+	expiry  expiry
+	// names has the dependencies of the live jobs, if the site has a keep.
+	names map[uint64][]*tuttiv1.Dependency
 
 	env    core.SchedulerEnv
 	timers *timers.Queue
@@ -157,8 +167,9 @@ type Lobby struct {
 }
 
 // New returns the lobby of a group's scheduler, which must run the timers.
-func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host) *Lobby {
+func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host, records Records) *Lobby {
 	return &Lobby{
+		History: history.New(env, group, records.Finished), records: records, names: map[uint64][]*tuttiv1.Dependency{},
 		env: env, timers: queue, site: s, group: group, host: host, barred: barredKeys{}, echoes: map[uint64]*echo{},
 		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil }, arrayWeights: map[string]int{},
 		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},
@@ -205,6 +216,8 @@ func (l *Lobby) Start() {
 	l.census = census{}
 	l.resumeSweeps()
 	l.startFence()
+	l.History.Start(l.host.LastID())
+	l.awaitRound()
 }
 
 // Requeued is called when an attempt that had begun is over, and the job is back in
@@ -233,6 +246,7 @@ func (l *Lobby) changeable(id uint64) (Job, bool) {
 
 // Ended is called once for each job, when it is no longer live.
 func (l *Lobby) Ended(id uint64, job Job) {
+	delete(l.names, id)
 	l.ended(id, job.State)
 	if array := job.Ticket.GetArray(); array != 0 {
 		l.taskEnded(l.arrays[array], job)

@@ -108,7 +108,7 @@ func (l *Lobby) Get(call *core.Call, id uint64) error {
 	}
 	job := l.Describe(id)
 	if job == nil {
-		return jobspec.NotFound(l.site, l.group, id)
+		return l.Absent(id)
 	}
 	l.env.ReplyLater(call, func() proto.Message {
 		shown := proto.CloneOf(job)

@@ -22,7 +22,7 @@ func (l *Lobby) Signal(call *core.Call, request *tuttiv1.SignalRequest, send fun
 	return jobspec.ChangeOnce(l.env, call, request.Key, func() error {
 		owner, unfinished := l.ownerOf(request.Id), l.targets(request.Id)
 		if owner == "" {
-			return jobspec.NotFound(l.site, l.group, request.Id)
+			return l.Absent(request.Id)
 		}
 		if err := jobspec.MaySignal(owner, call.User, call.Admin); err != nil {
 			return err

@@ -24,6 +24,11 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 	if id, err := submission.Earlier(l.env); id != 0 || err != nil {
 		return id, err
 	}
+	if l.History.AnyExpired() {
+		if err := submission.Spent(l.env); err != nil {
+			return 0, err
+		}
+	}
 	if submission.Elsewhere != nil {
 		if !l.bar(submission) {
 			return 0, unbarred("the job is bound for another scheduler")
@@ -112,6 +117,7 @@ func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
 	id := l.newID(spec)
 	ticket := l.ticketFor(id, spec)
 	if spec.Array == nil {
+		l.Names(id, spec, ticket)
 		l.host.Create(id, jobspec.AsBooked(spec), ticket, l.env.Now())
 	} else {
 		l.createArray(id, spec, ticket)

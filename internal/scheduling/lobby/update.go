@@ -31,7 +31,7 @@ func (l *Lobby) Update(call *core.Call, request *tuttiv1.UpdateRequest, done fun
 func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(), _ error) {
 	owner, ids := l.ownerOf(request.Id), l.targets(request.Id)
 	if owner == "" {
-		return nil, jobspec.NotFound(l.site, l.group, request.Id)
+		return nil, l.Absent(request.Id)
 	}
 	change := &rows.Change{By: by.user, Admin: by.admin, Hold: holdOf(request, by.user == owner || request.AsOwner), Priority: request.Priority, Limit: request.Limit}
 	change.Settle, change.FreeTurn, change.Rerun = request.Settle, request.FreeTurn, request.Rerun

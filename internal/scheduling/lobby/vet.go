@@ -37,6 +37,7 @@ func (l *Lobby) vet(call *core.Call, spec *tuttiv1.JobSpec) (ok bool, err error)
 		ln = &line{}
 	}
 	for _, d := range spec.After {
+		l.expiry.spare(d.Job)
 		end, told := ln.told[d.Job]
 		switch owner := core.GroupOf(d.Job); {
 		case d.Job == 0 && d.Kind == tuttiv1.Dependency_KIND_SINGLETON:
@@ -115,6 +116,7 @@ func (l *Lobby) probed(m *wire.JobNews_Probe) {
 		l.answered(m)
 	default:
 		answer := &wire.JobNews_Probe{From: m.From, Token: m.Token, Job: m.Job, Answered: true, Last: l.host.LastID()}
+		l.expiry.spare(m.About...)
 		for _, id := range m.About {
 			if state, over := l.outcome(id); over {
 				answer.Ends = append(answer.Ends, &wire.JobNews_End{Job: id, State: state})

@@ -42,6 +42,9 @@ func (l *Lobby) outcome(id uint64) (state tuttiv1.State, over bool) {
 	if a := l.find(id); a != nil {
 		return worst(a.row.Over), true
 	}
+	if job := l.History.Expired(id); job != nil {
+		return job.State, true
+	}
 	l.confirmLeadership(id)
 	return 0, true
 }
@@ -108,5 +111,8 @@ func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
 	}
 	if news.Probe != nil {
 		l.probed(news.Probe)
+	}
+	if news.Naming != nil {
+		l.hearNaming(news.Naming)
 	}
 }

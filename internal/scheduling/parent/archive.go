@@ -11,13 +11,13 @@ import (
 
 // archive holds finished workflows. A stored summary's node-seconds leave out those
 // of the last attempt's runs, which may end after it is archived.
-var archive = history.Table{Name: finishedTable, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
+var archive = guestArchive{history.Table{Name: finishedTable, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
 	job := &tuttiv1.Job{}
 	if err := proto.Unmarshal(value, job); err != nil {
 		return nil, err
 	}
 	return finalSummary(job), nil
-}}
+}}}
 
 // stored returns a workflow's row in the archive, or nil.
 func (g *registry) stored(id uint64) *tuttiv1.Job {
@@ -45,7 +45,7 @@ func (g *registry) correct(job *tuttiv1.Job) {
 		cluster := l.cluster
 		s.Corrections = jobspec.Correct(s.Corrections, g.env.Now(), cluster.Name, usedOn(is, cluster.Name)-usedOn(was, cluster.Name))
 	}
-	archive.Put(g.env, s.Id, job)
+	g.lobby.History.Put(s.Id, job)
 }
 
 func usedOn(uses []*tuttiv1.ClusterUse, cluster string) (nodeSeconds float64) {

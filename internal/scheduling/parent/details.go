@@ -7,11 +7,14 @@ import (
 	"tutti/internal/scheduling/lobby"
 )
 
-var records = lobby.Records{Finished: finishedTable, Decode: func(value []byte) (lobby.Facts, error) {
-	job := &tuttiv1.Job{}
-	err := proto.Unmarshal(value, job)
-	return factsOf(job), err
-}}
+var records = lobby.Records{
+	Finished: archive.Table, Others: []byte{lateWordTable, standbyTable}, Unheard: lateWordTable,
+	Decode: func(value []byte) (lobby.Facts, error) {
+		job := &tuttiv1.Job{}
+		err := proto.Unmarshal(value, job)
+		return factsOf(job), err
+	},
+}
 
 func (p *Parent) liveFacts(id uint64) (lobby.Facts, bool) {
 	if w := p.live[id]; w != nil {

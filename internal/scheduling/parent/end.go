@@ -45,8 +45,10 @@ func (r *runner) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil co
 
 // forgetIfHeard lets a child forget an attempt that has ended, unless word of it may yet come. standby may be nil.
 func (r *runner) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus, standby *rows.ParentStandby, chargedUntil core.Time) {
+	heard := !slices.ContainsFunc(pieces, unheard) && (standby == nil || standby.Heard)
+	r.expectLateWord(l, job, attempt, !heard)
 	switch {
-	case !slices.ContainsFunc(pieces, unheard) && (standby == nil || standby.Heard):
+	case heard:
 		r.sendForget(l, job, attempt, chargedUntil)
 	case standby != nil:
 		r.sendStandby(l, &wire.Standby{Job: job, Attempt: attempt}, standby)
@@ -257,7 +259,7 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 	job.Summary = proto.CloneOf(job.Summary)
 	job.Summary.Recorded = r.env.Now().Seconds()
 	job.Summary.NodeSeconds, job.Summary.Uses, job.Summary.Earlier = w.row.NodeSeconds, w.earlierUses(), w.row.Earlier
-	archive.Put(r.env, w.id, job)
+	r.lobby.History.Put(w.id, job)
 	r.env.Delete(core.NumberKey(submissionTable, w.id))
 	r.env.Delete(core.NumberKey(progressTable, w.id))
 	r.driver.evict(w)

@@ -97,7 +97,7 @@ func (r *runner) finishAs(w *workflow, loss *rows.ParentLoss, state tuttiv1.Stat
 			job.Summary.Start = shown.Started
 		}
 	}
-	archive.Put(r.env, w.id, job)
+	r.lobby.History.Put(w.id, job)
 }
 
 // Settle implements lobby.Host.

@@ -107,10 +107,13 @@ func (p *Parent) answer(ls *listing) {
 			}
 			return err
 		})
-		if err != nil {
+		expired, unread := p.lobby.History.ExpiredAmong(from, ls.others)
+		if err := cmp.Or(err, unread); err != nil {
 			return nil, connect.Errorf(connect.CodeUnavailable, "the finished workflows cannot be read: %v", err)
 		}
-		return ls.response(finished), nil
+		response := ls.response(finished)
+		response.Expired = expired
+		return response, nil
 	})
 }
 

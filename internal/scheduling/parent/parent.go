@@ -34,6 +34,7 @@ const (
 	lossTable       = 'l'
 	submissionTable = 's'
 	progressTable   = 'w'
+	lateWordTable   = 'V'
 	finishedTable   = 'W'
 	standbyTable    = 'Y'
 )
@@ -76,8 +77,8 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	}
 	g.driver, p.agreeing.attempts, p.running.starts = p, p.running, p.agreeing
 	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
-	g.env = g.partners.Env()
-	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p})
+	g.env = ownEnv{g.partners.Env(), g}
+	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p}, records)
 	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
 	for _, cluster := range s.Clusters {
 		p.addLink(cluster)
@@ -150,6 +151,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	}
 	p.lobby.Unloaded(w.id, w.row.GetTicket())
 	p.lobby.Loaded(w.id, row.Ticket)
+	p.lobby.Names(w.id, w.asked, row.Ticket)
 	w.row, w.offered = row, row.Reserved
 	w.applyChoice()
 	w.applyChanges()

@@ -42,9 +42,11 @@ func (p *Parent) Serve(call *core.Call) {
 	case *tuttiv1.ListRequest:
 		err = p.list(call, request)
 	case *tuttiv1.DetailsRequest:
-		p.lobby.Details(call, request.Ids, p.liveFacts, records)
+		p.lobby.Details(call, request.Ids, p.liveFacts)
 	case *tuttiv1.HistoryRequest:
-		err = archive.Serve(p.env, call, request)
+		err = p.lobby.History.Search(call, request)
+	case *tuttiv1.UsageRequest:
+		err = p.lobby.History.Usage(call, request)
 	case *tuttiv1.PartnersRequest:
 		err = p.partners.Serve(call, request)
 	case *tuttiv1.StatusRequest:
@@ -96,7 +98,7 @@ func (p *Parent) summaryOf(id uint64) *tuttiv1.Summary {
 	if job := p.lookUp(id); job != nil {
 		return job.Summary
 	}
-	return p.lobby.Describe(id).Summary
+	return p.lobby.Summary(id)
 }
 
 // obstacle names a fault that keeps a workflow from an agreement, or from finishing.

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// exportSlice is how many whole jobs are in memory at once.
+const exportSlice = 256
+
+type exportJSON struct {
+	jobJSON
+	Account     string                `json:"account,omitempty"`
+	Recorded    float64               `json:"recorded"`
+	NodeHours   float64               `json:"node_hours"`
+	Uses        []*tuttiv1.ClusterUse `json:"uses"`
+	Corrections []*tuttiv1.Correction `json:"corrections,omitempty"`
+}
+
+func newExportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export",
+		Short: "Print finished jobs in full, one JSON object on each line",
+		Long: `Print all that is known of finished jobs, with their charges, as JSON Lines. Scripts
+and environments are included for their owner and for admins. Adjoining periods have
+each job once. If jobs of the period have expired, it prints the rest and exits with 7.`,
+		Example: `  tutti export --since 2027-03-01 --until 2027-04-01 | gzip > march.jsonl.gz`,
+		Args:    cobra.NoArgs,
+	}
+	wanted := addHistoryFlags(cmd, "")
+	return asUserVerb(cmd, 0, func(ctx context.Context, v *userVerb, _ []string) error {
+		if err := wanted.parse(v); err != nil {
+			return err
+		}
+		ctx, cancel := v.timed(ctx)
+		defer cancel()
+		out := bufio.NewWriter(v.stdout)
+		e := &export{userVerb: v, lines: json.NewEncoder(out)}
+		err := v.HistoryPages(ctx, wanted.search, func(page *tuttiv1.HistoryResponse) error { return e.print(ctx, page) })
+		if e.expiredUntil != 0 && wanted.since != "" {
+			err = errors.Join(err, exitError{errors.New(expiredUntil(e.expiredUntil)), exitExpired})
+		}
+		return errors.Join(out.Flush(), err)
+	})
+}
+
+type export struct {
+	*userVerb
+	lines        *json.Encoder
+	expiredUntil float64
+}
+
+func (e *export) print(ctx context.Context, page *tuttiv1.HistoryResponse) error {
+	e.expiredUntil = max(e.expiredUntil, page.ExpiredUntil)
+	for listed := range slices.Chunk(page.Jobs, exportSlice) {
+		jobs, err := forEachJob(eachAsJSON(listed, (*tuttiv1.Summary).GetId), func(id uint64) (*tuttiv1.Job, error) {
+			job, err := e.Peek(ctx, id)
+			if exitCodeOf(err) == exitExpired {
+				return nil, nil
+			}
+			return job, err
+		})
+		for i := 0; i < len(jobs) && err == nil; i++ {
+			if s := jobs[i].GetSummary(); s == nil {
+				e.expiredUntil = max(e.expiredUntil, jobspec.Recorded(listed[i]))
+			} else {
+				err = e.lines.Encode(exportJSON{jobAsJSON(jobs[i]), s.Account, jobspec.Recorded(s), s.NodeSeconds / 3600, jobspec.UsesByCluster(s), s.Corrections})
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
