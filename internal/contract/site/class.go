@@ -13,7 +13,7 @@ import (
 
 // Matching returns the classes whose nodes meet a piece, least scarce first.
 func (c *Cluster) Matching(piece *tuttiv1.Piece) []int32 {
-	need := Need(piece)
+	need := c.Need(piece)
 	var classes []int32
 	for rank := range c.Classes {
 		if i := c.ByScarcity(rank); c.Classes[i].Meets(&need) {
@@ -37,6 +37,7 @@ func Need(piece *tuttiv1.Piece) Class {
 	return Class{
 		CPUs: int(piece.GetCpus()), Memory: piece.GetMemory(), GPUs: int(piece.GetGpus()),
 		GPUType: piece.GetGpuType(), Storage: piece.GetStorage(), Features: piece.GetFeatures(),
+		Slices: int(piece.GetSlices()), Whole: piece.GetExclusive(),
 	}
 }
 
@@ -44,6 +45,7 @@ func Need(piece *tuttiv1.Piece) Class {
 func (c *Class) Attributes() *tuttiv1.Piece {
 	return &tuttiv1.Piece{
 		Cpus: int32(c.CPUs), Memory: c.Memory, Gpus: int32(c.GPUs), GpuType: c.GPUType, Storage: c.Storage, Features: c.Features,
+		Slices: int32(c.Slices),
 	}
 }
 
@@ -55,7 +57,7 @@ func (c *Class) Meets(need *Class) bool {
 		}
 	}
 	return c.CPUs >= need.CPUs && c.Memory >= need.Memory && c.GPUs >= need.GPUs &&
-		c.Storage >= need.Storage && (need.GPUType == "" || need.GPUType == c.GPUType)
+		c.Storage >= need.Storage && (need.GPUType == "" || need.GPUType == c.GPUType) && (!need.Whole || c.Slices == 0)
 }
 
 // String describes one node, as "64 CPUs, 512G memory, 4 a100 GPUs".
@@ -75,6 +77,11 @@ func (c Class) String() string {
 	if c.Storage > 0 {
 		parts = append(parts, units.FormatSize(c.Storage)+" storage")
 	}
+	if c.Slices > 0 {
+		parts = append(parts, fmt.Sprintf("1/%d of a machine", c.Slices))
+	} else if c.Whole {
+		parts = append(parts, "a whole machine")
+	}
 	return strings.Join(append(parts, c.Features...), ", ")
 }
 
@@ -91,6 +98,8 @@ func parseClass(text string) (c Class) {
 			c.Memory, _ = units.ParseSize(words[0])
 		case unit == "storage":
 			c.Storage, _ = units.ParseSize(words[0])
+		case unit == "machine":
+			c.Slices, _ = strconv.Atoi(strings.TrimPrefix(words[0], "1/"))
 		default:
 			c.GPUs, _ = strconv.Atoi(words[0])
 			c.GPUType = strings.Join(words[1:len(words)-1], " ")
@@ -107,7 +116,7 @@ func (c *Cluster) Size() (nodes int) {
 	return nodes
 }
 
-// orderClasses puts the least scarce classes first: those without GPUs, and
+// orderClasses puts the least scarce classes first: those without GPUs, then slices by size, and
 // then those whose work the most nodes could take over. So a class always comes
 // before one that has everything it has and more. Ties keep the file's order.
 // It returns each one's new number.
@@ -123,7 +132,7 @@ func (c *Cluster) orderClasses() []int {
 		}
 	}
 	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Or(min(c.Classes[a].GPUs, 1)-min(c.Classes[b].GPUs, 1), standIns[b]-standIns[a])
+		return cmp.Or(min(c.Classes[a].GPUs, 1)-min(c.Classes[b].GPUs, 1), c.bySize(&c.Classes[a], &c.Classes[b]), standIns[b]-standIns[a])
 	})
 	return c.renumberClasses(order)
 }

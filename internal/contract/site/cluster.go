@@ -73,13 +73,16 @@ func readClass(t tomlfile.Table) Class {
 }
 
 func (r *reader) addNodes(t tomlfile.Table, c *Cluster) {
-	t.Allow("names", "cpus", "memory", "gpus", "gpu_type", "storage", "features")
+	t.Allow("names", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "slices")
 	t.Require("names", "cpus", "memory")
-	class, names := readClass(t), readHosts(t, "names")
-	if len(r.nodes)+len(names) > MaxNodes {
+	class, names := slice(t, readClass(t), readHosts(t, "names"))
+	r.size += len(names)
+	if r.size > MaxNodes {
 		t.Fail("names", "the site has more than %d nodes", MaxNodes)
 	}
-	index := slices.IndexFunc(c.Classes, func(other Class) bool { return other.Meets(&class) && class.Meets(&other) })
+	index := slices.IndexFunc(c.Classes, func(other Class) bool {
+		return other.Slices == class.Slices && other.Meets(&class) && class.Meets(&other)
+	})
 	if index < 0 && len(c.Classes) == MaxClasses {
 		t.Fail("names", "the cluster %q has more than %d kinds of node", c.Name, MaxClasses)
 	}
@@ -92,11 +95,13 @@ func (r *reader) addNodes(t tomlfile.Table, c *Cluster) {
 	c.Classes[index].Count += len(names)
 	c.Nodes = slices.Grow(c.Nodes, len(names))
 	for _, name := range names {
-		if other, taken := r.nodes[name]; taken {
-			t.Fail("names", "the node %q is already in the cluster %q", name, other.cluster.Name)
-			return
+		if machine, number := hostlist.CutSlice(name); number <= 1 {
+			if other, taken := r.nodes[machine]; taken {
+				t.Fail("names", "the node %q is already in the cluster %q", machine, other.cluster.Name)
+				return
+			}
+			r.nodes[machine] = nodePlace{c, len(c.Nodes)}
 		}
-		r.nodes[name] = nodePlace{c, len(c.Nodes)}
 		c.Nodes = append(c.Nodes, Node{Name: name, Class: index})
 	}
 }
@@ -127,7 +132,7 @@ type division struct {
 // at least two, so that losing one agent does not lose the cluster.
 func (c *Cluster) blockAgents(t tomlfile.Table) {
 	c.division = division{size: t.Int("nodes_per_agent", 1, MaxNodes), host: readHost(t, "agent_host")}
-	c.divide(0, cmp.Or(c.division.size, evenly(len(c.Nodes), 2)))
+	c.divide(0, cmp.Or(c.division.size, evenly(machinesIn(c.Nodes), 2)))
 	if err := c.nameHosts(); err != nil {
 		t.Fail("agent_host", "%v", err)
 	}
@@ -139,19 +144,24 @@ func evenly(nodes, agents int) int {
 	return (nodes + agents - 1) / agents
 }
 
-// divide gives the nodes from first on to new agents.
+// divide gives the nodes from first on to their machines' agents, or to new ones of size machines each.
 func (c *Cluster) divide(first, size int) {
+	known, machines := c.agentsByMachine(first), 0
 	for i := first; i < len(c.Nodes); i++ {
-		if (i-first)%size == 0 {
-			c.Agents = append(c.Agents, Agent{})
+		machine, number := hostlist.CutSlice(c.Nodes[i].Name)
+		if known[machine] == 0 && number <= 1 {
+			if machines%size == 0 {
+				c.Agents = append(c.Agents, Agent{})
+			}
+			machines++
 		}
-		c.giveToLastAgent(i)
+		c.give(i, cmp.Or(known[machine], len(c.Agents)))
 	}
 }
 
 func (c *Cluster) nameHosts() (err error) {
 	for i := 0; i < len(c.Agents) && err == nil; i++ {
-		c.Agents[i].Host, err = hostOf(c.division.host, c.Nodes[c.Agents[i].Nodes[0]].Name)
+		c.Agents[i].Host, err = hostOf(c.division.host, hostlist.Machine(c.Nodes[c.Agents[i].Nodes[0]].Name))
 	}
 	return err
 }
@@ -182,7 +192,9 @@ func (r *reader) listedAgents(t tomlfile.Table, c *Cluster) {
 			case c.Nodes[place.index].Agent != 0:
 				agent.Fail("nodes", "the node %q already has an agent", name)
 			default:
-				c.giveToLastAgent(place.index)
+				for i := range c.slicesOf(place.index) {
+					c.give(place.index+i, len(c.Agents))
+				}
 			}
 		}
 		slices.Sort(c.Agents[len(c.Agents)-1].Nodes)
@@ -192,10 +204,10 @@ func (r *reader) listedAgents(t tomlfile.Table, c *Cluster) {
 	}
 }
 
-func (c *Cluster) giveToLastAgent(node int) {
-	agent := &c.Agents[len(c.Agents)-1]
+func (c *Cluster) give(node, number int) {
+	agent := &c.Agents[number-1]
 	agent.Nodes = append(agent.Nodes, node)
-	c.Nodes[node].Agent = len(c.Agents)
+	c.Nodes[node].Agent = number
 }
 
 func readHost(t tomlfile.Table, key string) string {

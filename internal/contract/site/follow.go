@@ -196,6 +196,13 @@ func (c *Cluster) followAgents(was ClusterRoster, known int) error {
 	}
 	find, inFile := c.finder(), c.Agents
 	c.Agents = nil
+	tableOf := map[string]int{}
+	for _, n := range c.Nodes {
+		if !n.Removed {
+			tableOf[hostlist.Machine(n.Name)] = n.Agent
+		}
+	}
+	table := func(node int) int { return tableOf[hostlist.Machine(c.Nodes[node].Name)] }
 	// tables counts the old agents that are still listed. One whose nodes have all gone is not.
 	tables := 0
 	for i, list := range was.Agents {
@@ -204,40 +211,43 @@ func (c *Cluster) followAgents(was ClusterRoster, known int) error {
 			return errDamagedRoster
 		}
 		c.Agents = append(c.Agents, Agent{Host: loopback})
-		if c.anyStays(nodes) {
+		if slices.ContainsFunc(nodes, func(n int) bool { return table(n) != 0 }) {
 			tables++
 		}
 		for _, n := range nodes {
-			if listed && !c.Nodes[n].Removed {
-				if c.Nodes[n].Agent != tables {
+			if listed && table(n) != 0 {
+				if table(n) != tables {
 					return fmt.Errorf("agent %d had %s, and must keep those that stay", i+1, list)
 				}
 				c.Agents[i].Host = inFile[tables-1].Host
 			}
-			c.giveToLastAgent(n)
+			c.give(n, i+1)
 		}
 	}
 	if listed {
 		return c.followListedAgents(inFile, tables, known)
 	}
-	fresh := len(c.Nodes) - known
+	fresh := machinesIn(c.Nodes[known:])
 	c.divide(known, cmp.Or(c.division.size, evenly(fresh, 1)))
 	return c.nameHosts()
 }
 
 // followListedAgents takes the file's agents after the first so many, once the old ones have their nodes.
 func (c *Cluster) followListedAgents(inFile []Agent, tables, known int) error {
-	unlisted := len(c.Agents) - tables
+	unlisted, had := len(c.Agents)-tables, c.agentsByMachine(known)
 	for _, agent := range inFile[tables:] {
 		c.Agents = append(c.Agents, Agent{Host: agent.Host})
 	}
 	for i := known; i < len(c.Nodes); i++ {
 		n := &c.Nodes[i]
+		if agent := had[hostlist.Machine(n.Name)]; agent != 0 {
+			c.give(i, agent)
+			continue
+		}
 		if n.Agent <= tables {
 			return fmt.Errorf("agent %d cannot take on %s: give new nodes a new [[cluster.agent]] table, after the others", n.Agent, n.Name)
 		}
-		n.Agent += unlisted
-		c.Agents[n.Agent-1].Nodes = append(c.Agents[n.Agent-1].Nodes, i)
+		c.give(i, n.Agent+unlisted)
 	}
 	return nil
 }

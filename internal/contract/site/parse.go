@@ -51,7 +51,9 @@ func Load(path string) (*Site, error) {
 type reader struct {
 	clusters  map[string]bool
 	addresses map[string]bool
-	nodes     map[string]nodePlace
+	// nodes has each machine's first, and size counts them all.
+	nodes map[string]nodePlace
+	size  int
 }
 
 type nodePlace struct {
@@ -65,7 +67,7 @@ func Parse(filename string, data []byte) (*Site, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := reader{map[string]bool{}, map[string]bool{}, map[string]nodePlace{}}
+	r := reader{map[string]bool{}, map[string]bool{}, map[string]nodePlace{}, 0}
 	top.Allow("name", "short_ids", "policy", "parent", "account", "cluster", "facility")
 	top.Require("name")
 	s := &Site{Name: readTitle(top), Policy: readPolicy(top.Table("policy")), ShortIDs: top.Bool("short_ids")}

@@ -88,6 +88,9 @@ func layout(classes []Class, nodes []Node) string {
 	hash := sha256.New()
 	for _, c := range classes {
 		fmt.Fprintln(hash, c.CPUs, c.Memory, c.GPUs, c.GPUType, c.Storage, c.Features)
+		if c.Slices > 0 {
+			fmt.Fprintln(hash, "slices", c.Slices)
+		}
 	}
 	for _, n := range nodes {
 		fmt.Fprintln(hash, n.Name, n.Class, n.Agent)

@@ -116,9 +116,12 @@ type Class struct {
 	GPUType  string
 	Storage  int64
 	Features []string
+	// Slices is how many such nodes one machine is, or zero if they are whole machines. A need with Whole set takes only those.
+	Slices int
+	Whole  bool
 }
 
-// A Node is one machine, real or simulated.
+// A Node is one machine, real or simulated, or one slice of it.
 type Node struct {
 	Name string
 	// Class indexes Cluster.Classes.

@@ -1,0 +1,157 @@
+package site
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/text/hostlist"
+	"tutti/internal/text/tomlfile"
+)
+
+// A machine may be offered as equal slices, each of which is a node.
+//  1. A machine's slices are of one class, which has no whole machine, and have one agent.
+//  2. A piece gets slices only if it says how much it needs, or if no whole machine suits it.
+
+// maxSlices bounds those of one machine.
+const maxSlices = 1024
+
+// A slice's memory and storage are rounded down to this.
+const mebibyte = 1 << 20
+
+// slice turns a table's machines into its nodes.
+func slice(t tomlfile.Table, machine Class, machines []string) (Class, []string) {
+	if i := slices.IndexFunc(machines, func(name string) bool { return hostlist.Machine(name) != name }); i >= 0 {
+		t.Fail("names", "%q is how a slice is named: name its machine, and set slices", machines[i])
+	}
+	n := t.Int("slices", 1, maxSlices)
+	switch {
+	case n < 2 || t.Err() != nil:
+		return machine, machines
+	case machine.CPUs%n != 0 || machine.GPUs%n != 0 || machine.Memory < int64(n)*mebibyte:
+		t.Fail("slices", "a machine with %s does not divide into %d equal slices", machine, n)
+	case len(machines)*n > MaxNodes:
+		t.Fail("slices", "each slice is a node, so the site has more than %d", MaxNodes)
+	case slices.ContainsFunc(machines, func(name string) bool { return len(hostlist.Slice(name, n)) > hostlist.MaxName }):
+		t.Fail("names", "the name of a slice would be longer than %d characters", hostlist.MaxName)
+	}
+	if t.Err() != nil {
+		return machine, nil
+	}
+	names := make([]string, len(machines)*n)
+	for i := range names {
+		names[i] = hostlist.Slice(machines[i/n], i%n+1)
+	}
+	each := machine
+	each.Slices, each.CPUs, each.GPUs = n, machine.CPUs/n, machine.GPUs/n
+	each.Memory, each.Storage = machine.Memory/int64(n)/mebibyte*mebibyte, machine.Storage/int64(n)/mebibyte*mebibyte
+	return each, names
+}
+
+// SliceOf returns the class of a node, and its number among its machine's slices, which is
+// zero for a whole machine. For an agent, the node must be one of its own.
+func (c *Cluster) SliceOf(node int) (number int, class *Class) {
+	name, index := "", 0
+	if e := c.excerpt; e != nil {
+		i, _ := slices.BinarySearch(e.own.Nodes, node)
+		name, index = e.names[i], e.classes[i]
+	} else {
+		name, index = c.Nodes[node].Name, c.Nodes[node].Class
+	}
+	if class = &c.Classes[index]; class.Slices > 0 {
+		_, number = hostlist.CutSlice(name)
+	}
+	return number, class
+}
+
+// HasSlices reports whether any of the cluster's classes is of slices.
+func (c *Cluster) HasSlices() bool {
+	for i := range c.Classes {
+		if c.Classes[i].Slices > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Sized reports whether a piece says how much of a machine it needs.
+func Sized(piece *tuttiv1.Piece) bool {
+	return piece.GetCpus() > 0 || piece.GetMemory() > 0 || piece.GetGpus() > 0
+}
+
+// Need is the package's, with what follows from the cluster's having slices.
+func (c *Cluster) Need(piece *tuttiv1.Piece) Class {
+	need := Need(piece)
+	if !c.HasSlices() {
+		need.Whole = false
+	} else if !need.Whole && !Sized(piece) {
+		need.Whole = slices.ContainsFunc(c.Classes, func(class Class) bool { return class.Slices == 0 && class.Meets(&need) })
+	}
+	return need
+}
+
+// Portion is how much of a machine each of the class's nodes is, and is charged as.
+func (c *Class) Portion() float64 { return 1 / float64(max(1, c.Slices)) }
+
+// Portion is that of the nodes which a piece takes first.
+func (c *Cluster) Portion(piece *tuttiv1.Piece) float64 {
+	if c.HasSlices() {
+		if classes := c.Matching(piece); classes != nil {
+			return c.Classes[classes[0]].Portion()
+		}
+	}
+	return 1
+}
+
+// Machines returns how many some pieces come to, on the nodes which they take first.
+func (c *Cluster) Machines(pieces []*tuttiv1.Piece) (machines float64) {
+	for _, piece := range pieces {
+		machines += float64(piece.Nodes) * c.Portion(piece)
+	}
+	return machines
+}
+
+// MeanPortion is that of all the cluster's nodes.
+func (c *Cluster) MeanPortion() float64 {
+	if !c.HasSlices() {
+		return 1
+	}
+	var machines float64
+	for i := range c.Classes {
+		machines += float64(c.Classes[i].Count) * c.Classes[i].Portion()
+	}
+	return machines / float64(c.Size())
+}
+
+// bySize puts slices before whole machines, and smaller ones first. A machine that has no more than some slice counts as one.
+func (c *Cluster) bySize(a, b *Class) int {
+	size := func(class *Class) []int64 {
+		if slices.ContainsFunc(c.Classes, func(other Class) bool { return other.Slices > 0 && other.Meets(class) }) {
+			return []int64{0, int64(class.GPUs), int64(class.CPUs), class.Memory}
+		}
+		return []int64{1}
+	}
+	return slices.Compare(size(a), size(b))
+}
+
+// machinesIn counts those of some nodes.
+func machinesIn(nodes []Node) (machines int) {
+	for _, n := range nodes {
+		if _, number := hostlist.CutSlice(n.Name); number <= 1 {
+			machines++
+		}
+	}
+	return machines
+}
+
+// agentsByMachine returns those of the cluster's first so many nodes. A machine keeps its agent when its slices change.
+func (c *Cluster) agentsByMachine(nodes int) map[string]int {
+	agents := map[string]int{}
+	for _, n := range c.Nodes[:nodes] {
+		agents[hostlist.Machine(n.Name)] = n.Agent
+	}
+	return agents
+}
+
+// slicesOf returns how many nodes the machine of one of them is.
+func (c *Cluster) slicesOf(node int) int { return cmp.Or(c.Classes[c.Nodes[node].Class].Slices, 1) }
