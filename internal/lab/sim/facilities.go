@@ -30,7 +30,7 @@ func global(f *facility.Facility, addr core.Addr) core.Addr {
 // call puts a request to a group, as an admin, and calls done once.
 func (s *Sim) call(group int, user string, request proto.Message, done func(proto.Message, error)) {
 	f := s.facilities.Of(group)
-	s.backend.call(group, user, f.Request(request), func(response proto.Message, err error) { done(f.Response(response), err) })
+	s.backend.call(group, user, f.Request(request), func(response proto.Message, err error) { done(f.Response(response), f.Refusal(err)) })
 }
 
 // makePartners has each facility offer all that it has to the others, and moves the trace's zero to when their links are open.

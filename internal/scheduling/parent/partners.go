@@ -87,7 +87,7 @@ func (p served) NewGuestID() uint64 { return p.lobby.NewID() }
 
 func (p served) GuestEnded(job *tuttiv1.Job, keep bool) {
 	if keep {
-		archive.Put(p.env, job.Summary.Id, job)
+		p.lobby.History.Put(job.Summary.Id, job)
 	}
 	p.lobby.Ended(job.Summary.Id, lobby.Job{State: job.Summary.State})
 }
