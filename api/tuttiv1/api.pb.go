@@ -181,6 +181,8 @@ const (
 	Cause_CAUSE_HELD_AFTER_TRIES Cause = 9
 	// It came back from a backup, and may have finished or been cancelled since. Its owner may release it.
 	Cause_CAUSE_HELD_AFTER_RESTORE Cause = 10
+	// Its user or its account has as many of the cluster's nodes as it may at once.
+	Cause_CAUSE_CAPPED Cause = 11
 )
 
 // Enum value maps for Cause.
@@ -197,6 +199,7 @@ var (
 		8:  "CAUSE_UNAVAILABLE",
 		9:  "CAUSE_HELD_AFTER_TRIES",
 		10: "CAUSE_HELD_AFTER_RESTORE",
+		11: "CAUSE_CAPPED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":        0,
@@ -210,6 +213,7 @@ var (
 		"CAUSE_UNAVAILABLE":        8,
 		"CAUSE_HELD_AFTER_TRIES":   9,
 		"CAUSE_HELD_AFTER_RESTORE": 10,
+		"CAUSE_CAPPED":             11,
 	}
 )
 
@@ -515,7 +519,7 @@ func (x Partner_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Partner_State.Descriptor instead.
 func (Partner_State) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63, 0}
 }
 
 // JobSpec asks for nodes. With one piece it is an ordinary job, and with more
@@ -569,7 +573,11 @@ type JobSpec struct {
 	// Urgent starts the job as soon as stopping preemptible ones allows, for an account that has the right. It goes to the parent.
 	Urgent bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// Preemptible lets the job be stopped, with its grace, for an urgent one. It is then requeued.
-	Preemptible   bool `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	Preemptible bool `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	// Deadline fails a job that has not started once its limit would take it past this time.
+	Deadline float64 `protobuf:"fixed64,450,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Reservation names one of its account's, in which it runs. The job goes to the parent.
+	Reservation   string `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -770,6 +778,20 @@ func (x *JobSpec) GetPreemptible() bool {
 		return x.Preemptible
 	}
 	return false
+}
+
+func (x *JobSpec) GetDeadline() float64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *JobSpec) GetReservation() string {
+	if x != nil {
+		return x.Reservation
+	}
+	return ""
 }
 
 // StaleTry is the detail of an error for a try that may be older than a refusal of its key.
@@ -1762,8 +1784,10 @@ type Summary struct {
 	// Portions has theirs too, up to the last that is set.
 	Portions []float64 `protobuf:"fixed64,570,rep,packed,name=portions,proto3" json:"portions,omitempty"`
 	// These are the spec's.
-	Urgent        bool `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
-	Preemptible   bool `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	Urgent        bool    `protobuf:"varint,420,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Preemptible   bool    `protobuf:"varint,421,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	Deadline      float64 `protobuf:"fixed64,450,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Reservation   string  `protobuf:"bytes,451,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2027,6 +2051,20 @@ func (x *Summary) GetPreemptible() bool {
 		return x.Preemptible
 	}
 	return false
+}
+
+func (x *Summary) GetDeadline() float64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *Summary) GetReservation() string {
+	if x != nil {
+		return x.Reservation
+	}
+	return ""
 }
 
 // ClusterUse is what one piece has used on one cluster.
@@ -5145,6 +5183,276 @@ func (x *MaintainResponse) GetOverlapping() []uint64 {
 	return nil
 }
 
+// Reservation keeps nodes for an account's jobs, in one or more slots of time.
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Name is unique in the site.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// User and account are as in a JobSpec. They pay for the nodes that stand idle.
+	User    string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Account string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	// Pieces have only a cluster, a number of nodes and their kind.
+	Pieces []*Piece `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// The slot numbered n, from 0, begins n periods after begin. Without a period there is one.
+	Begin  float64 `protobuf:"fixed64,5,opt,name=begin,proto3" json:"begin,omitempty"`
+	Length float64 `protobuf:"fixed64,6,opt,name=length,proto3" json:"length,omitempty"`
+	Period float64 `protobuf:"fixed64,7,opt,name=period,proto3" json:"period,omitempty"`
+	// Times is how many slots a period makes. Zero means no end.
+	Times  uint32               `protobuf:"varint,8,opt,name=times,proto3" json:"times,omitempty"`
+	Shifts []*Reservation_Shift `protobuf:"bytes,9,rep,name=shifts,proto3" json:"shifts,omitempty"`
+	// Answers have the slots that are in the clusters' plans, and count the unfinished jobs that name it.
+	Slots         []*Reservation_Slot `protobuf:"bytes,10,rep,name=slots,proto3" json:"slots,omitempty"`
+	Jobs          int32               `protobuf:"varint,11,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *Reservation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Reservation) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Reservation) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Reservation) GetPieces() []*Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *Reservation) GetBegin() float64 {
+	if x != nil {
+		return x.Begin
+	}
+	return 0
+}
+
+func (x *Reservation) GetLength() float64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *Reservation) GetPeriod() float64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *Reservation) GetTimes() uint32 {
+	if x != nil {
+		return x.Times
+	}
+	return 0
+}
+
+func (x *Reservation) GetShifts() []*Reservation_Shift {
+	if x != nil {
+		return x.Shifts
+	}
+	return nil
+}
+
+func (x *Reservation) GetSlots() []*Reservation_Slot {
+	if x != nil {
+		return x.Slots
+	}
+	return nil
+}
+
+func (x *Reservation) GetJobs() int32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+// ReserveRequest may have one change.
+type ReserveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*ReserveRequest_Add
+	//	*ReserveRequest_Remove
+	Change isReserveRequest_Change `protobuf_oneof:"change"`
+	// Key is like that of an UpdateRequest.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRequest) Reset() {
+	*x = ReserveRequest{}
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRequest) ProtoMessage() {}
+
+func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRequest) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *ReserveRequest) GetChange() isReserveRequest_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetAdd() *Reservation {
+	if x != nil {
+		if x, ok := x.Change.(*ReserveRequest_Add); ok {
+			return x.Add
+		}
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetRemove() string {
+	if x != nil {
+		if x, ok := x.Change.(*ReserveRequest_Remove); ok {
+			return x.Remove
+		}
+	}
+	return ""
+}
+
+func (x *ReserveRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+type isReserveRequest_Change interface {
+	isReserveRequest_Change()
+}
+
+type ReserveRequest_Add struct {
+	// Add fails with FailedPrecondition, and reserves nothing, unless every cluster has the nodes for the first slot.
+	Add *Reservation `protobuf:"bytes,1,opt,name=add,proto3,oneof"`
+}
+
+type ReserveRequest_Remove struct {
+	// Remove names one that has no unfinished jobs. It is for its user and admins.
+	Remove string `protobuf:"bytes,2,opt,name=remove,proto3,oneof"`
+}
+
+func (*ReserveRequest_Add) isReserveRequest_Change() {}
+
+func (*ReserveRequest_Remove) isReserveRequest_Change() {}
+
+type ReserveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Reservations are in order of name.
+	Reservations  []*Reservation `protobuf:"bytes,1,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveResponse) Reset() {
+	*x = ReserveResponse{}
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveResponse) ProtoMessage() {}
+
+func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
+func (*ReserveResponse) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ReserveResponse) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
 // PartnersRequest may have one change, which is for admins. Repeating it changes nothing more.
 type PartnersRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5163,7 +5471,7 @@ type PartnersRequest struct {
 
 func (x *PartnersRequest) Reset() {
 	*x = PartnersRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5175,7 +5483,7 @@ func (x *PartnersRequest) String() string {
 func (*PartnersRequest) ProtoMessage() {}
 
 func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[55]
+	mi := &file_tutti_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5188,7 +5496,7 @@ func (x *PartnersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersRequest.ProtoReflect.Descriptor instead.
 func (*PartnersRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PartnersRequest) GetName() string {
@@ -5282,7 +5590,7 @@ type PartnersResponse struct {
 
 func (x *PartnersResponse) Reset() {
 	*x = PartnersResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5294,7 +5602,7 @@ func (x *PartnersResponse) String() string {
 func (*PartnersResponse) ProtoMessage() {}
 
 func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[56]
+	mi := &file_tutti_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5307,7 +5615,7 @@ func (x *PartnersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnersResponse.ProtoReflect.Descriptor instead.
 func (*PartnersResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PartnersResponse) GetPartners() []*Partner {
@@ -5330,7 +5638,7 @@ type PartnerCard struct {
 
 func (x *PartnerCard) Reset() {
 	*x = PartnerCard{}
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5650,7 @@ func (x *PartnerCard) String() string {
 func (*PartnerCard) ProtoMessage() {}
 
 func (x *PartnerCard) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[57]
+	mi := &file_tutti_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5663,7 @@ func (x *PartnerCard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartnerCard.ProtoReflect.Descriptor instead.
 func (*PartnerCard) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PartnerCard) GetAuthority() []byte {
@@ -5387,7 +5695,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5399,7 +5707,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[58]
+	mi := &file_tutti_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5412,7 +5720,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Offer) GetClusters() []string {
@@ -5456,7 +5764,7 @@ type Terms struct {
 
 func (x *Terms) Reset() {
 	*x = Terms{}
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5468,7 +5776,7 @@ func (x *Terms) String() string {
 func (*Terms) ProtoMessage() {}
 
 func (x *Terms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[59]
+	mi := &file_tutti_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5481,7 +5789,7 @@ func (x *Terms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms.ProtoReflect.Descriptor instead.
 func (*Terms) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Terms) GetClusters() []*Terms_Cluster {
@@ -5527,7 +5835,7 @@ type Partner struct {
 
 func (x *Partner) Reset() {
 	*x = Partner{}
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5539,7 +5847,7 @@ func (x *Partner) String() string {
 func (*Partner) ProtoMessage() {}
 
 func (x *Partner) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[60]
+	mi := &file_tutti_v1_api_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5552,7 +5860,7 @@ func (x *Partner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partner.ProtoReflect.Descriptor instead.
 func (*Partner) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Partner) GetName() string {
@@ -5628,7 +5936,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5640,7 +5948,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[61]
+	mi := &file_tutti_v1_api_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5653,7 +5961,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *StatusRequest) GetAccount() string {
@@ -5692,7 +6000,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5704,7 +6012,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[62]
+	mi := &file_tutti_v1_api_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5717,7 +6025,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *StatusResponse) GetName() string {
@@ -5837,7 +6145,7 @@ type NodeClass struct {
 
 func (x *NodeClass) Reset() {
 	*x = NodeClass{}
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5849,7 +6157,7 @@ func (x *NodeClass) String() string {
 func (*NodeClass) ProtoMessage() {}
 
 func (x *NodeClass) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[63]
+	mi := &file_tutti_v1_api_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5862,7 +6170,7 @@ func (x *NodeClass) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeClass.ProtoReflect.Descriptor instead.
 func (*NodeClass) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{63}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *NodeClass) GetDescription() string {
@@ -5923,7 +6231,7 @@ type ShareRequest struct {
 
 func (x *ShareRequest) Reset() {
 	*x = ShareRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5935,7 +6243,7 @@ func (x *ShareRequest) String() string {
 func (*ShareRequest) ProtoMessage() {}
 
 func (x *ShareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[64]
+	mi := &file_tutti_v1_api_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5948,7 +6256,7 @@ func (x *ShareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareRequest.ProtoReflect.Descriptor instead.
 func (*ShareRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{64}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ShareRequest) GetUser() string {
@@ -5967,7 +6275,7 @@ type ShareResponse struct {
 
 func (x *ShareResponse) Reset() {
 	*x = ShareResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5979,7 +6287,7 @@ func (x *ShareResponse) String() string {
 func (*ShareResponse) ProtoMessage() {}
 
 func (x *ShareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[65]
+	mi := &file_tutti_v1_api_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5992,7 +6300,7 @@ func (x *ShareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareResponse.ProtoReflect.Descriptor instead.
 func (*ShareResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{65}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ShareResponse) GetStandings() []*Standing {
@@ -6019,7 +6327,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6031,7 +6339,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[66]
+	mi := &file_tutti_v1_api_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6044,7 +6352,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{66}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Standing) GetAccount() string {
@@ -6103,7 +6411,7 @@ type VisitRequest struct {
 
 func (x *VisitRequest) Reset() {
 	*x = VisitRequest{}
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6115,7 +6423,7 @@ func (x *VisitRequest) String() string {
 func (*VisitRequest) ProtoMessage() {}
 
 func (x *VisitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[67]
+	mi := &file_tutti_v1_api_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6128,7 +6436,7 @@ func (x *VisitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitRequest.ProtoReflect.Descriptor instead.
 func (*VisitRequest) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{67}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *VisitRequest) GetId() uint64 {
@@ -6171,7 +6479,7 @@ type VisitResponse struct {
 
 func (x *VisitResponse) Reset() {
 	*x = VisitResponse{}
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6183,7 +6491,7 @@ func (x *VisitResponse) String() string {
 func (*VisitResponse) ProtoMessage() {}
 
 func (x *VisitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[68]
+	mi := &file_tutti_v1_api_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6196,7 +6504,7 @@ func (x *VisitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitResponse.ProtoReflect.Descriptor instead.
 func (*VisitResponse) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{68}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *VisitResponse) GetCluster() string {
@@ -6233,7 +6541,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6245,7 +6553,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[69]
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6301,7 +6609,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6313,7 +6621,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[70]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6350,6 +6658,120 @@ func (x *ChangeResponse_Refusal) GetError() string {
 	return ""
 }
 
+// Shift moves the slots from a number on, until the next shift. It keeps them at their time of day when clocks change.
+type Reservation_Shift struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint32                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	By            float64                `protobuf:"fixed64,2,opt,name=by,proto3" json:"by,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation_Shift) Reset() {
+	*x = Reservation_Shift{}
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation_Shift) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation_Shift) ProtoMessage() {}
+
+func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation_Shift.ProtoReflect.Descriptor instead.
+func (*Reservation_Shift) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 0}
+}
+
+func (x *Reservation_Shift) GetSlot() uint32 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *Reservation_Shift) GetBy() float64 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+type Reservation_Slot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Begin float64                `protobuf:"fixed64,1,opt,name=begin,proto3" json:"begin,omitempty"`
+	End   float64                `protobuf:"fixed64,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Lack says what cannot be had of it, as things stand.
+	Lack          string `protobuf:"bytes,3,opt,name=lack,proto3" json:"lack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation_Slot) Reset() {
+	*x = Reservation_Slot{}
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation_Slot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation_Slot) ProtoMessage() {}
+
+func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation_Slot.ProtoReflect.Descriptor instead.
+func (*Reservation_Slot) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{55, 1}
+}
+
+func (x *Reservation_Slot) GetBegin() float64 {
+	if x != nil {
+		return x.Begin
+	}
+	return 0
+}
+
+func (x *Reservation_Slot) GetEnd() float64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *Reservation_Slot) GetLack() string {
+	if x != nil {
+		return x.Lack
+	}
+	return ""
+}
+
 // User is who one of the partner's users is here.
 type Offer_User struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -6363,7 +6785,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6375,7 +6797,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6388,7 +6810,7 @@ func (x *Offer_User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer_User.ProtoReflect.Descriptor instead.
 func (*Offer_User) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{58, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{61, 0}
 }
 
 func (x *Offer_User) GetTheirs() string {
@@ -6425,7 +6847,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6437,7 +6859,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6450,7 +6872,7 @@ func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terms_Cluster.ProtoReflect.Descriptor instead.
 func (*Terms_Cluster) Descriptor() ([]byte, []int) {
-	return file_tutti_v1_api_proto_rawDescGZIP(), []int{59, 0}
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{62, 0}
 }
 
 func (x *Terms_Cluster) GetName() string {
@@ -6478,7 +6900,7 @@ var File_tutti_v1_api_proto protoreflect.FileDescriptor
 
 const file_tutti_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x12tutti/v1/api.proto\x12\btutti.v1\"\xc9\x05\n" +
+	"\x12tutti/v1/api.proto\x12\btutti.v1\"\x89\x06\n" +
 	"\aJobSpec\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6507,7 +6929,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fkeep_waiting\x18\xf0\x01 \x01(\bR\vkeepWaiting\x12\x1a\n" +
 	"\x05grace\x18\x98\x02 \x01(\x01H\x01R\x05grace\x88\x01\x01\x12\x17\n" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
-	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptibleB\n" +
+	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
+	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
+	"\vreservation\x18\xc3\x03 \x01(\tR\vreservationB\n" +
 	"\n" +
 	"\b_runtimeB\b\n" +
 	"\x06_grace\"&\n" +
@@ -6604,7 +7028,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04soft\x18\x02 \x01(\x04R\x04soft\"5\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x01R\x05since\"\xe3\a\n" +
+	"\x05since\x18\x02 \x01(\x01R\x05since\"\xa3\b\n" +
 	"\aSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -6640,7 +7064,9 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04gpus\x18\xa0\x01 \x03(\x03R\x04gpus\x12\x1b\n" +
 	"\bportions\x18\xba\x04 \x03(\x01R\bportions\x12\x17\n" +
 	"\x06urgent\x18\xa4\x03 \x01(\bR\x06urgent\x12!\n" +
-	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\"_\n" +
+	"\vpreemptible\x18\xa5\x03 \x01(\bR\vpreemptible\x12\x1b\n" +
+	"\bdeadline\x18\xc2\x03 \x01(\x01R\bdeadline\x12!\n" +
+	"\vreservation\x18\xc3\x03 \x01(\tR\vreservation\"_\n" +
 	"\n" +
 	"ClusterUse\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x18\n" +
@@ -6909,7 +7335,34 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x06remove\x18\x02 \x01(\bR\x06remove\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\"4\n" +
 	"\x10MaintainResponse\x12 \n" +
-	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\xb1\x01\n" +
+	"\voverlapping\x18\x01 \x03(\x04R\voverlapping\"\xc0\x03\n" +
+	"\vReservation\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12'\n" +
+	"\x06pieces\x18\x04 \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12\x14\n" +
+	"\x05begin\x18\x05 \x01(\x01R\x05begin\x12\x16\n" +
+	"\x06length\x18\x06 \x01(\x01R\x06length\x12\x16\n" +
+	"\x06period\x18\a \x01(\x01R\x06period\x12\x14\n" +
+	"\x05times\x18\b \x01(\rR\x05times\x123\n" +
+	"\x06shifts\x18\t \x03(\v2\x1b.tutti.v1.Reservation.ShiftR\x06shifts\x120\n" +
+	"\x05slots\x18\n" +
+	" \x03(\v2\x1a.tutti.v1.Reservation.SlotR\x05slots\x12\x12\n" +
+	"\x04jobs\x18\v \x01(\x05R\x04jobs\x1a+\n" +
+	"\x05Shift\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\x01R\x02by\x1aB\n" +
+	"\x04Slot\x12\x14\n" +
+	"\x05begin\x18\x01 \x01(\x01R\x05begin\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x01R\x03end\x12\x12\n" +
+	"\x04lack\x18\x03 \x01(\tR\x04lack\"q\n" +
+	"\x0eReserveRequest\x12)\n" +
+	"\x03add\x18\x01 \x01(\v2\x15.tutti.v1.ReservationH\x00R\x03add\x12\x18\n" +
+	"\x06remove\x18\x02 \x01(\tH\x00R\x06remove\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03keyB\b\n" +
+	"\x06change\"L\n" +
+	"\x0fReserveResponse\x129\n" +
+	"\freservations\x18\x01 \x03(\v2\x15.tutti.v1.ReservationR\freservations\"\xb1\x01\n" +
 	"\x0fPartnersRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x03add\x18\x02 \x01(\v2\x15.tutti.v1.PartnerCardH\x00R\x03add\x12'\n" +
@@ -7024,7 +7477,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\fSTATE_FAILED\x10\x06\x12\x11\n" +
 	"\rSTATE_TIMEOUT\x10\a\x12\x13\n" +
 	"\x0fSTATE_CANCELLED\x10\b\x12\x1a\n" +
-	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\xfc\x01\n" +
+	"\rSTATE_UNKNOWN\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01*\x8e\x02\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eCAUSE_PRIORITY\x10\x01\x12\x13\n" +
@@ -7038,7 +7491,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x11CAUSE_UNAVAILABLE\x10\b\x12\x1a\n" +
 	"\x16CAUSE_HELD_AFTER_TRIES\x10\t\x12\x1c\n" +
 	"\x18CAUSE_HELD_AFTER_RESTORE\x10\n" +
-	"2\x8f\t\n" +
+	"\x12\x10\n" +
+	"\fCAUSE_CAPPED\x10\v2\xcf\t\n" +
 	"\tScheduler\x12;\n" +
 	"\x06Submit\x12\x17.tutti.v1.SubmitRequest\x1a\x18.tutti.v1.SubmitResponse\x12J\n" +
 	"\vSubmitBatch\x12\x1c.tutti.v1.SubmitBatchRequest\x1a\x1d.tutti.v1.SubmitBatchResponse\x125\n" +
@@ -7058,7 +7512,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05Nodes\x12\x16.tutti.v1.NodesRequest\x1a\x17.tutti.v1.NodesResponse\x128\n" +
 	"\x05Drain\x12\x16.tutti.v1.DrainRequest\x1a\x17.tutti.v1.DrainResponse\x12A\n" +
 	"\bMaintain\x12\x19.tutti.v1.MaintainRequest\x1a\x1a.tutti.v1.MaintainResponse\x12A\n" +
-	"\bPartners\x12\x19.tutti.v1.PartnersRequest\x1a\x1a.tutti.v1.PartnersResponseB\x13Z\x11tutti/api/tuttiv1b\x06proto3"
+	"\bPartners\x12\x19.tutti.v1.PartnersRequest\x1a\x1a.tutti.v1.PartnersResponse\x12>\n" +
+	"\aReserve\x12\x18.tutti.v1.ReserveRequest\x1a\x19.tutti.v1.ReserveResponseB\x13Z\x11tutti/api/tuttiv1b\x06proto3"
 
 var (
 	file_tutti_v1_api_proto_rawDescOnce sync.Once
@@ -7073,7 +7528,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(NodeLoss)(0),                      // 0: tutti.v1.NodeLoss
 	(State)(0),                         // 1: tutti.v1.State
@@ -7138,146 +7593,158 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*Window)(nil),                     // 60: tutti.v1.Window
 	(*MaintainRequest)(nil),            // 61: tutti.v1.MaintainRequest
 	(*MaintainResponse)(nil),           // 62: tutti.v1.MaintainResponse
-	(*PartnersRequest)(nil),            // 63: tutti.v1.PartnersRequest
-	(*PartnersResponse)(nil),           // 64: tutti.v1.PartnersResponse
-	(*PartnerCard)(nil),                // 65: tutti.v1.PartnerCard
-	(*Offer)(nil),                      // 66: tutti.v1.Offer
-	(*Terms)(nil),                      // 67: tutti.v1.Terms
-	(*Partner)(nil),                    // 68: tutti.v1.Partner
-	(*StatusRequest)(nil),              // 69: tutti.v1.StatusRequest
-	(*StatusResponse)(nil),             // 70: tutti.v1.StatusResponse
-	(*NodeClass)(nil),                  // 71: tutti.v1.NodeClass
-	(*ShareRequest)(nil),               // 72: tutti.v1.ShareRequest
-	(*ShareResponse)(nil),              // 73: tutti.v1.ShareResponse
-	(*Standing)(nil),                   // 74: tutti.v1.Standing
-	(*VisitRequest)(nil),               // 75: tutti.v1.VisitRequest
-	(*VisitResponse)(nil),              // 76: tutti.v1.VisitResponse
-	(*SubmitBatchResponse_Result)(nil), // 77: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 78: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 79: tutti.v1.NodesResponse.MovedFromEntry
-	(*Offer_User)(nil),                 // 80: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 81: tutti.v1.Terms.Cluster
+	(*Reservation)(nil),                // 63: tutti.v1.Reservation
+	(*ReserveRequest)(nil),             // 64: tutti.v1.ReserveRequest
+	(*ReserveResponse)(nil),            // 65: tutti.v1.ReserveResponse
+	(*PartnersRequest)(nil),            // 66: tutti.v1.PartnersRequest
+	(*PartnersResponse)(nil),           // 67: tutti.v1.PartnersResponse
+	(*PartnerCard)(nil),                // 68: tutti.v1.PartnerCard
+	(*Offer)(nil),                      // 69: tutti.v1.Offer
+	(*Terms)(nil),                      // 70: tutti.v1.Terms
+	(*Partner)(nil),                    // 71: tutti.v1.Partner
+	(*StatusRequest)(nil),              // 72: tutti.v1.StatusRequest
+	(*StatusResponse)(nil),             // 73: tutti.v1.StatusResponse
+	(*NodeClass)(nil),                  // 74: tutti.v1.NodeClass
+	(*ShareRequest)(nil),               // 75: tutti.v1.ShareRequest
+	(*ShareResponse)(nil),              // 76: tutti.v1.ShareResponse
+	(*Standing)(nil),                   // 77: tutti.v1.Standing
+	(*VisitRequest)(nil),               // 78: tutti.v1.VisitRequest
+	(*VisitResponse)(nil),              // 79: tutti.v1.VisitResponse
+	(*SubmitBatchResponse_Result)(nil), // 80: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 81: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 82: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 83: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 84: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 85: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 86: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
-	13, // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
-	10, // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
-	11, // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
-	3,  // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
-	11, // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
-	14, // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
-	13, // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
-	0,  // 7: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
-	17, // 8: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
-	16, // 9: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	4,  // 10: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	15, // 11: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
-	1,  // 12: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	22, // 13: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	2,  // 14: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	21, // 15: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	18, // 16: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	13, // 17: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	23, // 18: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	20, // 19: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	19, // 20: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	8,  // 21: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	25, // 22: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	26, // 23: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	13, // 24: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	1,  // 25: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	8,  // 26: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	19, // 27: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	8,  // 28: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	77, // 29: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	8,  // 30: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	2,  // 31: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	22, // 32: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	24, // 33: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	19, // 34: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	51, // 35: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	39, // 36: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	51, // 37: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	13, // 38: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	40, // 39: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	10, // 40: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	11, // 41: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	19, // 42: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	1,  // 43: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	12, // 44: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	19, // 45: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	5,  // 46: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	19, // 47: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	78, // 48: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	15, // 49: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	19, // 50: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	19, // 51: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	1,  // 52: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	6,  // 53: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	54, // 54: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	57, // 55: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	60, // 56: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	57, // 57: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	79, // 58: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	13, // 59: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	60, // 60: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	65, // 61: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	66, // 62: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	68, // 63: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	80, // 64: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	81, // 65: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	7,  // 66: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	65, // 67: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	67, // 68: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	66, // 69: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	71, // 70: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	13, // 71: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	74, // 72: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	19, // 73: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	9,  // 74: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	13, // 75: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	27, // 76: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	29, // 77: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	31, // 78: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	33, // 79: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	35, // 80: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	37, // 81: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	41, // 82: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	69, // 83: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	72, // 84: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	43, // 85: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	45, // 86: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	47, // 87: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	75, // 88: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	49, // 89: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	52, // 90: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	55, // 91: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	58, // 92: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	61, // 93: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	63, // 94: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	28, // 95: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	30, // 96: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	32, // 97: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	34, // 98: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	36, // 99: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	38, // 100: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	42, // 101: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	70, // 102: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	73, // 103: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	44, // 104: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	46, // 105: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	48, // 106: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	76, // 107: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	50, // 108: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	53, // 109: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	56, // 110: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	59, // 111: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	62, // 112: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	64, // 113: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	95, // [95:114] is the sub-list for method output_type
-	76, // [76:95] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	13,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
+	10,  // 1: tutti.v1.JobSpec.array:type_name -> tutti.v1.Array
+	11,  // 2: tutti.v1.JobSpec.after:type_name -> tutti.v1.Dependency
+	3,   // 3: tutti.v1.Dependency.kind:type_name -> tutti.v1.Dependency.Kind
+	11,  // 4: tutti.v1.Dependencies.after:type_name -> tutti.v1.Dependency
+	14,  // 5: tutti.v1.Piece.script:type_name -> tutti.v1.Script
+	13,  // 6: tutti.v1.Piece.or:type_name -> tutti.v1.Piece
+	0,   // 7: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
+	17,  // 8: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
+	16,  // 9: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
+	4,   // 10: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	15,  // 11: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	1,   // 12: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	22,  // 13: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	2,   // 14: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	21,  // 15: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	18,  // 16: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	13,  // 17: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	23,  // 18: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	20,  // 19: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	19,  // 20: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	8,   // 21: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	25,  // 22: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	26,  // 23: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	13,  // 24: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	1,   // 25: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	8,   // 26: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	19,  // 27: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	8,   // 28: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	80,  // 29: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	8,   // 30: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	2,   // 31: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	22,  // 32: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	24,  // 33: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	19,  // 34: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	51,  // 35: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	39,  // 36: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	51,  // 37: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	13,  // 38: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	40,  // 39: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	10,  // 40: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	11,  // 41: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	19,  // 42: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	1,   // 43: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	12,  // 44: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	19,  // 45: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	5,   // 46: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	19,  // 47: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	81,  // 48: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	15,  // 49: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	19,  // 50: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	19,  // 51: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	1,   // 52: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	6,   // 53: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	54,  // 54: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	57,  // 55: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	60,  // 56: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	57,  // 57: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	82,  // 58: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	13,  // 59: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	60,  // 60: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	13,  // 61: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	83,  // 62: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	84,  // 63: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	63,  // 64: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	63,  // 65: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	68,  // 66: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	69,  // 67: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	71,  // 68: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	85,  // 69: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	86,  // 70: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	7,   // 71: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	68,  // 72: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	70,  // 73: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	69,  // 74: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	74,  // 75: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	13,  // 76: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	77,  // 77: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	19,  // 78: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	9,   // 79: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	13,  // 80: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	27,  // 81: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	29,  // 82: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	31,  // 83: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	33,  // 84: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	35,  // 85: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	37,  // 86: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	41,  // 87: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	72,  // 88: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	75,  // 89: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	43,  // 90: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	45,  // 91: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	47,  // 92: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	78,  // 93: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	49,  // 94: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	52,  // 95: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	55,  // 96: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	58,  // 97: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	61,  // 98: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	66,  // 99: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	64,  // 100: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	28,  // 101: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	30,  // 102: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	32,  // 103: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	34,  // 104: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	36,  // 105: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	38,  // 106: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	42,  // 107: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	73,  // 108: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	76,  // 109: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	44,  // 110: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	46,  // 111: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	48,  // 112: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	79,  // 113: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	50,  // 114: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	53,  // 115: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	56,  // 116: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	59,  // 117: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	62,  // 118: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	67,  // 119: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	65,  // 120: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	101, // [101:121] is the sub-list for method output_type
+	81,  // [81:101] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -7292,7 +7759,11 @@ func file_tutti_v1_api_proto_init() {
 	file_tutti_v1_api_proto_msgTypes[35].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[37].OneofWrappers = []any{}
 	file_tutti_v1_api_proto_msgTypes[39].OneofWrappers = []any{}
-	file_tutti_v1_api_proto_msgTypes[55].OneofWrappers = []any{
+	file_tutti_v1_api_proto_msgTypes[56].OneofWrappers = []any{
+		(*ReserveRequest_Add)(nil),
+		(*ReserveRequest_Remove)(nil),
+	}
+	file_tutti_v1_api_proto_msgTypes[58].OneofWrappers = []any{
 		(*PartnersRequest_Add)(nil),
 		(*PartnersRequest_Offer)(nil),
 		(*PartnersRequest_End)(nil),
@@ -7304,7 +7775,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   74,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

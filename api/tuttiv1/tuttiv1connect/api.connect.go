@@ -64,6 +64,8 @@ const (
 	SchedulerMaintainProcedure = "/tutti.v1.Scheduler/Maintain"
 	// SchedulerPartnersProcedure is the procedure name of the Scheduler's Partners RPC.
 	SchedulerPartnersProcedure = "/tutti.v1.Scheduler/Partners"
+	// SchedulerReserveProcedure is the procedure name of the Scheduler's Reserve RPC.
+	SchedulerReserveProcedure = "/tutti.v1.Scheduler/Reserve"
 )
 
 var (
@@ -200,6 +202,13 @@ var (
 			Procedure:  SchedulerPartnersProcedure,
 		}
 	})
+	schedulerReserveSpec = sync.OnceValue(func() connect.Spec {
+		return connect.Spec{
+			StreamType: connect.StreamTypeUnary,
+			Schema:     tuttiv1.File_tutti_v1_api_proto.Services().ByName("Scheduler").Methods().ByName("Reserve"),
+			Procedure:  SchedulerReserveProcedure,
+		}
+	})
 )
 
 // SchedulerClient is a client for the tutti.v1.Scheduler service.
@@ -242,6 +251,8 @@ type SchedulerClient interface {
 	Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error)
 	// Partners lists the other sites with which this one shares workflows, after any change that the request has. The parent serves it.
 	Partners(context.Context, *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error)
+	// Reserve lists the reservations, after any change that the request has. The parent serves it.
+	Reserve(context.Context, *tuttiv1.ReserveRequest) (*tuttiv1.ReserveResponse, error)
 }
 
 // NewSchedulerClient constructs a client for the tutti.v1.Scheduler service. Multiple service
@@ -290,6 +301,8 @@ type SchedulerHandler interface {
 	Maintain(context.Context, *tuttiv1.MaintainRequest) (*tuttiv1.MaintainResponse, error)
 	// Partners lists the other sites with which this one shares workflows, after any change that the request has. The parent serves it.
 	Partners(context.Context, *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error)
+	// Reserve lists the reservations, after any change that the request has. The parent serves it.
+	Reserve(context.Context, *tuttiv1.ReserveRequest) (*tuttiv1.ReserveResponse, error)
 }
 
 // RegisterSchedulerHandler registers svc as the tutti.v1.Scheduler implementation on server.
@@ -315,6 +328,7 @@ func RegisterSchedulerHandler(server *connect.Server, svc SchedulerHandler) {
 		connect.Method{Spec: schedulerDrainSpec(), Handler: adapter.drain},
 		connect.Method{Spec: schedulerMaintainSpec(), Handler: adapter.maintain},
 		connect.Method{Spec: schedulerPartnersSpec(), Handler: adapter.partners},
+		connect.Method{Spec: schedulerReserveSpec(), Handler: adapter.reserve},
 	)
 }
 
@@ -395,6 +409,10 @@ func (UnimplementedSchedulerHandler) Maintain(context.Context, *tuttiv1.Maintain
 
 func (UnimplementedSchedulerHandler) Partners(context.Context, *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Partners is not implemented")
+}
+
+func (UnimplementedSchedulerHandler) Reserve(context.Context, *tuttiv1.ReserveRequest) (*tuttiv1.ReserveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, "tutti.v1.Scheduler.Reserve is not implemented")
 }
 
 type schedulerClient struct {
@@ -548,6 +566,14 @@ func (c *schedulerClient) Maintain(ctx context.Context, req *tuttiv1.MaintainReq
 func (c *schedulerClient) Partners(ctx context.Context, req *tuttiv1.PartnersRequest) (*tuttiv1.PartnersResponse, error) {
 	var res tuttiv1.PartnersResponse
 	if err := c.client.CallUnary(ctx, schedulerPartnersSpec(), req, &res); err != nil {
+		return nil, err
+	}
+	return &res, nil
+}
+
+func (c *schedulerClient) Reserve(ctx context.Context, req *tuttiv1.ReserveRequest) (*tuttiv1.ReserveResponse, error) {
+	var res tuttiv1.ReserveResponse
+	if err := c.client.CallUnary(ctx, schedulerReserveSpec(), req, &res); err != nil {
 		return nil, err
 	}
 	return &res, nil
@@ -777,6 +803,18 @@ func (h schedulerHandler) partners(ctx context.Context, _ connect.Spec, stream c
 		return err
 	}
 	res, err := h.svc.Partners(ctx, &req)
+	if err != nil {
+		return err
+	}
+	return stream.Send(res)
+}
+
+func (h schedulerHandler) reserve(ctx context.Context, _ connect.Spec, stream connect.ServerStream) error {
+	var req tuttiv1.ReserveRequest
+	if err := stream.Receive(&req); err != nil {
+		return err
+	}
+	res, err := h.svc.Reserve(ctx, &req)
 	if err != nil {
 		return err
 	}

@@ -1089,6 +1089,60 @@ func (x *ChildHold) GetEmptied() int32 {
 	return 0
 }
 
+// ChildReservation is this cluster's part of one.
+type ChildReservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *wire.Reserved         `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Takes matches its begins.
+	Takes         []*ChildReservation_Take `protobuf:"bytes,2,rep,name=takes,proto3" json:"takes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildReservation) Reset() {
+	*x = ChildReservation{}
+	mi := &file_tutti_rows_child_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildReservation) ProtoMessage() {}
+
+func (x *ChildReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildReservation.ProtoReflect.Descriptor instead.
+func (*ChildReservation) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ChildReservation) GetSpec() *wire.Reserved {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *ChildReservation) GetTakes() []*ChildReservation_Take {
+	if x != nil {
+		return x.Takes
+	}
+	return nil
+}
+
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
 type ChildAbsences_Peak struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1101,7 +1155,7 @@ type ChildAbsences_Peak struct {
 
 func (x *ChildAbsences_Peak) Reset() {
 	*x = ChildAbsences_Peak{}
-	mi := &file_tutti_rows_child_proto_msgTypes[9]
+	mi := &file_tutti_rows_child_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1167,7 @@ func (x *ChildAbsences_Peak) String() string {
 func (*ChildAbsences_Peak) ProtoMessage() {}
 
 func (x *ChildAbsences_Peak) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[9]
+	mi := &file_tutti_rows_child_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1227,7 @@ type ChildHold_Claim struct {
 
 func (x *ChildHold_Claim) Reset() {
 	*x = ChildHold_Claim{}
-	mi := &file_tutti_rows_child_proto_msgTypes[10]
+	mi := &file_tutti_rows_child_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1239,7 @@ func (x *ChildHold_Claim) String() string {
 func (*ChildHold_Claim) ProtoMessage() {}
 
 func (x *ChildHold_Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_child_proto_msgTypes[10]
+	mi := &file_tutti_rows_child_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,6 +1323,51 @@ func (x *ChildHold_Claim) GetCleared() bool {
 		return x.Cleared
 	}
 	return false
+}
+
+// Take is the nodes of each class that a slot has.
+type ChildReservation_Take struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChildReservation_Take) Reset() {
+	*x = ChildReservation_Take{}
+	mi := &file_tutti_rows_child_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChildReservation_Take) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChildReservation_Take) ProtoMessage() {}
+
+func (x *ChildReservation_Take) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_child_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChildReservation_Take.ProtoReflect.Descriptor instead.
+func (*ChildReservation_Take) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_child_proto_rawDescGZIP(), []int{9, 0}
+}
+
+func (x *ChildReservation_Take) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 var File_tutti_rows_child_proto protoreflect.FileDescriptor
@@ -1397,7 +1496,12 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\vPHASE_GOING\x10\x02\x12\x0f\n" +
 	"\vPHASE_SPENT\x10\x03\x12\x13\n" +
 	"\x0fPHASE_ABANDONED\x10\x04\x12\x0f\n" +
-	"\vPHASE_ENDED\x10\x05B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\vPHASE_ENDED\x10\x05\"\x93\x01\n" +
+	"\x10ChildReservation\x12(\n" +
+	"\x04spec\x18\x01 \x01(\v2\x14.tutti.wire.ReservedR\x04spec\x127\n" +
+	"\x05takes\x18\x02 \x03(\v2!.tutti.rows.ChildReservation.TakeR\x05takes\x1a\x1c\n" +
+	"\x04Take\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodesB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_child_proto_rawDescOnce sync.Once
@@ -1412,61 +1516,66 @@ func file_tutti_rows_child_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_child_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tutti_rows_child_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tutti_rows_child_proto_goTypes = []any{
-	(ChildHold_Phase)(0),       // 0: tutti.rows.ChildHold.Phase
-	(*ChildState)(nil),         // 1: tutti.rows.ChildState
-	(*ChildClock)(nil),         // 2: tutti.rows.ChildClock
-	(*ChildLateEnd)(nil),       // 3: tutti.rows.ChildLateEnd
-	(*ChildLot)(nil),           // 4: tutti.rows.ChildLot
-	(*ChildAbsences)(nil),      // 5: tutti.rows.ChildAbsences
-	(*ChildJob)(nil),           // 6: tutti.rows.ChildJob
-	(*ChildPart)(nil),          // 7: tutti.rows.ChildPart
-	(*ChildUsage)(nil),         // 8: tutti.rows.ChildUsage
-	(*ChildHold)(nil),          // 9: tutti.rows.ChildHold
-	(*ChildAbsences_Peak)(nil), // 10: tutti.rows.ChildAbsences.Peak
-	(*ChildHold_Claim)(nil),    // 11: tutti.rows.ChildHold.Claim
-	(*wire.RunStatus)(nil),     // 12: tutti.wire.RunStatus
-	(*tuttiv1.JobSpec)(nil),    // 13: tutti.v1.JobSpec
-	(tuttiv1.State)(0),         // 14: tutti.v1.State
-	(*tuttiv1.Event)(nil),      // 15: tutti.v1.Event
-	(*Ticket)(nil),             // 16: tutti.rows.Ticket
-	(*tuttiv1.Correction)(nil), // 17: tutti.v1.Correction
-	(*Preparation)(nil),        // 18: tutti.rows.Preparation
-	(*wire.Part)(nil),          // 19: tutti.wire.Part
-	(*wire.Task)(nil),          // 20: tutti.wire.Task
-	(*wire.Hope)(nil),          // 21: tutti.wire.Hope
-	(*wire.Room)(nil),          // 22: tutti.wire.Room
+	(ChildHold_Phase)(0),          // 0: tutti.rows.ChildHold.Phase
+	(*ChildState)(nil),            // 1: tutti.rows.ChildState
+	(*ChildClock)(nil),            // 2: tutti.rows.ChildClock
+	(*ChildLateEnd)(nil),          // 3: tutti.rows.ChildLateEnd
+	(*ChildLot)(nil),              // 4: tutti.rows.ChildLot
+	(*ChildAbsences)(nil),         // 5: tutti.rows.ChildAbsences
+	(*ChildJob)(nil),              // 6: tutti.rows.ChildJob
+	(*ChildPart)(nil),             // 7: tutti.rows.ChildPart
+	(*ChildUsage)(nil),            // 8: tutti.rows.ChildUsage
+	(*ChildHold)(nil),             // 9: tutti.rows.ChildHold
+	(*ChildReservation)(nil),      // 10: tutti.rows.ChildReservation
+	(*ChildAbsences_Peak)(nil),    // 11: tutti.rows.ChildAbsences.Peak
+	(*ChildHold_Claim)(nil),       // 12: tutti.rows.ChildHold.Claim
+	(*ChildReservation_Take)(nil), // 13: tutti.rows.ChildReservation.Take
+	(*wire.RunStatus)(nil),        // 14: tutti.wire.RunStatus
+	(*tuttiv1.JobSpec)(nil),       // 15: tutti.v1.JobSpec
+	(tuttiv1.State)(0),            // 16: tutti.v1.State
+	(*tuttiv1.Event)(nil),         // 17: tutti.v1.Event
+	(*Ticket)(nil),                // 18: tutti.rows.Ticket
+	(*tuttiv1.Correction)(nil),    // 19: tutti.v1.Correction
+	(*Preparation)(nil),           // 20: tutti.rows.Preparation
+	(*wire.Part)(nil),             // 21: tutti.wire.Part
+	(*wire.Task)(nil),             // 22: tutti.wire.Task
+	(*wire.Hope)(nil),             // 23: tutti.wire.Hope
+	(*wire.Room)(nil),             // 24: tutti.wire.Room
+	(*wire.Reserved)(nil),         // 25: tutti.wire.Reserved
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
 	2,  // 1: tutti.rows.ChildState.clocks:type_name -> tutti.rows.ChildClock
 	4,  // 2: tutti.rows.ChildState.lots:type_name -> tutti.rows.ChildLot
-	12, // 3: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
-	10, // 4: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
-	13, // 5: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
-	14, // 6: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
-	12, // 7: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
-	15, // 8: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
-	16, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
+	14, // 3: tutti.rows.ChildLateEnd.run:type_name -> tutti.wire.RunStatus
+	11, // 4: tutti.rows.ChildAbsences.peaks:type_name -> tutti.rows.ChildAbsences.Peak
+	15, // 5: tutti.rows.ChildJob.spec:type_name -> tutti.v1.JobSpec
+	16, // 6: tutti.rows.ChildJob.state:type_name -> tutti.v1.State
+	14, // 7: tutti.rows.ChildJob.run:type_name -> tutti.wire.RunStatus
+	17, // 8: tutti.rows.ChildJob.history:type_name -> tutti.v1.Event
+	18, // 9: tutti.rows.ChildJob.ticket:type_name -> tutti.rows.Ticket
 	3,  // 10: tutti.rows.ChildJob.late:type_name -> tutti.rows.ChildLateEnd
-	17, // 11: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
-	18, // 12: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
-	19, // 13: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
+	19, // 11: tutti.rows.ChildJob.corrections:type_name -> tutti.v1.Correction
+	20, // 12: tutti.rows.ChildJob.preparation:type_name -> tutti.rows.Preparation
+	21, // 13: tutti.rows.ChildPart.part:type_name -> tutti.wire.Part
 	8,  // 14: tutti.rows.ChildUsage.sure:type_name -> tutti.rows.ChildUsage
-	19, // 15: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
-	20, // 16: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
-	11, // 17: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
-	11, // 18: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
+	21, // 15: tutti.rows.ChildHold.part:type_name -> tutti.wire.Part
+	22, // 16: tutti.rows.ChildHold.tasks:type_name -> tutti.wire.Task
+	12, // 17: tutti.rows.ChildHold.committed:type_name -> tutti.rows.ChildHold.Claim
+	12, // 18: tutti.rows.ChildHold.tentative:type_name -> tutti.rows.ChildHold.Claim
 	0,  // 19: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
-	11, // 20: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
-	21, // 21: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	22, // 22: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 20: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
+	23, // 21: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
+	24, // 22: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
+	25, // 23: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
+	13, // 24: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }
@@ -1484,7 +1593,7 @@ func file_tutti_rows_child_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_child_proto_rawDesc), len(file_tutti_rows_child_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

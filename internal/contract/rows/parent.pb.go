@@ -294,7 +294,9 @@ type ParentProgress struct {
 	// Noted counts, for each piece, those of its changes that are in the history.
 	Noted []uint32 `protobuf:"varint,220,rep,packed,name=noted,proto3" json:"noted,omitempty"`
 	// Evicted says that jobs were preempted for an earlier attempt.
-	Evicted       bool `protobuf:"varint,420,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	Evicted bool `protobuf:"varint,420,opt,name=evicted,proto3" json:"evicted,omitempty"`
+	// Retries marks a booking that has had its start, and has lost that attempt.
+	Retries       bool `protobuf:"varint,450,opt,name=retries,proto3" json:"retries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +565,13 @@ func (x *ParentProgress) GetNoted() []uint32 {
 func (x *ParentProgress) GetEvicted() bool {
 	if x != nil {
 		return x.Evicted
+	}
+	return false
+}
+
+func (x *ParentProgress) GetRetries() bool {
+	if x != nil {
+		return x.Retries
 	}
 	return false
 }
@@ -961,6 +970,78 @@ func (x *ParentStandby) GetHeard() bool {
 	return false
 }
 
+// ParentReservation is one whose last slot has not ended.
+type ParentReservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spec  *tuttiv1.Reservation   `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	// Number puts them in order of age.
+	Number uint64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// Key is that of the request that asked for it.
+	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Granted is set once every cluster has saved the nodes of its first slot.
+	Granted       bool `protobuf:"varint,4,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentReservation) Reset() {
+	*x = ParentReservation{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentReservation) ProtoMessage() {}
+
+func (x *ParentReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentReservation.ProtoReflect.Descriptor instead.
+func (*ParentReservation) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ParentReservation) GetSpec() *tuttiv1.Reservation {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *ParentReservation) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ParentReservation) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ParentReservation) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
 // Culprit is the piece whose end stopped the attempt.
 type ParentProgress_Culprit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -974,7 +1055,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[7]
+	mi := &file_tutti_rows_parent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1067,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[7]
+	mi := &file_tutti_rows_parent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1032,7 +1113,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
-	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xd9\n" +
+	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xf4\n" +
 	"\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1072,7 +1153,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\x129\n" +
 	"\rpiece_signals\x18\xc9\x01 \x03(\v2\x13.tutti.wire.SignalsR\fpieceSignals\x12\x15\n" +
 	"\x05noted\x18\xdc\x01 \x03(\rR\x05noted\x12\x19\n" +
-	"\aevicted\x18\xa4\x03 \x01(\bR\aevicted\x1aF\n" +
+	"\aevicted\x18\xa4\x03 \x01(\bR\aevicted\x12\x19\n" +
+	"\aretries\x18\xc2\x03 \x01(\bR\aretries\x1aF\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +
@@ -1121,7 +1203,12 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x06groups\x18\x01 \x03(\x05R\x06groups\x12!\n" +
 	"\fscript_ended\x18\x02 \x01(\x03R\vscriptEnded\x12#\n" +
 	"\rcharged_until\x18\x03 \x01(\x03R\fchargedUntil\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\bR\x05heardB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x05heard\x18\x04 \x01(\bR\x05heard\"\x82\x01\n" +
+	"\x11ParentReservation\x12)\n" +
+	"\x04spec\x18\x01 \x01(\v2\x15.tutti.v1.ReservationR\x04spec\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
+	"\agranted\x18\x04 \x01(\bR\agrantedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once
@@ -1136,7 +1223,7 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
@@ -1146,41 +1233,44 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*ParentDying)(nil),            // 5: tutti.rows.ParentDying
 	(*ParentLoss)(nil),             // 6: tutti.rows.ParentLoss
 	(*ParentStandby)(nil),          // 7: tutti.rows.ParentStandby
-	(*ParentProgress_Culprit)(nil), // 8: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 9: tutti.v1.JobSpec
-	(*wire.NodeList)(nil),          // 10: tutti.wire.NodeList
-	(tuttiv1.State)(0),             // 11: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 12: tutti.v1.Event
-	(*Ticket)(nil),                 // 13: tutti.rows.Ticket
-	(*wire.Fallback)(nil),          // 14: tutti.wire.Fallback
-	(*wire.Signals)(nil),           // 15: tutti.wire.Signals
-	(*tuttiv1.Piece)(nil),          // 16: tutti.v1.Piece
-	(*tuttiv1.ClusterUse)(nil),     // 17: tutti.v1.ClusterUse
-	(*wire.RunStatus)(nil),         // 18: tutti.wire.RunStatus
+	(*ParentReservation)(nil),      // 8: tutti.rows.ParentReservation
+	(*ParentProgress_Culprit)(nil), // 9: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 10: tutti.v1.JobSpec
+	(*wire.NodeList)(nil),          // 11: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 12: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 13: tutti.v1.Event
+	(*Ticket)(nil),                 // 14: tutti.rows.Ticket
+	(*wire.Fallback)(nil),          // 15: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 16: tutti.wire.Signals
+	(*tuttiv1.Piece)(nil),          // 17: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 18: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 19: tutti.wire.RunStatus
+	(*tuttiv1.Reservation)(nil),    // 20: tutti.v1.Reservation
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	9,  // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	10, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0,  // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	10, // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
-	8,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	11, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	12, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	13, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	14, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
-	15, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	16, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
-	17, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	15, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
-	13, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	11, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	18, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	16, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	11, // 16: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	11, // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	9,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	12, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	13, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	14, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	15, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	16, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	17, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	18, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	16, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
+	14, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	12, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	19, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	17, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	20, // 16: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
+	12, // 17: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }
@@ -1197,7 +1287,7 @@ func file_tutti_rows_parent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

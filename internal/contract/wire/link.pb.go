@@ -113,6 +113,7 @@ type ToChild struct {
 	//	*ToChild_Visit
 	//	*ToChild_Cues
 	//	*ToChild_Prolong
+	//	*ToChild_Reserve
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -389,6 +390,15 @@ func (x *ToChild) GetProlong() *Prolong {
 	return nil
 }
 
+func (x *ToChild) GetReserve() *Reserve {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Reserve); ok {
+			return x.Reserve
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -497,6 +507,10 @@ type ToChild_Prolong struct {
 	Prolong *Prolong `protobuf:"bytes,280,opt,name=prolong,proto3,oneof"`
 }
 
+type ToChild_Reserve struct {
+	Reserve *Reserve `protobuf:"bytes,450,opt,name=reserve,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -549,6 +563,8 @@ func (*ToChild_Cues) isToChild_Body() {}
 
 func (*ToChild_Prolong) isToChild_Body() {}
 
+func (*ToChild_Reserve) isToChild_Body() {}
+
 // ToParent is a message from a child.
 type ToParent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -563,6 +579,7 @@ type ToParent struct {
 	//	*ToParent_Survey
 	//	*ToParent_Traits
 	//	*ToParent_Estimates
+	//	*ToParent_Lacks
 	Body          isToParent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -686,6 +703,15 @@ func (x *ToParent) GetEstimates() *Estimates {
 	return nil
 }
 
+func (x *ToParent) GetLacks() *Lacks {
+	if x != nil {
+		if x, ok := x.Body.(*ToParent_Lacks); ok {
+			return x.Lacks
+		}
+	}
+	return nil
+}
+
 type isToParent_Body interface {
 	isToParent_Body()
 }
@@ -726,6 +752,10 @@ type ToParent_Estimates struct {
 	Estimates *Estimates `protobuf:"bytes,60,opt,name=estimates,proto3,oneof"`
 }
 
+type ToParent_Lacks struct {
+	Lacks *Lacks `protobuf:"bytes,450,opt,name=lacks,proto3,oneof"`
+}
+
 func (*ToParent_Inventory) isToParent_Body() {}
 
 func (*ToParent_Quote) isToParent_Body() {}
@@ -743,6 +773,8 @@ func (*ToParent_Survey) isToParent_Body() {}
 func (*ToParent_Traits) isToParent_Body() {}
 
 func (*ToParent_Estimates) isToParent_Body() {}
+
+func (*ToParent_Lacks) isToParent_Body() {}
 
 // Traits says how a child differs from Tutti's own, which sends none. It may follow the
 // Inventory at any time, and stands until the next Traits. Nothing else needs saying: a
@@ -848,7 +880,9 @@ type Part struct {
 	Grace int64 `protobuf:"varint,280,opt,name=grace,proto3" json:"grace,omitempty"`
 	// Evicts has the part planned as if every preemptible run ended after its grace. It displaces no hold, and
 	// its own names no nodes until a Commit has said evict.
-	Evicts        bool `protobuf:"varint,420,opt,name=evicts,proto3" json:"evicts,omitempty"`
+	Evicts bool `protobuf:"varint,420,opt,name=evicts,proto3" json:"evicts,omitempty"`
+	// Reservation confines the part to the room of that name. It has no reserved start and no Aim, and its turn comes when there is room.
+	Reservation   string `protobuf:"bytes,450,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1048,13 @@ func (x *Part) GetEvicts() bool {
 		return x.Evicts
 	}
 	return false
+}
+
+func (x *Part) GetReservation() string {
+	if x != nil {
+		return x.Reservation
+	}
+	return ""
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -3843,6 +3884,217 @@ func (x *Room) GetRefusal() string {
 	return ""
 }
 
+// Reserve has all of a cluster's reservations, oldest first, and is answered by Lacks. They stand until the next, through any outage.
+// Each session repeats it, if there are any. Only Tutti's own clusters are sent one.
+type Reserve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Reservations  []*Reserved            `protobuf:"bytes,2,rep,name=reservations,proto3" json:"reservations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserve) Reset() {
+	*x = Reserve{}
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserve) ProtoMessage() {}
+
+func (x *Reserve) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
+func (*Reserve) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *Reserve) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Reserve) GetReservations() []*Reserved {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+// Reserved is one cluster's part of a reservation.
+type Reserved struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Account string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	Pieces  []*tuttiv1.Piece       `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	// Begins has the next slots. Any others begin at beyond or later, unless that is zero.
+	Begins []int64 `protobuf:"varint,5,rep,packed,name=begins,proto3" json:"begins,omitempty"`
+	Length int64   `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
+	Beyond int64   `protobuf:"varint,7,opt,name=beyond,proto3" json:"beyond,omitempty"`
+	// Until it is granted, it takes nothing unless its first slot can be had in full.
+	Granted       bool `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reserved) Reset() {
+	*x = Reserved{}
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reserved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reserved) ProtoMessage() {}
+
+func (x *Reserved) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reserved.ProtoReflect.Descriptor instead.
+func (*Reserved) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *Reserved) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Reserved) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Reserved) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Reserved) GetPieces() []*tuttiv1.Piece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *Reserved) GetBegins() []int64 {
+	if x != nil {
+		return x.Begins
+	}
+	return nil
+}
+
+func (x *Reserved) GetLength() int64 {
+	if x != nil {
+		return x.Length
+	}
+	return 0
+}
+
+func (x *Reserved) GetBeyond() int64 {
+	if x != nil {
+		return x.Beyond
+	}
+	return 0
+}
+
+func (x *Reserved) GetGranted() bool {
+	if x != nil {
+		return x.Granted
+	}
+	return false
+}
+
+// Lacks lists the slots that a cluster cannot fill. It is sent when that changes, once what it has taken is saved.
+type Lacks struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Number is that of the session's last Reserve. With zero, it asks for one.
+	Number        uint64        `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Lacks         []*Lacks_Lack `protobuf:"bytes,2,rep,name=lacks,proto3" json:"lacks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lacks) Reset() {
+	*x = Lacks{}
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lacks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lacks) ProtoMessage() {}
+
+func (x *Lacks) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lacks.ProtoReflect.Descriptor instead.
+func (*Lacks) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Lacks) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Lacks) GetLacks() []*Lacks_Lack {
+	if x != nil {
+		return x.Lacks
+	}
+	return nil
+}
+
 // End says that nothing of a job or array runs, or ever will. Its state is
 // unspecified if the id was never given out.
 type JobNews_End struct {
@@ -3857,7 +4109,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3869,7 +4121,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3924,7 +4176,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4188,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4015,7 +4267,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4027,7 +4279,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4078,12 +4330,80 @@ func (x *JobNews_Naming) GetJobs() []uint64 {
 	return nil
 }
 
+type Lacks_Lack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Begin         int64                  `protobuf:"varint,2,opt,name=begin,proto3" json:"begin,omitempty"`
+	Nodes         int32                  `protobuf:"varint,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Why           string                 `protobuf:"bytes,4,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lacks_Lack) Reset() {
+	*x = Lacks_Lack{}
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lacks_Lack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lacks_Lack) ProtoMessage() {}
+
+func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lacks_Lack.ProtoReflect.Descriptor instead.
+func (*Lacks_Lack) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44, 0}
+}
+
+func (x *Lacks_Lack) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Lacks_Lack) GetBegin() int64 {
+	if x != nil {
+		return x.Begin
+	}
+	return 0
+}
+
+func (x *Lacks_Lack) GetNodes() int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *Lacks_Lack) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 var File_tutti_wire_link_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xc2\t\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xf4\t\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -4111,8 +4431,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06places\x18\xdc\x01 \x01(\v2\x12.tutti.wire.PlacesH\x00R\x06places\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12'\n" +
 	"\x04cues\x18\xc8\x01 \x01(\v2\x10.tutti.wire.CuesH\x00R\x04cues\x120\n" +
-	"\aprolong\x18\x98\x02 \x01(\v2\x13.tutti.wire.ProlongH\x00R\aprolongB\x06\n" +
-	"\x04body\"\xba\x03\n" +
+	"\aprolong\x18\x98\x02 \x01(\v2\x13.tutti.wire.ProlongH\x00R\aprolong\x120\n" +
+	"\areserve\x18\xc2\x03 \x01(\v2\x13.tutti.wire.ReserveH\x00R\areserveB\x06\n" +
+	"\x04body\"\xe6\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
 	"\x05quote\x18\x02 \x01(\v2\x11.tutti.wire.QuoteH\x00R\x05quote\x12)\n" +
@@ -4122,13 +4443,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bjob_news\x18\x06 \x01(\v2\x13.tutti.wire.JobNewsH\x00R\ajobNews\x12,\n" +
 	"\x06survey\x18\a \x01(\v2\x12.tutti.wire.SurveyH\x00R\x06survey\x12,\n" +
 	"\x06traits\x18\x14 \x01(\v2\x12.tutti.wire.TraitsH\x00R\x06traits\x125\n" +
-	"\testimates\x18< \x01(\v2\x15.tutti.wire.EstimatesH\x00R\testimatesB\x06\n" +
+	"\testimates\x18< \x01(\v2\x15.tutti.wire.EstimatesH\x00R\testimates\x12*\n" +
+	"\x05lacks\x18\xc2\x03 \x01(\v2\x11.tutti.wire.LacksH\x00R\x05lacksB\x06\n" +
 	"\x04body\"f\n" +
 	"\x06Traits\x12\x1a\n" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xeb\x03\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x8e\x04\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4150,7 +4472,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"no_requeue\x18n \x01(\bR\tnoRequeue\x12\x10\n" +
 	"\x03had\x18o \x03(\x05R\x03had\x12\x15\n" +
 	"\x05grace\x18\x98\x02 \x01(\x03R\x05grace\x12\x17\n" +
-	"\x06evicts\x18\xa4\x03 \x01(\bR\x06evicts\"-\n" +
+	"\x06evicts\x18\xa4\x03 \x01(\bR\x06evicts\x12!\n" +
+	"\vreservation\x18\xc2\x03 \x01(\tR\vreservation\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"x\n" +
@@ -4376,7 +4699,27 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05limit\x18\x01 \x01(\x03R\x05limit\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x06R\x02id\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal*f\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"[\n" +
+	"\aReserve\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x128\n" +
+	"\freservations\x18\x02 \x03(\v2\x14.tutti.wire.ReservedR\freservations\"\xd7\x01\n" +
+	"\bReserved\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\x12'\n" +
+	"\x06pieces\x18\x04 \x03(\v2\x0f.tutti.v1.PieceR\x06pieces\x12\x16\n" +
+	"\x06begins\x18\x05 \x03(\x03R\x06begins\x12\x16\n" +
+	"\x06length\x18\x06 \x01(\x03R\x06length\x12\x16\n" +
+	"\x06beyond\x18\a \x01(\x03R\x06beyond\x12\x18\n" +
+	"\agranted\x18\b \x01(\bR\agranted\"\xa7\x01\n" +
+	"\x05Lacks\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
+	"\x05lacks\x18\x02 \x03(\v2\x16.tutti.wire.Lacks.LackR\x05lacks\x1aX\n" +
+	"\x04Lack\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05begin\x18\x02 \x01(\x03R\x05begin\x12\x14\n" +
+	"\x05nodes\x18\x03 \x01(\x05R\x05nodes\x12\x10\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +
@@ -4397,7 +4740,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),             // 0: tutti.wire.Phase
 	(*ToChild)(nil),        // 1: tutti.wire.ToChild
@@ -4442,18 +4785,22 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Places)(nil),         // 40: tutti.wire.Places
 	(*Prolong)(nil),        // 41: tutti.wire.Prolong
 	(*Room)(nil),           // 42: tutti.wire.Room
-	(*JobNews_End)(nil),    // 43: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),  // 44: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil), // 45: tutti.wire.JobNews.Naming
-	(*Visit)(nil),          // 46: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),  // 47: tutti.v1.Piece
-	(*Task)(nil),           // 48: tutti.wire.Task
-	(*Meeting)(nil),        // 49: tutti.wire.Meeting
-	(*Signals)(nil),        // 50: tutti.wire.Signals
-	(Outcome)(0),           // 51: tutti.wire.Outcome
-	(*RunStatus)(nil),      // 52: tutti.wire.RunStatus
-	(*Place)(nil),          // 53: tutti.wire.Place
-	(tuttiv1.State)(0),     // 54: tutti.v1.State
+	(*Reserve)(nil),        // 43: tutti.wire.Reserve
+	(*Reserved)(nil),       // 44: tutti.wire.Reserved
+	(*Lacks)(nil),          // 45: tutti.wire.Lacks
+	(*JobNews_End)(nil),    // 46: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),  // 47: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil), // 48: tutti.wire.JobNews.Naming
+	(*Lacks_Lack)(nil),     // 49: tutti.wire.Lacks.Lack
+	(*Visit)(nil),          // 50: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),  // 51: tutti.v1.Piece
+	(*Task)(nil),           // 52: tutti.wire.Task
+	(*Meeting)(nil),        // 53: tutti.wire.Meeting
+	(*Signals)(nil),        // 54: tutti.wire.Signals
+	(Outcome)(0),           // 55: tutti.wire.Outcome
+	(*RunStatus)(nil),      // 56: tutti.wire.RunStatus
+	(*Place)(nil),          // 57: tutti.wire.Place
+	(tuttiv1.State)(0),     // 58: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -4479,52 +4826,57 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	36, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
 	38, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
 	40, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	46, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	50, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
 	32, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
 	41, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
-	37, // 26: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 27: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 28: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 29: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	39, // 30: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 31: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 32: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 33: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 34: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	47, // 35: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 36: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 37: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 38: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	43, // 39: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	44, // 40: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	45, // 41: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	4,  // 42: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 43: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 44: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 45: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 46: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	48, // 47: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 48: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	48, // 49: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 50: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	49, // 51: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	50, // 52: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	50, // 53: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	51, // 54: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 55: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	39, // 56: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 57: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	52, // 58: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	42, // 59: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	53, // 60: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	42, // 61: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	54, // 62: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	43, // 63: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	43, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
+	37, // 27: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 28: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 29: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 30: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	39, // 31: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 32: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 33: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 34: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 35: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	45, // 36: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
+	51, // 37: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 38: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 39: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 40: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	46, // 41: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	47, // 42: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	48, // 43: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	4,  // 44: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 45: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 46: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 47: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 48: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	52, // 49: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 50: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	52, // 51: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 52: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	53, // 53: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	54, // 54: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	54, // 55: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	55, // 56: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 57: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	39, // 58: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 59: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	56, // 60: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	42, // 61: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	57, // 62: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	42, // 63: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	44, // 64: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	51, // 65: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	49, // 66: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	58, // 67: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	46, // 68: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -4562,6 +4914,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Visit)(nil),
 		(*ToChild_Cues)(nil),
 		(*ToChild_Prolong)(nil),
+		(*ToChild_Reserve)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -4573,6 +4926,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Survey)(nil),
 		(*ToParent_Traits)(nil),
 		(*ToParent_Estimates)(nil),
+		(*ToParent_Lacks)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
@@ -4581,7 +4935,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -114,7 +114,7 @@ func handler(group, replica int, answer func(Call) (proto.Message, error)) http.
 		"Get": &tuttiv1.GetRequest{}, "List": &tuttiv1.ListRequest{}, "Cancel": &tuttiv1.CancelRequest{},
 		"Status": &tuttiv1.StatusRequest{}, "Share": &tuttiv1.ShareRequest{}, "Update": &tuttiv1.UpdateRequest{},
 		"History": &tuttiv1.HistoryRequest{}, "Nodes": &tuttiv1.NodesRequest{}, "Drain": &tuttiv1.DrainRequest{},
-		"Maintain": &tuttiv1.MaintainRequest{}, "Details": &tuttiv1.DetailsRequest{}, "Signal": &tuttiv1.SignalRequest{},
+		"Maintain": &tuttiv1.MaintainRequest{}, "Reserve": &tuttiv1.ReserveRequest{}, "Details": &tuttiv1.DetailsRequest{}, "Signal": &tuttiv1.SignalRequest{},
 		"Change": &tuttiv1.ChangeRequest{}, "Usage": &tuttiv1.UsageRequest{},
 	}
 	server := connect.NewServer()

@@ -9,9 +9,9 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners cues places visit:stays rank:stays prolong:stays job_news:stays standby:stays recount:stays`,
+		signal partners cues places visit:stays rank:stays prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority:stays submitted:stays booked:stays had:stays evicts:stays`,
+		account:stays priority:stays submitted:stays booked:stays had:stays reservation:stays evicts:stays`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
 	"tutti.wire.Withdraw":     `job:job`,
@@ -45,7 +45,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
-	"tutti.wire.ToParent":  `inventory quote nudge held report survey traits estimates job_news:stays`,
+	"tutti.wire.ToParent":  `inventory quote nudge held report survey traits estimates job_news:stays lacks:stays`,
 	"tutti.wire.Inventory": `reports answers:stays`,
 	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
@@ -66,7 +66,7 @@ var fields = map[protoreflect.FullName]string{
 	// What users ask for. A JobSpec is never sent.
 	"tutti.v1.JobSpec": `key:stays name:stays user:stays account:stays priority:stays limit:stays begin:stays fixed_start:stays pieces:stays
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
-		fresh_key:stays grace:stays keep_waiting:stays urgent:stays preemptible:stays book:barred`,
+		fresh_key:stays grace:stays keep_waiting:stays urgent:stays preemptible:stays deadline:stays reservation:barred book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features exclusive slices tasks cpus_per_task max_nodes limit alternative name
 		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss:stays
 		prepare_limit:barred account:barred partition:barred qos:barred`,

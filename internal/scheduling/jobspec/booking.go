@@ -40,21 +40,34 @@ func checkBooking(s *site.Site, spec *tuttiv1.JobSpec) error {
 
 // MayBook refuses a checked booking unless its account, which has so many node-seconds booked, may add it.
 func MayBook(s *site.Site, spec *tuttiv1.JobSpec, booked float64, now core.Time) error {
-	const hour = 3600
-	account, leadTime := s.Account(spec.Account), core.TimeOf(spec.Begin).Sub(now)
-	switch {
-	case account == nil:
-		return denied("a booking needs an account to which an admin has given booking_node_hours, and this job has none")
-	case account.BookingNodeHours == 0:
-		return denied("the account %q may not book a start: an admin has given it no booking_node_hours", account.Name)
+	if err := mayBookAtAll(s, spec.Account); err != nil {
+		return err
+	}
+	switch leadTime := core.TimeOf(spec.Begin).Sub(now); {
 	case leadTime <= 0:
 		return connect.NewError(connect.CodeInvalidArgument, "a booking's begin time must be ahead, and this one has passed")
 	case leadTime > maxBookingDays*24*time.Hour:
 		return connect.Errorf(connect.CodeInvalidArgument, "a booking's begin time must be in the next %d days", maxBookingDays)
-	case booked+NodeSeconds(spec) > float64(account.BookingNodeHours)*hour:
+	}
+	return withinAllowance(s.Account(spec.Account), booked, NodeSeconds(spec), "submitted")
+}
+
+func mayBookAtAll(s *site.Site, name string) error {
+	switch account := s.Account(name); {
+	case account == nil:
+		return denied("a booking or a reservation needs an account to which an admin has given booking_node_hours, and this one has none")
+	case account.BookingNodeHours == 0:
+		return denied("the account %q may not book a start or reserve nodes: an admin has given it no booking_node_hours", name)
+	}
+	return nil
+}
+
+func withinAllowance(account *site.Account, booked, more float64, done string) error {
+	const hour = 3600
+	if booked+more > float64(account.BookingNodeHours)*hour {
 		return connect.Errorf(connect.CodeFailedPrecondition,
-			"the account %q has %.6g node-hours booked, and %.6g more would pass its allowance of %d (booking_node_hours); nothing was submitted",
-			account.Name, booked/hour, NodeSeconds(spec)/hour, account.BookingNodeHours)
+			"the account %q has %.6g node-hours booked, and %.6g more would pass its allowance of %d (booking_node_hours); nothing was %s",
+			account.Name, booked/hour, more/hour, account.BookingNodeHours, done)
 	}
 	return nil
 }

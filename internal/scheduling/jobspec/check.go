@@ -88,6 +88,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 		checkText("the comment", spec.Comment, MaxComment),
 		checkNumbers(spec, s.Policy.MaxLimit),
 		checkGrace(spec, s.Policy.MaxGrace),
+		checkDeadline(spec),
 		checkAfter(spec.After),
 		checkCounterparts(spec),
 	)
@@ -102,7 +103,7 @@ func checkForm(s *site.Site, spec *tuttiv1.JobSpec) error {
 	if err := cmp.Or(checkNames(spec.Pieces), checkRoles(s, spec.Pieces), checkHetjob(spec.Pieces), checkCombinations(spec.Pieces), checkNodeLosses(s, spec), checkBooking(s, spec), checkUrgency(s, spec)); err != nil {
 		return err
 	}
-	return cmp.Or(checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
+	return cmp.Or(checkReserved(spec), checkSize("the job", proto.Size(spec), MaxSize), checkArray(spec))
 }
 
 // inPiece says which piece an error is about, if there is a choice.

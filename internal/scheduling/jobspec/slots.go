@@ -1,0 +1,61 @@
+package jobspec
+
+import (
+	"math"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/text/units"
+)
+
+// Slots are the times of a checked reservation. They are numbered from 0.
+type Slots struct{ r *tuttiv1.Reservation }
+
+// SlotsOf returns a reservation's.
+func SlotsOf(r *tuttiv1.Reservation) Slots { return Slots{r} }
+
+// Count returns how many there are. Those with no end stop at the year 2100.
+func (s Slots) Count() int64 {
+	switch {
+	case s.r.Period == 0:
+		return 1
+	case s.r.Times == 0:
+		return 1 + int64((latestBegin-s.r.Begin)/s.r.Period)
+	}
+	return int64(s.r.Times)
+}
+
+// Begin returns when one does.
+func (s Slots) Begin(n int64) core.Time {
+	var by float64
+	for _, shift := range s.r.Shifts {
+		if int64(shift.Slot) <= n {
+			by = shift.By
+		}
+	}
+	return core.TimeOf(s.r.Begin).Add(time.Duration(n)*core.DurationOf(s.r.Period) + core.DurationOf(by))
+}
+
+// End returns when one does.
+func (s Slots) End(n int64) core.Time { return s.Begin(n).Add(core.DurationOf(s.r.Length)) }
+
+// After returns the first that ends after a time, or Count if none does.
+func (s Slots) After(t core.Time) (n int64) {
+	if s.r.Period != 0 {
+		n = min(max(0, int64(t.Sub(s.End(0))/core.DurationOf(s.r.Period))-1), s.Count())
+	}
+	for n < s.Count() && s.End(n) <= t {
+		n++
+	}
+	return n
+}
+
+// NodeSeconds is what the reservation counts for against its account's allowance: the slots of one week.
+func (s Slots) NodeSeconds() float64 {
+	slots := 1.0
+	if s.r.Period != 0 {
+		slots = min(float64(s.Count()), math.Ceil((7*units.Day).Seconds()/s.r.Period))
+	}
+	return slots * NodeSeconds(&tuttiv1.JobSpec{Pieces: s.r.Pieces, Limit: s.r.Length})
+}
