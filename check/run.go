@@ -60,6 +60,7 @@ func loadCommand() *cobra.Command {
 	command.Flags().StringVar(&config.Program, "program", "", "this program's path on the nodes (default: as here)")
 	command.Flags().StringVar(&config.Programs, "programs", "", "the folder of the admin's programs, in the plan programs")
 	command.Flags().BoolVar(&config.Survivors, "survivors", false, "add jobs that outlive a node, in the plan survivors")
+	command.Flags().BoolVar(&config.Keep, "keep", false, "read jobs before they expire, in the plan keep")
 	command.Flags().StringVar(&config.SlurmConf, "slurm-conf", "", "the slurm.conf of a mixed site")
 	command.RunE = func(*cobra.Command, []string) error {
 		if err := complete(config); err != nil {
@@ -87,7 +88,7 @@ func runCommand() *cobra.Command {
 			return err
 		}
 		config.Mixed = config.Mixed || *name == "mixed"
-		config.Survivors = *name == "survivors"
+		config.Survivors, config.Keep = *name == "survivors", *name == "keep"
 		config.OwnAgents = config.OwnAgents || config.Mixed || config.Survivors || *name == "machines" || *name == "both"
 		if *name == "programs" {
 			config.Programs = filepath.Join(config.Out, record.ProgramsFolder)
@@ -129,7 +130,7 @@ func play(ctx context.Context, config *load.Config, site *faults.Site, plan faul
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
 		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(), fmt.Sprint("--mixed=", config.Mixed), "--slurm-conf", site.SlurmConf(),
 		fmt.Sprint("--own-agents=", config.OwnAgents), fmt.Sprint("--relays=", config.Relays), "--programs="+config.Programs,
-		fmt.Sprint("--survivors=", config.Survivors))
+		fmt.Sprint("--survivors=", config.Survivors), fmt.Sprint("--keep=", config.Keep))
 	users.Stderr = os.Stderr
 	if err := users.Start(); err != nil {
 		return err

@@ -22,6 +22,11 @@ var Plans = map[string]Plan{
 		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica)
 	},
 
+	// Meanwhile finished jobs expire. It needs a site with a keep.
+	"keep": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
+		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica)
+	},
+
 	// Anything goes, and in the end the power fails.
 	"any": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
 		s.lanes(ctx, seed, seconds-25, (*lane).breakGroup, (*lane).breakAgent, (*lane).breakClocks, (*lane).longFaults)

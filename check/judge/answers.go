@@ -27,6 +27,7 @@ var (
 func (t *trial) judgeCall(call *record.Call) {
 	t.judgeSpeed(call)
 	t.judgeRefusal(call)
+	t.judgeExpiry(call)
 	if o := t.orders[call.Name]; o != nil && call.Op != record.Submit {
 		t.check(found, call.Code != "not_found", "%s of job %d at %.2f: %s", call.Op, call.ID, call.Sent, call.Error)
 	}
@@ -77,7 +78,7 @@ func (t *trial) judgeListing(call *record.Call) {
 		t.check(r, call.Ballast == ballast.Tasks, "the listing at %.2f has %d of the ballast", call.Sent, call.Ballast)
 	}
 	for _, j := range t.jobs {
-		if j.acked < call.Sent && slices.Contains(call.Groups, j.Group()) && (call.Op == record.All || !j.overBy(call.Back)) {
+		if j.acked < call.Sent && slices.Contains(call.Groups, j.Group()) && (call.Op == record.All && !t.mayHaveExpired(j, call.Back) || !j.overBy(call.Back)) {
 			t.check(r, listed[j.end.ID], "the %s listing by %s at %.2f lacks %v", call.Op, call.Via, call.Sent, j)
 		}
 	}

@@ -106,6 +106,9 @@ func Judge(r *record.Record) *Verdict {
 	if r.Programs != "" {
 		t.promises = append(slices.Clone(t.promises), prepared)
 	}
+	if r.Keep {
+		t.promises = append(slices.Clone(t.promises), expiring)
+	}
 	if r.Survivors {
 		t.promises = append(slices.Clone(t.promises), outliving)
 	}

@@ -70,7 +70,7 @@ func (t *trial) judgeRestore(after *record.Record) {
 	for _, j := range t.jobs {
 		s := sequels[j.end.ID]
 		if s.end == nil {
-			t.check(backedUp, j.acked > backup.Sent, "%v is gone", j)
+			t.check(backedUp, j.acked > backup.Sent || t.Keep && j.overBy(backup.Back), "%v is gone", j)
 			continue
 		}
 		t.check(backedUp, s.end.Name == j.Name && j.firstSent(record.Submit) < backup.Back, "%v is there, as %s", j, s.end.Name)

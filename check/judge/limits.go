@@ -26,7 +26,7 @@ func (t *trial) judgeQuota(call *record.Call) {
 }
 
 func (t *trial) judgeRefusal(call *record.Call) {
-	if call.Outcome != record.Refused || t.revoking(call) {
+	if call.Outcome != record.Refused || call.Code == record.Expired || t.revoking(call) {
 		return
 	}
 	allowed, code := call.Op == record.Submit && (call.User == record.Quota || call.Ask != nil && call.Ask.Book), "failed_precondition"

@@ -65,6 +65,8 @@ func (p *player) viaCLI(who *person, call *record.Call) {
 		call.Outcome = record.Refused
 	case 4:
 		call.Outcome, call.Code = record.Refused, "not_found"
+	case 7:
+		call.Outcome, call.Code = record.Refused, record.Expired
 	case 5:
 		call.Outcome = record.Unavailable
 	}

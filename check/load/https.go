@@ -75,7 +75,7 @@ func (p *player) viaHTTPS(ctx context.Context, who *person, call *record.Call) {
 		return
 	}
 	call.Outcome, call.Error = record.Unknown, err.Error()
-	if slices.Contains([]string{"invalid_argument", "permission_denied", "not_found", "failed_precondition"}, call.Code) {
+	if slices.Contains([]string{"invalid_argument", "permission_denied", "not_found", "failed_precondition", record.Expired}, call.Code) {
 		call.Outcome = record.Refused
 	} else if call.Code == "resource_exhausted" {
 		call.Outcome = record.Unavailable

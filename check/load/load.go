@@ -46,7 +46,9 @@ type player struct {
 	tasks           sync.WaitGroup
 	// queued is the length of the last whole listing, and unanswered counts the crowd's submissions that are under way.
 	queued, unanswered atomic.Int64
-	announced          sync.Map
+	// archived has the jobs that were read before they expired.
+	archived  map[uint64]bool
+	announced sync.Map
 
 	mu     sync.Mutex
 	recent []accepted
@@ -83,6 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}) == 0 {
 		return errors.New("the site took no job")
 	}
+	stopArchiving := p.archive(ctx)
 	roles := []func(*rand.Rand){
 		p.crowd, p.marathon, p.orders, p.drains, p.windows, p.hoard, p.bursts, p.storms, p.polls, p.listings, p.surveys,
 		p.duets, p.revocations, p.backups, p.inquiries, p.veterans,
@@ -103,6 +106,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.settle(); p.Mixed {
 		p.settleSlurm()
 	}
+	stopArchiving()
 	p.living = ctx
 	return p.readEnds()
 }

@@ -27,6 +27,7 @@ func AfterRestore(ctx context.Context, config Config, restore record.Call) (err 
 	p.living, giveUp = context.WithTimeout(ctx, settling)
 	defer giveUp()
 
+	stopArchiving := p.archive(ctx)
 	record.Sleep(ctx, 8) // A job that has lost its hold has time to start.
 	p.insist(p.admin, record.Call{Op: record.Resume, Via: record.Go, Groups: []string{"c"}, Name: "restored", Nodes: record.NodesOf("c")})
 	queue, err := p.admin.client.List(p.living, client.Filter{})
@@ -53,6 +54,7 @@ func AfterRestore(ctx context.Context, config Config, restore record.Call) (err 
 		}
 	}
 	p.settle()
+	stopArchiving()
 	p.living = ctx
 	return errors.Join(err, p.readEnds())
 }

@@ -135,8 +135,11 @@ func (p *player) readEnds() error {
 	var readers errgroup.Group
 	readers.SetLimit(8)
 	for _, job := range all.Jobs {
+		if p.archived[job.ID] {
+			continue
+		}
 		readers.Go(func() error {
-			_, err := read(record.Call{Op: record.Final, Via: record.Go, Groups: []string{record.Groups[job.ID%1000]}, ID: job.ID})
+			_, err := read(final(job.ID))
 			return err
 		})
 	}

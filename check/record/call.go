@@ -92,6 +92,9 @@ const (
 	Unknown     = "unknown"
 )
 
+// Expired is the code of a refusal that says that a job is no longer kept.
+const Expired = "out_of_range"
+
 // A job's states. Slurm's commands show the first three as Pending.
 const (
 	Pending   = "pending"

@@ -27,6 +27,9 @@ const (
 	BallastName  = "ballast"
 	BallastTasks = 2500
 
+	// KeepFor is how many seconds finished jobs are kept, if they expire.
+	KeepFor = 30
+
 	crowdNodes    = 48
 	firstGPUNode  = 37
 	nodesPerAgent = 6
@@ -56,6 +59,8 @@ type Layout struct {
 	Mixed bool `json:"mixed,omitempty"`
 	// Programs, if set, is the folder of the prolog, epilog and health check of Prepared.
 	Programs string `json:"programs,omitempty"`
+	// Keep has finished jobs expire.
+	Keep bool `json:"keep,omitempty"`
 	// Survivors adds jobs that outlive a node.
 	Survivors bool `json:"survivors,omitempty"`
 }
@@ -153,6 +158,9 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 		add("replicas = [%q, %q, %q]", address(group, 0), address(group, 1), address(group, 2))
 	}
 	add("name = \"check\"\n\n[policy.users]\n%s = { max_jobs = %d }\n%s = { max_rate = %d }", Quota, MaxJobs, Hasty, MaxRate)
+	if l.Keep {
+		add("\n[policy]\nkeep = \"%ds\"", KeepFor)
+	}
 	for _, account := range Accounts {
 		add("\n[[account]]\nname = %q\nopen = true", account)
 	}

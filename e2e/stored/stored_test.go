@@ -205,6 +205,7 @@ func checkListings(ctx context.Context, t *testing.T, c *client.Client, jobs []*
 			t.Errorf("%v is not in %v", job.Summary, listings[finished])
 		}
 	}
+	checkUsage(ctx, t, c, listings[true])
 	if n := len(listings[false]) + len(listings[true]); n != len(jobs) {
 		t.Errorf("the queue and the history have %d jobs, want %d", n, len(jobs))
 	}

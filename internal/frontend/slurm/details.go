@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"connectrpc.com/connect/v2"
 	"golang.org/x/sync/errgroup"
 
 	"tutti/api/tuttiv1"
@@ -27,11 +28,21 @@ func (c *command) addDetails(ctx context.Context, rows []*row, needs trait) erro
 	for i, r := range lacking {
 		ids[i] = r.number()
 	}
-	details, err := c.Details(ctx, ids)
+	details, err := c.detailsOf(ctx, ids)
 	for _, r := range lacking {
 		r.details = details[r.number()]
 	}
 	return err
+}
+
+// detailsOf does without those of the jobs that have expired since they were listed.
+func (c *command) detailsOf(ctx context.Context, ids []uint64) (map[uint64]*tuttiv1.Details, error) {
+	details, err := c.Details(ctx, ids)
+	if refusedAs(err, connect.CodeOutOfRange) {
+		c.say("warning", err.Error())
+		err = nil
+	}
+	return details, err
 }
 
 // lacks reports whether a row needs its job's details. A folded one shows its array's throttle.

@@ -25,7 +25,7 @@ func (c *command) histories(ctx context.Context, rows []*row) (map[uint64][]*tut
 	for i, r := range rows {
 		ids[i] = r.Id
 	}
-	details, err := c.Details(ctx, ids)
+	details, err := c.detailsOf(ctx, ids)
 	if err != nil {
 		return nil, err
 	}

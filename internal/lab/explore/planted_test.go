@@ -51,6 +51,13 @@ var bugs = []bug{
 	{"chains: a job that keeps waiting is cancelled", "scheduling/lobby/settle.go", "&& keepWaiting:", "&& keepWaiting && false:"},
 	{"chains: a job that is starting takes new dependencies", "scheduling/lobby/depend.go", "!ok || job.Begun || job.Fenced", "!ok || job.Fenced"},
 	{"chains: new dependencies are not awaited", "scheduling/lobby/depend.go", "l.awaitAll(id, unmet)", ""},
+	{"keep: jobs expire at once", "scheduling/lobby/expiry.go", "Add(-l.site.Policy.Keep)", "Add(0)"},
+	{"keep: other schedulers' dependents do not count", "scheduling/lobby/naming.go", "l.expiry.spare(m.Jobs...)", ""},
+	{"keep: a new leader forgets what its jobs name", "scheduling/child/load.go", "c.lobby.Names(j.ID, row.Spec, row.Ticket)", ""},
+	{"keep: finished jobs go on naming others", "scheduling/lobby/lobby.go", "delete(l.names, id)", ""},
+	{"keep: an expired job is missing", "scheduling/lobby/expiry.go", "return jobspec.ExpiredError(job)", ""},
+	{"keep: a new leader writes over the open page", "scheduling/history/ledger.go", "|| p.Page != l.head.Sheets[0] {", "|| true {"},
+	{"keep: a correction repeats the first charge", "scheduling/history/history.go", "if was == nil {", "if true {"},
 	{"a new session awaits nothing", "scheduling/lobby/watch.go", "if len(awaits) > 0 {", "if false {"},
 	{"a change: its first round stops no start", "scheduling/lobby/midway.go", "if len(l.sweeps.all) == 0 {", "if true {"},
 	{"a change: a new leader skips a slice", "scheduling/lobby/sweep.go", "s.done+int(slice.Count)", "len(s.Request.Ids)"},
@@ -124,6 +131,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "a change: ") {
 				first, seeds = togetherSeeds, 1000
+			}
+			if strings.HasPrefix(b.name, "keep: ") {
+				first, seeds = keepSeeds|gatedSeeds, 128
 			}
 			if strings.HasPrefix(b.name, "power: ") {
 				first, seeds = powerSeeds, 1000
