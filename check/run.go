@@ -74,7 +74,7 @@ func loadCommand() *cobra.Command {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
-	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, programs or survivors")
+	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, programs, keep or survivors")
 	port := command.Flags().Int("port", 17400, "the first of 33 loopback ports for the replicas and Slurm")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, ok := faults.Plans[*name]

@@ -60,7 +60,7 @@ func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
 		job, _ := l.host.Live(id)
 		job.Ticket = revised(job.Ticket)
 		job.Ticket.After, job.Ticket.Asked = unmet, &tuttiv1.Dependencies{After: after}
-		l.setNames(id, after)
+		l.names[id] = after
 		l.host.Note(id, "set to wait for "+cmp.Or(jobspec.FormatAfter(after...), "nothing")+" by "+by)
 		l.retick(id, job)
 	}

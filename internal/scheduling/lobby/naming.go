@@ -29,15 +29,9 @@ type naming struct {
 // Names is called with the spec and the ticket of each live job that is loaded. The ticket may be nil.
 func (l *Lobby) Names(id uint64, spec *tuttiv1.JobSpec, t *rows.Ticket) {
 	if t.GetAsked() != nil {
-		l.setNames(id, t.Asked.After)
+		l.names[id] = t.Asked.After
 	} else if len(spec.After) > 0 {
-		l.setNames(id, spec.After)
-	}
-}
-
-func (l *Lobby) setNames(id uint64, after []*tuttiv1.Dependency) {
-	if l.site.Policy.Keep > 0 {
-		l.names[id] = after
+		l.names[id] = spec.After
 	}
 }
 
