@@ -49,6 +49,9 @@ scheduler does not answer, the others are still shown, and the exit code is 5.`,
 			if nodes := report.Status.GetNoCgroup(); nodes != "" {
 				fmt.Fprintf(v.stdout, "Scripts get no control group on %s.\n", term.Escape(nodes))
 			}
+			for _, line := range report.Status.GetUnconfined() {
+				fmt.Fprintf(v.stdout, "No script can be confined, so none runs, on %s.\n", term.Escape(line))
+			}
 			for _, warning := range report.Status.GetWarnings() {
 				fmt.Fprintf(v.stdout, "Warning from %s: %s\n", report.Name, term.Escape(warning))
 			}
@@ -97,7 +100,7 @@ func reportAsJSON(report client.Report) map[string]any {
 	s := report.Status
 	return map[string]any{
 		"name": report.Name, "now": s.Now, "leader": s.Leader, "term": s.Term,
-		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": orEmpty(s.Warnings), "no_cgroup": s.NoCgroup,
+		"queued": s.Queued, "held": s.Held, "running": s.Running, "warnings": orEmpty(s.Warnings), "no_cgroup": s.NoCgroup, "unconfined": orEmpty(s.Unconfined),
 		"classes": eachAsJSON(s.Classes, func(c *tuttiv1.NodeClass) classJSON {
 			return classJSON{c.Description, c.Nodes, c.Busy, c.Down, c.Drained, c.Unknown}
 		}),

@@ -23,11 +23,16 @@ type nodeList struct {
 	Nodes   string `json:"nodes"`
 }
 
-// namesOfNodes lists all that a cluster has.
+// namesOfNodes lists all that a cluster has, and the machines that it offers as slices.
 func namesOfNodes(nodes *tuttiv1.NodesResponse) (all []string) {
 	for _, set := range nodes.GetSets() {
 		names, _ := hostlist.Expand(set.Names) // the scheduler wrote it
 		all = append(all, names...)
+		for _, name := range names {
+			if machine, number := hostlist.CutSlice(name); number == 1 {
+				all = append(all, machine)
+			}
+		}
 	}
 	return all
 }

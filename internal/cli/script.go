@@ -122,6 +122,9 @@ func (f *specFlags) asSbatch() (args []string) {
 			args = append(args, fmt.Sprint("--", each.option, "=", each.value))
 		}
 	}
+	if p.Exclusive {
+		args = append(args, "--exclusive")
+	}
 	if f.job.Book {
 		args = append(args, "--book")
 	}

@@ -43,7 +43,7 @@ type specFlags struct {
 }
 
 // pieceFlags describe the only piece, so they do not go with several.
-var pieceFlags = []string{"cluster", "nodes", "cpus", "memory", "gpus", "gpu-type", "storage", "feature", "on-node-loss"}
+var pieceFlags = []string{"cluster", "nodes", "cpus", "memory", "gpus", "gpu-type", "storage", "feature", "exclusive", "on-node-loss"}
 
 func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	f := &specFlags{set: set}
@@ -56,13 +56,14 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	f.nodes.Least = 1
 	set.VarP(typedFlag[float64]{&f.job.Limit, seconds, nil}, "limit", "t", "the time limit, a `duration` such as 90m, 2h30m, 7d or 1-12:00:00")
 	set.StringVarP(&f.piece.Cluster, "cluster", "M", "", "the `cluster` of an ordinary job, or several with commas for whichever starts it first")
-	set.VarP(typedFlag[jobfile.Nodes]{&f.nodes, jobfile.ParseNodes, nil}, "nodes", "N", "the `count` of whole nodes, or a range such as 4-16 (default 1)")
+	set.VarP(typedFlag[jobfile.Nodes]{&f.nodes, jobfile.ParseNodes, nil}, "nodes", "N", "the `count` of nodes, or a range such as 4-16 (default 1)")
 	set.Var(count(&f.piece.Cpus), "cpus", "the least `count` of CPUs on each node")
 	set.Var(size(&f.piece.Memory), "memory", "the least memory on each node, a `size` such as 512G")
 	set.Var(count(&f.piece.Gpus), "gpus", "the least `count` of GPUs on each node")
 	set.StringVar(&f.piece.GpuType, "gpu-type", "", "the `type` of those GPUs")
 	set.Var(size(&f.piece.Storage), "storage", "the least local storage on each node, a `size`")
 	set.StringSliceVar(&f.piece.Features, "feature", nil, "a `feature` that each node must have; may be repeated")
+	set.BoolVar(&f.piece.Exclusive, "exclusive", false, "take whole machines, even if slices would do")
 	set.Var(typedFlag[tuttiv1.NodeLoss]{&f.piece.OnNodeLoss, jobspec.ParseNodeLoss, nil}, "on-node-loss", "`what` follows the loss of a node: requeue (the default), replace or continue")
 	set.StringArrayVar(&f.pieces, "piece", nil, "one `piece` of a workflow, as corvid:64[,gpus=4][,script=FILE][,or=fenwick:128]...; repeat it")
 	set.StringVar(&f.command, "command", "", "shell `commands` to run, in place of a script")

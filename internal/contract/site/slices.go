@@ -48,9 +48,12 @@ func slice(t tomlfile.Table, machine Class, machines []string) (Class, []string)
 	return each, names
 }
 
-// SliceOf returns the class of a node, and its number among its machine's slices, which is
+// SliceOf returns a node's number among its machine's slices, and their class. The number is
 // zero for a whole machine. For an agent, the node must be one of its own.
 func (c *Cluster) SliceOf(node int) (number int, class *Class) {
+	if !c.HasSlices() {
+		return 0, nil
+	}
 	name, index := "", 0
 	if e := c.excerpt; e != nil {
 		i, _ := slices.BinarySearch(e.own.Nodes, node)

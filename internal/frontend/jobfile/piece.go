@@ -81,6 +81,10 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 		piece.Partition = value
 	case "qos":
 		piece.Qos = value
+	case "exclusive":
+		if piece.Exclusive = value == "true"; !piece.Exclusive && value != "false" {
+			err = errors.New("exclusive is true or false")
+		}
 	case "storage":
 		piece.Storage, err = units.ParseSize(value)
 	case "feature":
@@ -98,7 +102,7 @@ func set(piece *tuttiv1.Piece, key, value string) (err error) {
 		piece.Script = &tuttiv1.Script{}
 		piece.Script.Text, err = LoadScript(value)
 	default:
-		known := []string{"name", "cpus", "memory", "gpus", "gpu_type", "storage", "feature", "account", "partition", "qos", "script", "limit", "on_node_loss", "or"}
+		known := []string{"name", "cpus", "memory", "gpus", "gpu_type", "storage", "feature", "exclusive", "account", "partition", "qos", "script", "limit", "on_node_loss", "or"}
 		return fmt.Errorf("unknown setting %.40q%s", key, suggest.Hint(key, known))
 	}
 	if value == "" {

@@ -23,7 +23,7 @@ var jobKeys = []string{
 }
 
 var pieceKeys = []string{
-	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "partition", "qos", "script", "command", "dir", "output", "env",
+	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "exclusive", "partition", "qos", "script", "command", "dir", "output", "env",
 	"signal", "prepare", "prepare_limit", "max_nodes", "on_node_loss", "or",
 	"service", "needs", "ready", "ready_limit", "world",
 }
@@ -128,7 +128,7 @@ func readPiece(t tomlfile.Table, base string) *tuttiv1.Piece {
 		Cpus: int32(t.Int("cpus", 0, math.MaxInt32)), Memory: t.Size("memory"),
 		Gpus: int32(t.Int("gpus", 0, math.MaxInt32)), GpuType: t.Word("gpu_type"),
 		Account: t.Word("account"), Partition: t.Word("partition"), Qos: t.Word("qos"),
-		Storage: t.Size("storage"), Features: t.Words("features"), Script: readScript(t, base),
+		Storage: t.Size("storage"), Features: t.Words("features"), Exclusive: t.Bool("exclusive"), Script: readScript(t, base),
 		Service: t.Bool("service"), Needs: t.Words("needs"), ReadyLimit: t.Duration("ready_limit").Seconds(), World: t.Bool("world"),
 		PrepareLimit: t.Duration("prepare_limit").Seconds(),
 	}

@@ -19,9 +19,13 @@ type ask struct {
 	tasks, tasksPerNode, cpusPerTask, cpusPerNode int64
 	gpus, gpusPerNode, gpusPerTask, cpusPerGPU    int64
 	memPerNode, memPerCPU, memPerGPU, storage     int64
-	overcommit                                    bool
-	gpuType                                       string
-	features                                      []string
+	overcommit, exclusive                         bool
+	// mayBeSliced is set unless the cluster is known to have only whole machines.
+	mayBeSliced bool
+	// oneCPU says that a need of one CPU was asked for, and is not just the default.
+	oneCPU   bool
+	gpuType  string
+	features []string
 }
 
 func (r *reader) ask(p part) ask {
@@ -39,7 +43,11 @@ func (r *reader) ask(p part) ask {
 		memPerGPU:    value(r, p, "mem-per-gpu", parseSize),
 		storage:      value(r, p, "tmp", parseSize),
 		overcommit:   p.has("overcommit"),
+		mayBeSliced:  true,
 	}
+	// No memory means all that a machine has.
+	a.exclusive = p.has("exclusive") || p.has("mem") && a.memPerNode == 0
+	a.oneCPU = a.tasks == 1 || a.cpusPerTask == 1 || a.cpusPerNode == 1
 	a.gpus = r.gpus(p, &a, "gpus", parseGPUs)
 	a.gpusPerNode = max(r.gpus(p, &a, "gres", parseGres), r.gpus(p, &a, "gpus-per-node", parseGPUs))
 	a.gpusPerTask = max(r.gpus(p, &a, "gpus-per-task", parseGPUs), r.gpus(p, &a, "tres-per-task", a.parseTresPerTask))

@@ -35,7 +35,7 @@ type option struct {
 
 const (
 	noMail     = "Tutti sends no mail"
-	noBinding  = "Tutti gives whole nodes, and binds no task to a part of one"
+	noBinding  = "Tutti gives whole nodes or slices, and binds no task to a part of one"
 	noTopology = "Tutti does not know the network's layout"
 	noTuning   = "Tutti changes no setting of a node"
 	noProfiles = "Tutti gathers no profiles"

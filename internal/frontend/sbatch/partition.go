@@ -128,6 +128,8 @@ func narrow(c choice, partition string, classes []site.Class) (choice, bool) {
 	case withGPUs > 0 && strings.Contains(strings.ToLower(partition), "gpu"):
 		c.guessed = partition != "gpu"
 		if withGPUs < len(classes) {
+			// The GPU that this adds is no sign that a slice would do.
+			c.exclusive = c.exclusive || !site.Sized(c.on(c.least)) && count(site.Class{GPUs: 1, Whole: true}) < withGPUs
 			c.gpusPerNode = max(c.gpusPerNode, 1)
 		}
 	default:

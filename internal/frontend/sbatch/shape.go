@@ -48,19 +48,21 @@ func (a *ask) on(n int64) *tuttiv1.Piece {
 	cpus := max(times(tasks, max(a.cpusPerTask, 1)), a.cpusPerNode, times(gpus, a.cpusPerGPU))
 	piece := &tuttiv1.Piece{
 		Nodes: int32(min(n, maxCount)), Gpus: int32(min(gpus, maxCount)), GpuType: a.gpuType, Storage: a.storage, Features: a.features,
-		Memory: max(a.memPerNode, times(cpus, a.memPerCPU), times(gpus, a.memPerGPU)),
+		Memory: max(a.memPerNode, times(cpus, a.memPerCPU), times(gpus, a.memPerGPU)), Exclusive: a.exclusive,
 	}
-	if cpus > 1 {
+	if cpus > 1 || a.oneCPU && a.mayBeSliced {
 		piece.Cpus = int32(min(cpus, maxCount))
 	}
 	return piece
 }
 
 // fit packs the ask onto the least scarce class that can take it, and returns the
-// piece and that class. If there is none, the piece is the nearest miss.
+// piece and that class. If there is none, the piece is the nearest miss. It is spread over
+// slices only if no larger nodes would make that fewer.
 func (a *ask) fit(cluster *site.Cluster) (*tuttiv1.Piece, *site.Class) {
 	var best, miss *tuttiv1.Piece
 	var bestClass *site.Class
+	a.mayBeSliced = cluster.HasSlices()
 	for i := range cluster.Classes {
 		class := &cluster.Classes[i]
 		n := a.allowedFrom(a.least + int64(sort.Search(int(a.most-a.least+1), func(more int) bool {
@@ -75,6 +77,8 @@ func (a *ask) fit(cluster *site.Cluster) (*tuttiv1.Piece, *site.Class) {
 			miss = piece
 		// With no tasks to spread, the script is likely one process, and needs its GPUs beside it.
 		case best == nil, a.tasks == 0 && n == 1 && best.Nodes > 1:
+			best, bestClass = piece, class
+		case bestClass.Slices > 0 && piece.Nodes < best.Nodes && (class.GPUs == 0 || bestClass.GPUs > 0):
 			best, bestClass = piece, class
 		}
 	}

@@ -28,7 +28,7 @@ func TestWholeNodes(t *testing.T) {
 		{"-N 8,4,2 -n 129 --use-min-nodes", "1h corvid:4 (33 CPUs)", ""},
 		{"--mem=1500K", "1h corvid:1 (2M memory)", ""},
 		{"--mem=1.5G --mincpus=3", "1h corvid:1 (3 CPUs, 1536M memory)", ""},
-		{"--mem=0", "1h corvid:1", ""},
+		{"--mem=0", "1h corvid:1 (a whole machine)", ""},
 		{"-n 16 --mem-per-cpu=100G", "1h corvid:4 (4 CPUs, 400G memory)", ""},
 		{"--gres=gpu", "1h corvid:1 (1 GPU)", ""},
 		{"--gres=gpu:a100:0,nvme:0", "1h corvid:1", ""},

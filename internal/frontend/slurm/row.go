@@ -167,7 +167,11 @@ func (r *row) elapsed() float64 {
 // charged is the time for which each node is paid for. It differs from elapsed if the job
 // was requeued, or if its nodes did not all start and end with it.
 func (r *row) charged() float64 {
-	if each := jobspec.UsedBy(r.Summary, r.piece) / float64(max(1, r.size)); r.finished() && !r.oneRun && math.Abs(each-r.elapsed()) > 1 {
+	machines := float64(max(1, r.size))
+	if r.piece < len(r.Portions) {
+		machines *= cmp.Or(r.Portions[r.piece], 1)
+	}
+	if each := jobspec.UsedBy(r.Summary, r.piece) / machines; r.finished() && !r.oneRun && math.Abs(each-r.elapsed()) > 1 {
 		return math.Round(each)
 	}
 	return r.elapsed()

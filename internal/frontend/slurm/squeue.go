@@ -182,7 +182,7 @@ func (r *row) hostsOrReason() string {
 
 func (r *row) firstHost() string {
 	if names, _ := hostlist.Expand(r.hosts()); len(names) > 0 {
-		return names[0]
+		return hostlist.Machine(names[0])
 	}
 	return "n/a"
 }

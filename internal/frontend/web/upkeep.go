@@ -35,12 +35,21 @@ func fetchUpkeep(ctx context.Context, c *client.Client, cluster string) (u upkee
 	if err != nil {
 		return u, err
 	}
-	all := 0
+	all, sliced := 0, hostlist.Sliced{}
 	for _, set := range nodes.Sets {
 		all += int(set.Count)
 		if set.Drained {
 			u.Drained += set.Count
 		}
+		if set.Attributes.GetSlices() > 0 && nodes.Windows != nil {
+			names, _ := hostlist.Expand(set.Names) // the scheduler wrote it
+			for _, name := range names {
+				sliced.Add(name)
+			}
+		}
+	}
+	for _, w := range nodes.Windows {
+		w.Nodes = sliced.Resolve(w.Nodes)
 	}
 	u.Unfit = unfitLines(nodes.Sets)
 	u.Closed, err = closures(nodes.Windows, all)

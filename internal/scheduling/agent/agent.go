@@ -92,6 +92,9 @@ func Layout(cluster *site.Cluster, number int) uint64 {
 	digest := fnv.New64a()
 	for i, name := range cluster.NodesOf(number) {
 		fmt.Fprintln(digest, i, name)
+		if slice, class := cluster.SliceOf(i); slice > 0 {
+			fmt.Fprintln(digest, class.Slices)
+		}
 	}
 	return digest.Sum64()
 }

@@ -13,6 +13,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fairshare"
 	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // Arrears are what the running pieces that a restore drops had used. Usage is saved only at a run's end, so
@@ -45,7 +46,7 @@ func (a *Arrears) Drop(key core.Key, value []byte) error {
 	if part := hold.Part; i >= 0 && i < len(part.GetPieces()) {
 		owner := core.TextKey(tableUsage, part.Account, part.User)
 		a.owed[owner] = cmp.Or(a.owed[owner], &rows.ChildUsage{Account: part.Account, User: part.User, At: int64(a.until), HalfLife: int64(a.halfLife)})
-		a.owed[owner].NodeSeconds += float64(part.Pieces[i].Nodes) * max(0, a.until.Sub(core.Time(run.Status.Started)).Seconds())
+		a.owed[owner].NodeSeconds += jobspec.Machines(part.Pieces[i].Nodes, run.Status) * max(0, a.until.Sub(core.Time(run.Status.Started)).Seconds())
 	}
 	return nil
 }

@@ -212,7 +212,7 @@ func (c *Child) roughEstimate(e *planner.Entry) (core.Time, string) {
 		return 0, nodesDownReason(e, c.fleet.AnyDrained())
 	}
 	now, ahead := c.env.Now(), e.WorkAhead()
-	start := afterWork(now, ahead+c.occupancy.workLeft(now), float64(planner.Total(c.planner.Capacity())))
+	start := afterWork(now, ahead/c.cluster.MeanPortion()+c.occupancy.workLeft(now), float64(planner.Total(c.planner.Capacity())))
 	closed := ""
 	if len(c.windows) > 0 {
 		// Starts that are over a century away stay as they are.

@@ -25,6 +25,8 @@ type conditions struct {
 	cluster forecast.Cluster
 	// capacity is the nodes of each class that are up.
 	capacity []int32
+	// portion is the mean part of a machine that a node is. The work in the queue counts machines.
+	portion float64
 	// open has only the maintenance windows taken, and is nil if there are none.
 	open *plan.Timeline
 }
@@ -33,7 +35,7 @@ func (c *Child) conditions() *conditions {
 	now, capacity := c.env.Now(), c.planner.Capacity()
 	up := planner.Total(capacity)
 	k := &conditions{
-		now: now, model: c.forecaster.Model(), stretch: c.forecaster.Bounds.Stretch, capacity: slices.Clone(c.lots.ByClass(capacity)),
+		portion: c.cluster.MeanPortion(), now: now, model: c.forecaster.Model(), stretch: c.forecaster.Bounds.Stretch, capacity: slices.Clone(c.lots.ByClass(capacity)),
 		cluster: forecast.Cluster{
 			Nodes: float64(up), Idle: float64(max(0, up-planner.Total(c.occupancy.busy))),
 			Left: c.occupancy.workLeft(now), Use: c.forecaster.Use(),
@@ -67,7 +69,7 @@ func (k *conditions) situationOf(e *planner.Entry, at place, rehearsed map[uint6
 	s := &forecast.Situation{
 		Cluster: k.cluster, Nodes: float64(e.Nodes), Eligible: float64(e.Nodes) / share, Limit: limitOf(e),
 		LeadTime: max(0, core.Time(e.NotBefore).Sub(k.now).Seconds()), Priority: at.priority, Part: e.IsPart(),
-		Ahead: float64(at.Work), Own: float64(at.Own), Alike: float64(at.Alike), Rehearsed: forecast.NotRehearsed,
+		Ahead: float64(at.Work) / k.portion, Own: float64(at.Own) / k.portion, Alike: float64(at.Alike) / k.portion, Rehearsed: forecast.NotRehearsed,
 	}
 	if wait, ok := rehearsed[e.ID]; ok {
 		s.Rehearsed = wait

@@ -53,7 +53,7 @@ func (p *fullPlan) roughStart(e *planner.Entry, at place) int64 {
 	if !e.Possible(p.capacity) {
 		return planner.NoRoom
 	}
-	start := max(int64(afterWork(p.now, float64(at.Work)+p.cluster.Left, p.cluster.Nodes)), e.NotBefore)
+	start := max(int64(afterWork(p.now, float64(at.Work)/p.portion+p.cluster.Left, p.cluster.Nodes)), e.NotBefore)
 	if p.open == nil {
 		return start
 	}

@@ -104,7 +104,7 @@ func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 	}
 	c.unprepare(j)
 	j.row.State, j.row.Until = tuttiv1.State_STATE_RUNNING, int64(now)+c.lengthOfRun(j)
-	j.row.Run, j.row.Fence, j.row.Unheard = &wire.RunStatus{Nodes: run.Status.GetNodes(), Started: int64(now)}, 0, ""
+	j.row.Run, j.row.Fence, j.row.Unheard = &wire.RunStatus{Nodes: run.Status.GetNodes(), Portion: run.Status.GetPortion(), Started: int64(now)}, 0, ""
 	c.saveJob(j)
 	c.followJob(j, run)
 }
@@ -127,6 +127,7 @@ func (c *Child) jobChanged(j *job, status *wire.RunStatus) {
 		if status.Output != row.Run.Output || status.Changes != nil && !proto.Equal(status.Changes, row.Run.Changes) {
 			row.Run = &wire.RunStatus{
 				Nodes: status.Nodes, Started: row.Run.Started, Output: status.Output, Error: status.Error, NodeSeconds: row.Run.NodeSeconds, Changes: status.Changes,
+				Portion: status.Portion,
 			}
 			c.saveJob(j)
 		}

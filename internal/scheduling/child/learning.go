@@ -69,8 +69,11 @@ func (f *forecaster) start() {
 	f.loaded = nil
 }
 
+// machines is what its nodes count as against its owner.
+func (o *occupant) machines() float64 { return jobspec.Machines(o.nodes, o.run.Status) }
+
 func (o *occupant) shape(lasted float64) forecast.Run {
-	return forecast.Run{Nodes: float32(o.nodes), Limit: float32(o.cost) / float32(o.nodes), Lasted: float32(lasted)}
+	return forecast.Run{Nodes: float32(o.nodes), Limit: float32(o.cost) / float32(o.machines()), Lasted: float32(lasted)}
 }
 
 // ownEnds are the outcomes of a run that lasted as long as it would. Any other was cut short, and tells nothing of that.
@@ -78,7 +81,7 @@ var ownEnds = []wire.Outcome{wire.Outcome_OUTCOME_COMPLETED, wire.Outcome_OUTCOM
 
 // ended learns from a run, which leaves so many others. Habits serve only rehearsals.
 func (f *forecaster) ended(o *occupant, others int) {
-	run := o.shape(jobspec.Used(o.nodes, o.run.Status) / float64(o.nodes))
+	run := o.shape(jobspec.Used(o.nodes, o.run.Status) / o.machines())
 	if run.Lasted <= 0 || run.Limit <= 0 || !slices.Contains(ownEnds, o.run.Status.GetOutcome()) {
 		return
 	}

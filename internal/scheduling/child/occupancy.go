@@ -85,7 +85,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 // occupy counts a run in the plan until the given time, and in full against its
 // owner.
 func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
-	o.cost = fairshare.Cost(o.nodes, limit)
+	o.cost = fairshare.Cost(o.machines(), limit)
 	o.owner.AddRunning(o.cost)
 	y.runs[o.run.ID] = o
 	y.forecaster.Started(o.run.ID.Job)

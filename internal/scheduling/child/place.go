@@ -81,7 +81,7 @@ func (b *book) settlePlace(h *hold, outcome wire.Outcome) {
 func (b *book) refundRest(h *hold) {
 	for _, run := range h.runs {
 		if o := b.occupancy.runs[run.ID]; o != nil && o.owner != nil && run.Status.Started != 0 {
-			cost := min(o.cost, fairshare.Cost(o.nodes, max(0, b.env.Now().Sub(core.Time(run.Status.Started)))))
+			cost := min(o.cost, fairshare.Cost(o.machines(), max(0, b.env.Now().Sub(core.Time(run.Status.Started)))))
 			o.owner.AddRunning(cost - o.cost)
 			o.cost = cost
 		}

@@ -68,7 +68,7 @@ func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 	p.home, p.berth = make([]bool, len(r.cluster.Classes)), r.fleet.OpenBerth(p.id, p.run, task, func() { r.stir(p) })
 	if r.open[p.id] = p; p.want > 0 {
 		p.stageLeft, p.inherited = time.Duration(task.PrepareLimit), take == nil
-		p.cost = fairshare.Cost(p.want, time.Duration(task.Limit))
+		p.cost = fairshare.Cost(float64(p.want)*r.cluster.Portion(p.piece), time.Duration(task.Limit))
 		p.owner.AddRunning(p.cost)
 	}
 	if take != nil {
@@ -155,7 +155,7 @@ func (r *preparer) charge(p *preparation) {
 	now := r.env.Now()
 	if took := min(now.Sub(p.chargedUntil), p.stageLeft); took > 0 && p.census.Staging > 0 && (!p.inherited || !p.ready()) {
 		p.stageLeft -= took
-		r.occupancy.spend(p.owner, float64(p.census.Staging)*took.Seconds())
+		r.occupancy.spend(p.owner, float64(p.census.Staging)*r.cluster.Portion(p.piece)*took.Seconds())
 	}
 	p.chargedUntil = now
 }

@@ -108,7 +108,7 @@ func (y *occupancy) shift(o *occupant, by time.Duration) {
 
 // prolongRun gives a run a limit for which it has room.
 func (b *book) prolongRun(o *occupant, limit time.Duration) {
-	cost := fairshare.Cost(o.nodes, limit)
+	cost := fairshare.Cost(o.machines(), limit)
 	o.owner.AddRunning(cost - o.cost)
 	o.cost = cost
 	b.fleet.Prolong(o.run.ID, limit)

@@ -88,6 +88,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	}
 	if jobspec.Finished(v.state) && v.run.GetAllCpus() > 0 {
 		s.Cpus, s.Gpus = []int64{v.run.AllCpus}, []int64{v.run.AllGpus}
+		s.Portions = jobspec.WithPortion(nil, 0, v.run.Portion)
 	}
 	if v.queued != nil {
 		est := o.of(v.queued)

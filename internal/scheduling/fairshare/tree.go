@@ -165,6 +165,6 @@ func (n *Node[T]) Spend(used float64) {
 func (n *Node[T]) usage() float64 { return n.past + float64(n.running) }
 
 // Cost returns the node-seconds that a job counts for until it ends.
-func Cost(nodes int32, limit time.Duration) int64 {
-	return int64(nodes) * int64(math.Ceil(limit.Seconds()))
+func Cost[N int | int32 | float64](nodes N, limit time.Duration) int64 {
+	return int64(math.Ceil(float64(nodes) * math.Ceil(limit.Seconds())))
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -101,9 +102,11 @@ func (f *Fleet) Culprit(b *Berth, piece *tuttiv1.Piece, want int32) (why string)
 	}
 	t, suited := f.tallyOf(b.task.User), 0
 	for _, class := range f.cluster.Matching(piece) {
-		suited += f.cluster.Classes[class].Count
+		suited += f.cluster.Classes[class].Count / max(1, f.cluster.Classes[class].Slices)
 	}
-	if t == nil || !t.blamed && len(t.nodes) < max(fewestToBlame, min(int(want)+manyOf(len(f.cluster.Nodes)), suited/2+1)) {
+	// These count machines, since all the slices of one may fail for one fault.
+	wanted, all := int(math.Ceil(float64(want)*f.cluster.Portion(piece))), int(float64(len(f.cluster.Nodes))*f.cluster.MeanPortion())
+	if t == nil || !t.blamed && len(f.machinesOf(slices.Sorted(maps.Keys(t.nodes)))) < max(fewestToBlame, min(wanted+manyOf(all), suited/2+1)) {
 		return ""
 	}
 	f.letOff(slices.Sorted(maps.Keys(t.nodes)))

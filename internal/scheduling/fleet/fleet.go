@@ -53,10 +53,11 @@ type Fleet struct {
 	pool    *pool
 	names   hostlist.Table
 	lots    plan.Lots
-	drained []int32          // the nodes that are
-	shelved map[int32]string // the drains of removed nodes
-	named   map[string]int32 // nil until it is needed
-	agents  []peer           // by number, less one
+	drained []int32            // the nodes that are
+	shelved map[int32]string   // the drains of removed nodes
+	named   map[string]int32   // nil until it is needed
+	sliced  map[string][]int32 // likewise, the slices of each machine
+	agents  []peer             // by number, less one
 	runs    map[RunID]*Run
 	shares  map[uint64]*share
 	strayOn map[uint64][]*peer // by job, the agents that have had a stray of it going
@@ -70,15 +71,16 @@ type Fleet struct {
 	// releasing counts the runs whose kept shares are being retired.
 	releasing int
 
-	hearing   hearing
-	fanouts   [len(restAfterSlice)]fanoutQueue
-	lastShare uint64
-	awaited   int // agents that have neither reported nor been given up on
-	loaded    []*Run
-	changed   []*Run
-	thawing   []*Run
-	warnings  []string // nil when out of date
-	noCgroup  *string  // likewise
+	hearing    hearing
+	fanouts    [len(restAfterSlice)]fanoutQueue
+	lastShare  uint64
+	awaited    int // agents that have neither reported nor been given up on
+	loaded     []*Run
+	changed    []*Run
+	thawing    []*Run
+	warnings   []string // nil when out of date
+	noCgroup   *string  // likewise
+	unconfined []string // likewise
 
 	// welcomedAt is when an agent's inventory last came.
 	welcomedAt core.Time

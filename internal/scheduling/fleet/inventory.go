@@ -31,6 +31,9 @@ func (f *Fleet) reconcile(p *peer, inventory *wire.FromAgent) {
 	f.welcome(p)
 	p.incarnation, p.strays = inventory.Greeting.Incarnation, nil
 	p.machine, p.place = inventory.Greeting.Machine, inventory.Greeting.Place
+	if p.unconfined != inventory.Greeting.Unconfined {
+		p.unconfined, f.unconfined = inventory.Greeting.Unconfined, nil
+	}
 	if p.noCgroup != inventory.Greeting.NoCgroup {
 		p.noCgroup, f.noCgroup = inventory.Greeting.NoCgroup, nil
 	}

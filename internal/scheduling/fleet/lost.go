@@ -265,7 +265,7 @@ func (f *Fleet) dropLost(s *share) {
 
 	f.rejudge(r)
 	if r.Status.Ended != 0 {
-		f.revise(r).NodeSeconds = new(r.used())
+		f.revise(r).NodeSeconds = new(r.used() * jobspec.Machines(1, r.Status))
 	}
 	f.keep(s)
 }

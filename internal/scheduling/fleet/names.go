@@ -14,6 +14,9 @@ func (f *Fleet) name(r *Run, status *wire.RunStatus) {
 	}
 	nodes := f.nodesIn(r)
 	status.Nodes = f.hostList(nodes)
+	if status.Changes == nil {
+		status.Portion = f.portion(nodes)
+	}
 	cpus := f.cpus(nodes)
 	status.AllCpus, status.AllGpus = 0, 0
 	for i, count := range cpus {

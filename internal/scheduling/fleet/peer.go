@@ -34,6 +34,7 @@ type peer struct {
 	// misplaced says that its site file gives it other nodes than this one does.
 	misplaced   bool
 	noCgroup    bool
+	unconfined  string
 	incarnation uint64
 	machine     uint64
 	place       uint64

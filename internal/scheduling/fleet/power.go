@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // A fence only waits for a silent machine to stop its jobs. The admin's power_off program can stop them now.
@@ -25,7 +26,7 @@ const (
 	powerPause = 30 * time.Second
 )
 
-// A PowerSwitch runs the admin's power_off program for an agent's nodes, which are a host list. It calls
+// A PowerSwitch runs the admin's power_off program for an agent's machines, which are a host list. It calls
 // done as part of a later batch, with the program's last words if it has failed.
 type PowerSwitch func(agent int, nodes string, done func(words string))
 
@@ -124,7 +125,8 @@ func (f *Fleet) switchOff(p *peer) {
 			f.endSwitching(p, "was not switched off after all", 0)
 			return
 		}
-		f.power.off(p.number, f.hostList(f.nodesOf(p, func(reason string) bool { return reason != removedReason })), func(words string) {
+		nodes := f.nodesOf(p, func(reason string) bool { return reason != removedReason })
+		f.power.off(p.number, hostlist.Compress(f.machinesOf(nodes)), func(words string) {
 			if words != "" {
 				f.endSwitching(p, "power_off failed: "+words, powerPause)
 				return

@@ -130,7 +130,7 @@ func (f *Fleet) progress(r *Run) {
 		for _, s := range r.lost {
 			status.Ended = max(status.Ended, s.row.GivenUp)
 		}
-		status.NodeSeconds, status.Silence = new(r.used()), nil
+		status.NodeSeconds, status.Silence = new(r.used()*jobspec.Machines(1, status)), nil
 		if len(r.lost)+len(r.kept) == 0 && status.Unheard == "" {
 			f.timers.Stop(&r.timer)
 		}

@@ -18,8 +18,7 @@ import (
 // An earlier drain of such a node stays saved, in case the node is put back.
 const removedReason = "removed from the site file"
 
-// Find returns the nodes in a host list, in order and once each.
-func (f *Fleet) Find(list string) ([]int32, error) {
+func (f *Fleet) find(list string, sliced map[string][]int32) ([]int32, error) {
 	names, err := hostlist.Expand(list)
 	if len(names) == 0 {
 		return nil, cmp.Or(err, errors.New("the host list is empty"))
@@ -30,11 +29,15 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 			f.named[n.Name] = int32(i)
 		}
 	}
-	nodes := make([]int32, len(names))
-	for i, name := range names {
-		var ok bool
-		if nodes[i], ok = f.named[name]; !ok {
+	nodes, seen := make([]int32, 0, len(names)), map[string]bool{}
+	for _, name := range names {
+		if node, ok := f.named[name]; ok {
+			nodes = append(nodes, node)
+		} else if sliced[name] == nil {
 			return nil, fmt.Errorf("%s has no node %q", f.cluster.Name, name)
+		}
+		if sliced[name] != nil && !seen[name] {
+			nodes, seen[name] = append(nodes, sliced[name]...), true
 		}
 	}
 	return f.inOrder(nodes), nil
@@ -98,7 +101,7 @@ func (f *Fleet) saveDrains() {
 }
 
 func (f *Fleet) loadDrain(row *rows.FleetDrain) error {
-	nodes, err := f.Find(row.Nodes)
+	nodes, err := f.find(row.Nodes, nil)
 	f.setDrained(nodes, row.Reason)
 	return err
 }

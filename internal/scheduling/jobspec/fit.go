@@ -15,7 +15,7 @@ import (
 )
 
 // checkFit refuses an option of one of so many pieces that could not run even on an idle site.
-func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob bool) error {
+func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob, scripted bool) error {
 	switch c := s.Cluster(option.Cluster); {
 	case Remote(option):
 		return nil // Only the parent knows what its partners offer.
@@ -24,7 +24,7 @@ func checkFit(s *site.Site, option *tuttiv1.Piece, pieces int, hetjob bool) erro
 	case c.Slurm != nil:
 		return cmp.Or(checkSlurmWords(c, option), suitsBridge(c, pieces, hetjob))
 	default:
-		return cmp.Or(checkSlurmWords(c, option), Fits(c, option))
+		return cmp.Or(checkSlurmWords(c, option), Fits(c, option), CheckSized(c, option, scripted))
 	}
 }
 
@@ -44,7 +44,7 @@ func checkShared(s *site.Site, pieces []*tuttiv1.Piece) error {
 // Fits refuses a piece that could not run even on an idle cluster. Of the cluster,
 // it reads only the name and the classes.
 func Fits(c *site.Cluster, piece *tuttiv1.Piece) error {
-	if need := site.Need(piece); countMeeting(c, &need) < int(piece.Nodes) {
+	if need := c.Need(piece); countMeeting(c, &need) < int(piece.Nodes) {
 		return shortfall(c, need, int(piece.Nodes))
 	}
 	return nil
@@ -86,7 +86,7 @@ func shortfall(c *site.Cluster, need site.Class, nodes int) error {
 
 // constraints splits a need into needs for one thing each.
 func constraints(need site.Class) []site.Class {
-	each := []site.Class{{CPUs: need.CPUs}, {Memory: need.Memory}, {GPUs: need.GPUs}, {GPUType: need.GPUType}, {Storage: need.Storage}}
+	each := []site.Class{{CPUs: need.CPUs}, {Memory: need.Memory}, {GPUs: need.GPUs}, {GPUType: need.GPUType}, {Storage: need.Storage}, {Whole: need.Whole}}
 	for i := range need.Features {
 		each = append(each, site.Class{Features: need.Features[i : i+1]})
 	}
@@ -118,6 +118,8 @@ func beyondEveryNode(c *site.Cluster, need site.Class) error {
 		}
 	}
 	switch {
+	case need.Whole && countMeeting(c, &site.Class{Whole: true}) == 0:
+		return fmt.Errorf("%s offers its machines only as slices, for jobs that are not exclusive and say how many CPUs or GPUs, or how much memory, they need", c.Name)
 	case need.GPUType != "" && !slices.Contains(gpuTypes, need.GPUType):
 		return unknown("GPU type", need.GPUType, gpuTypes)
 	case need.CPUs > most.CPUs:

@@ -93,7 +93,7 @@ func LongestLimit(spec *tuttiv1.JobSpec) (longest float64) {
 func checkChoices(s *site.Site, pieces []*tuttiv1.Piece) error {
 	for i, piece := range pieces {
 		for n, option := range Options(piece) {
-			if err := checkFit(s, option, len(pieces), cmp.Or(option.Script.GetHetjob(), piece.Script.GetHetjob())); err != nil {
+			if err := checkFit(s, option, len(pieces), cmp.Or(option.Script.GetHetjob(), piece.Script.GetHetjob()), cmp.Or(option.Script, piece.Script) != nil); err != nil {
 				return inPiece(pieces, i, inOption(n, err))
 			}
 		}

@@ -69,8 +69,8 @@ func Used(nodes int32, run *wire.RunStatus) float64 {
 	if run.GetStarted() == 0 || run.Partial {
 		return run.GetNodeSeconds()
 	}
-	shown := float64(nodes) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
-	if run.NodeSeconds != nil && math.Abs(*run.NodeSeconds-shown) > float64(nodes)*core.MaxClockError.Seconds() {
+	shown := Machines(nodes, run) * time.Duration(cmp.Or(run.Lasted, max(0, run.Ended-run.Started))).Seconds()
+	if run.NodeSeconds != nil && math.Abs(*run.NodeSeconds-shown) > Machines(nodes, run)*core.MaxClockError.Seconds() {
 		return *run.NodeSeconds
 	}
 	return shown
@@ -81,14 +81,14 @@ func Excess(nodes int32, run *wire.RunStatus, until core.Time) float64 {
 	if until == 0 || run.GetStarted() == 0 || core.Time(run.Ended).Sub(until) <= core.MaxClockError {
 		return 0
 	}
-	return max(0, Used(nodes, run)-float64(nodes)*max(0, until.Sub(core.Time(run.Started)).Seconds()))
+	return max(0, Used(nodes, run)-Machines(nodes, run)*max(0, until.Sub(core.Time(run.Started)).Seconds()))
 }
 
 // UsedSoFar returns the node-seconds of a run that is being stopped, up to a time or its last word.
 // They stand for its charge until it has ended.
 func UsedSoFar(nodes int32, run *wire.RunStatus, until core.Time) float64 {
 	until = min(until, Stopped(run), core.Time(cmp.Or(run.GetSilence().GetSince(), int64(until))))
-	return float64(nodes) * max(0, until.Sub(core.Time(run.Started)).Seconds())
+	return Machines(nodes, run) * max(0, until.Sub(core.Time(run.Started)).Seconds())
 }
 
 // UsedBy returns one piece's part of a finished job's node-seconds. If the summary does

@@ -38,6 +38,9 @@ func VisitOf(s *site.Site, job *tuttiv1.Job, request *tuttiv1.VisitRequest, user
 		return nil, err
 	}
 	visit := &wire.Visit{Job: summary.Id, Piece: request.Piece, Cluster: cluster.Name, Node: cmp.Or(request.Node, nodes[0]), Owner: summary.User}
+	if i := slices.IndexFunc(nodes, func(node string) bool { return hostlist.Machine(node) == visit.Node }); i >= 0 {
+		visit.Node = nodes[i]
+	}
 	switch {
 	case request.Files && run.Output == "":
 		return nil, cannotVisit("job %d has opened no output file", summary.Id)

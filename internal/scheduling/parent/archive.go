@@ -64,6 +64,7 @@ func finalSummary(job *tuttiv1.Job) *tuttiv1.Summary {
 	s.Uses, s.Recorded = storedUses(job), jobspec.Recorded(s)
 	for piece, run := range job.Runs {
 		s.Nodes, s.Cpus, s.Gpus = append(s.Nodes, run.Nodes), append(s.Cpus[:piece], run.Cpus), append(s.Gpus[:piece], run.Gpus)
+		s.Portions = jobspec.WithPortion(s.Portions, piece, run.Portion)
 		used := run.GetNodeSeconds()
 		if run.NodeSeconds == nil && run.Started != 0 {
 			// The row is from a version that did not store the figure, or the run has yet to end.

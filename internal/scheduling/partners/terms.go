@@ -177,7 +177,7 @@ func (d *Desk) checkOption(spec *tuttiv1.JobSpec, option *tuttiv1.Piece) error {
 	case !slices.Contains(p.row.Terms.Users, spec.User):
 		return fmt.Errorf("the admin of %s has given %s no account there", name, spec.User)
 	case r.cluster.Slurm == nil:
-		return jobspec.Fits(r.cluster, option)
+		return cmp.Or(jobspec.Fits(r.cluster, option), jobspec.CheckSized(r.cluster, option, slices.ContainsFunc(spec.Pieces, func(p *tuttiv1.Piece) bool { return p.Script != nil })))
 	case len(spec.Pieces) == 1:
 		return jobspec.OnlyWorkflows(r.cluster)
 	}

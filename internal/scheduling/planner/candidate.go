@@ -68,7 +68,7 @@ func (pt *part) fullCost() int64 {
 	if pt.spec.Booked {
 		return 1
 	}
-	return fairshare.Cost(pt.Nodes, time.Duration(pt.spec.Limit))
+	return fairshare.Cost(float64(pt.machines), time.Duration(pt.spec.Limit))
 }
 
 // recount follows a change of state, but must not be called during a pass.

@@ -20,8 +20,8 @@ type Entry struct {
 	// oneNeed is the memory of most entries' Needs, which a pass then finds without a cache miss.
 	oneNeed [1]plan.Need
 	Nodes   int32
-	// replaces is set if any of its pieces replaces its lost nodes.
-	replaces bool
+	// machines is what those count as against its owner.
+	machines float32
 	// Since is the version of the queue from which the entry has had its present place.
 	Since uint64
 
@@ -30,6 +30,8 @@ type Entry struct {
 	margins *Margins
 	// part is nil for an ordinary job.
 	part *part
+	// replaces is set if any of its pieces replaces its lost nodes.
+	replaces bool
 	// While it is filed in the index, it is at slot in its band or, with none, among the others.
 	// It is then counted if it is among the index's priorities.
 	filed, counted bool
@@ -52,7 +54,8 @@ func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefo
 		e.Nodes += piece.Nodes
 		e.replaces = e.replaces || piece.OnNodeLoss == tuttiv1.NodeLoss_NODE_LOSS_REPLACE
 	}
-	e.Cost, e.margins = fairshare.Cost(e.Nodes, limit), stageIn(pieces)
+	e.machines = float32(cluster.Machines(pieces))
+	e.Cost, e.margins = fairshare.Cost(float64(e.machines), limit), stageIn(pieces)
 }
 
 // Limit is the entry's length, less all that the plan adds.

@@ -28,7 +28,7 @@ func (a *allowance) count(pt *part) {
 
 // horizonWork is the node-seconds that the cluster can do in one horizon.
 func (p *Planner) horizonWork() float64 {
-	return p.policy.Horizon.Seconds() * float64(Total(p.capacity))
+	return p.policy.Horizon.Seconds() * float64(Total(p.capacity)) * p.cluster.MeanPortion()
 }
 
 // inReach reports whether a waiting part may be promised a start as far off as its reach, once some turns have been taken.

@@ -14,6 +14,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // noArrayIndex is what Slurm writes for %a in a job that is not part of an array.
@@ -37,7 +38,7 @@ type Place struct {
 func PlaceOfScript(order *wire.StartShare) Place {
 	place := Place{Step: -1}
 	if names := NodeNames(order.Setting.GetNodes()); len(names) > 0 {
-		place.Node = names[0]
+		place.Node = hostlist.Machine(names[0])
 	}
 	return place
 }

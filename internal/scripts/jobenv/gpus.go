@@ -16,20 +16,22 @@ func PicksGPUs(entry string) bool {
 	return slices.Contains(deviceLists, name) || name == "HIP_VISIBLE_DEVICES" || name == "NVIDIA_VISIBLE_DEVICES" || name == "SLURM_JOB_GPUS"
 }
 
-func allGPUs(count int) string {
+func allGPUs(count int) string { return someGPUs(0, count) }
+
+func someGPUs(first, count int) string {
 	devices := make([]string, count)
 	for i := range devices {
-		devices[i] = strconv.Itoa(i)
+		devices[i] = strconv.Itoa(first + i)
 	}
 	return strings.Join(devices, ",")
 }
 
 // ofGPUs gives a script all the GPUs of its node. Given has what was asked for at submission.
-func ofGPUs(count int, given []string) []string {
+func ofGPUs(first, count int, given []string) []string {
 	if count == 0 {
 		return nil
 	}
-	list := allGPUs(count)
+	list := someGPUs(first, count)
 	env := []string{"SLURM_JOB_GPUS=" + list}
 	for _, name := range deviceLists {
 		env = append(env, name+"="+list)
@@ -42,10 +44,15 @@ func ofGPUs(count int, given []string) []string {
 
 // MoveGPUs returns what must change in the environment of a node with so many GPUs, for one with
 // another number. A list of them all becomes that of all there, and the user's own choice stands.
-func MoveGPUs(env []string, from, to int) (changes []string) {
+// On a slice, those count from first.
+func MoveGPUs(env []string, from, first, to int) (changes []string) {
 	for _, name := range append(slices.Clip(deviceLists), "SLURM_JOB_GPUS") {
-		if from > 0 && Value(env, name) == allGPUs(from) {
-			changes = append(changes, name+"="+allGPUs(to))
+		switch {
+		case from == 0 || Value(env, name) != allGPUs(from):
+		case name == "ROCR_VISIBLE_DEVICES": // AMD's libraries count the other lists' numbers among those that this leaves.
+			changes = append(changes, name+"="+allGPUs(first+to))
+		default:
+			changes = append(changes, name+"="+someGPUs(first, to))
 		}
 	}
 	if Count(env, "SLURM_GPUS_ON_NODE") > to {

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/text/hostlist"
 )
 
 // WiresUp matches the entries that lead one task to its own step's MPI world, and so are not inherited.
@@ -18,6 +19,14 @@ func WiresUp(entry string) bool {
 
 // SharedMemory begins the names of the folders in which Open MPI's ranks on a node share memory.
 const SharedMemory = "/dev/shm/tutti-"
+
+// unbound keeps Open MPI from binding ranks where a job has several slices of one machine. It would give those of each the same cores.
+func unbound(order *wire.StartShare) []string {
+	if list := order.Setting.GetNodes(); hostlist.ForScript(list) == list || len(hostlist.Machines(NodeNames(list))) == len(NodeNames(list)) {
+		return nil
+	}
+	return []string{"OMPI_MCA_hwloc_base_binding_policy=none", "PRTE_MCA_hwloc_default_binding_policy=none"}
+}
 
 // throughSrun makes mpirun call srun even for the node that it runs on, which it would
 // otherwise not do in a het group of one node. Srun can then refuse a line that is meant for more groups.

@@ -9,6 +9,7 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // programPath is for the admin's programs. Slurm gives them none.
@@ -20,14 +21,16 @@ func OfCluster(cluster string) []string {
 }
 
 // OfNode returns what one that runs for a node is told of it.
-func OfNode(node string) []string { return []string{"TUTTI_NODE=" + node, "SLURMD_NODENAME=" + node} }
+func OfNode(node string) []string {
+	return []string{"TUTTI_NODE=" + node, "SLURMD_NODENAME=" + hostlist.Machine(node)}
+}
 
 // ofJobOn describes a job to a process that runs for one of its nodes, before or after it. Owner may be nil.
 func ofJobOn(order *wire.StartShare, node string, owner *user.User) []string {
 	task, setting := order.Task, order.Setting
 	owner = cmp.Or(owner, &user.User{Username: task.User})
 	nodes := NodeNames(cmp.Or(setting.GetNodes(), node))
-	list, place := cmp.Or(setting.GetNodes(), node), slices.Index(nodes, node)
+	list, place := hostlist.ForScript(cmp.Or(setting.GetNodes(), node)), slices.Index(nodes, node)
 	env := append(OfNode(node),
 		fmt.Sprint("TUTTI_JOB_ID=", order.Job), fmt.Sprint("TUTTI_PIECE=", task.Piece), "TUTTI_NODES="+list,
 		fmt.Sprint("SLURM_JOB_ID=", order.Job), fmt.Sprint("SLURM_JOBID=", order.Job), "SLURM_JOB_NAME="+task.Name,
@@ -42,14 +45,19 @@ func ofJobOn(order *wire.StartShare, node string, owner *user.User) []string {
 
 // OfStageIn returns what a prepare command is told on a node, beside what its script would be.
 func OfStageIn(order *wire.StartShare, node string, gpus int, owner *user.User) []string {
-	return slices.Concat(ofJobOn(order, node, owner), ofGPUs(gpus, nil), []string{"SLURM_CLUSTER_NAME=" + order.Setting.GetCluster()})
+	return slices.Concat(ofJobOn(order, node, owner), ofGPUs(0, gpus, nil), []string{"SLURM_CLUSTER_NAME=" + order.Setting.GetCluster()})
 }
 
 // OfProlog returns all that a prolog or an epilog is told. Nothing of it is the job's own environment, since it runs as root.
 func OfProlog(chore *wire.Chore, cluster string, gpus int, owner *user.User) []string {
 	order, task, context := chore.Job, chore.Job.Task, "prolog_slurmd"
-	env := slices.Concat(OfCluster(cluster), ofJobOn(order, chore.Node, owner), ofGPUs(gpus, nil), []string{
-		"SLURM_JOB_PARTITION=" + cluster, fmt.Sprint("SLURM_JOB_RESTART_COUNT=", jobspec.RestartsOf(order)), "SLURM_JOB_OVERSUBSCRIBE=NO", "SLURM_JOB_EXCLUSIVE=NODE",
+	// It is not confined, so it is told the machine's own numbers of a slice's GPUs.
+	first, exclusive := 0, "NODE"
+	if _, slice := hostlist.CutSlice(chore.Node); slice > 0 {
+		first, exclusive = (slice-1)*gpus, "NO"
+	}
+	env := slices.Concat(OfCluster(cluster), ofJobOn(order, chore.Node, owner), ofGPUs(first, gpus, nil), []string{
+		"SLURM_JOB_PARTITION=" + cluster, fmt.Sprint("SLURM_JOB_RESTART_COUNT=", jobspec.RestartsOf(order)), "SLURM_JOB_OVERSUBSCRIBE=NO", "SLURM_JOB_EXCLUSIVE=" + exclusive,
 	})
 	if dir := order.Setting.GetDir(); dir != "" {
 		env = append(env, "SLURM_JOB_WORK_DIR="+dir)

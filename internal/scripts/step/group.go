@@ -10,7 +10,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scripts/jobenv"
 )
 
 // A Group is one piece's nodes: the caller's own, or another het group's.
@@ -24,6 +23,10 @@ type Group struct {
 	link      *Link
 	layout    *wire.Layout
 	names     []string
+	// aliases gives those names for the slices that go by their machines'.
+	aliases map[string]string
+	// firstGPUs has, by position, the number of a slice's first among those of its share, which are all that its tasks can open.
+	firstGPUs map[int32]int32
 	// hosts takes the place of all that in a piece with a step of its own.
 	hosts []string
 	// cancelled reports whether another group has been, once it has been lost.
@@ -105,7 +108,7 @@ func (g *Group) readLayout() error {
 	if g.layout.Refusal != "" {
 		return errors.New(g.layout.Refusal)
 	}
-	g.names = jobenv.NodeNames(g.layout.Roster.Nodes)
+	g.readNames()
 	return nil
 }
 

@@ -106,6 +106,7 @@ func (s *Shape) claim(names []string) (*wire.Claim, []int32, error) {
 // group. It counts ranks and nodes on from those of the parts before.
 func (j *Job) place(p *Part, firstRank, firstNode int) ([]*task, int, error) {
 	p.GPUs.has = func(node int32) int32 { return GPUsOn(p.layout, node) }
+	p.Include, p.Exclude = p.asNamed(p.Include), p.asNamed(p.Exclude)
 	claim, counts, err := p.claim(p.names)
 	if err != nil {
 		return nil, 0, err

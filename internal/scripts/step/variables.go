@@ -61,12 +61,17 @@ func (p *Part) variables(defaults, common []string) []string {
 
 // variables are what one task is told besides.
 func (t *task) variables() []string {
-	env := entries(t.part.GPUs.variables(t.gpus, t.local))
-	if first, own := GPUsOn(t.part.layout, 0), GPUsOn(t.part.layout, t.node); own != first && !t.part.GPUs.chooses() {
-		env = jobenv.MoveGPUs(t.part.Env, int(first), int(own))
+	devices, base := slices.Clone(t.gpus), t.part.firstGPUs[t.node]
+	for i := range devices {
+		devices[i] += base
+	}
+	env := entries(t.part.GPUs.variables(devices, t.local))
+	if first, own := GPUsOn(t.part.layout, 0), GPUsOn(t.part.layout, t.node); (own != first || base > 0) && !t.part.GPUs.chooses() {
+		env = jobenv.MoveGPUs(t.part.Env, int(first), int(base), int(own))
 	}
 	env.set(t.Rank, "TUTTI_RANK", "SLURM_PROCID")
-	env.set(t.Node, "TUTTI_NODE", "SLURMD_NODENAME", "SLURM_TOPOLOGY_ADDR", "HOSTNAME")
+	env.set(t.Node, "TUTTI_NODE", "SLURMD_NODENAME", "SLURM_TOPOLOGY_ADDR")
+	env.set(hostlist.Machine(t.Node), "HOSTNAME")
 	env.set(t.local, "SLURM_LOCALID")
 	env.set(t.NodeID, "SLURM_NODEID")
 	env.set(strings.Join(*t.siblings, ","), "SLURM_GTIDS")

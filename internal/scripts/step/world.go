@@ -31,7 +31,7 @@ func worldOf(parts []*Part, tasks []*task) *wire.World {
 		return nil
 	}
 	names, _ := nodesOf(tasks)
-	world := &wire.World{Key: "tutti-" + rand.Text(), Nodes: hostlist.Compress(names), Programs: make([]int32, len(parts))}
+	world := &wire.World{Key: "tutti-" + rand.Text(), Nodes: hostlist.Compress(apart(names)), Programs: make([]int32, len(parts))}
 	for _, t := range tasks {
 		world.NodeOf = append(world.NodeOf, int32(t.NodeID))
 		world.Programs[slices.Index(parts, t.part)]++

@@ -20,19 +20,22 @@ import (
 // none: it has no process, and nothing that is done to it has any effect.
 type cgroup string
 
-// delegatedCgroup returns this process's own control group, if the service manager has
-// marked it as delegated and the kernel can kill one. No other is Tutti's to change.
+// delegatedCgroup returns this process's own control group, if that is delegated.
 func delegatedCgroup() cgroup {
-	own := cgroupOf(os.Getpid())
+	if own := cgroupOf(os.Getpid()); own.delegated() {
+		return own
+	}
+	return ""
+}
+
+// delegated reports whether the service manager has marked the group so, and the kernel can kill one. No other is Tutti's to change.
+func (c cgroup) delegated() bool {
 	marked := slices.ContainsFunc([]string{"trusted.delegate", "user.delegate"}, func(name string) bool {
 		value := make([]byte, 1)
-		_, err := unix.Getxattr(string(own), name, value)
+		_, err := unix.Getxattr(string(c), name, value)
 		return err == nil && value[0] == '1'
 	})
-	if !marked || unix.Access(string(own), unix.W_OK) != nil || unix.Access(own.file("cgroup.kill"), unix.F_OK) != nil {
-		return ""
-	}
-	return own
+	return marked && unix.Access(string(c), unix.W_OK) == nil && unix.Access(c.file("cgroup.kill"), unix.F_OK) == nil
 }
 
 // cgroupOf returns the control group of a process, if that can be found.
@@ -72,13 +75,17 @@ func (c cgroup) file(name string) string {
 // child names a group below this one.
 func (c cgroup) child(name string) cgroup { return cgroup(c.file(name)) }
 
-// join makes the group, and moves this process into it. To start a process
+// join makes the group if it must, and moves this process into it. To start a process
 // there would need clone3, which containers and service managers may forbid.
 func (c cgroup) join() error {
 	if c == "" {
 		return nil
 	}
-	if err := cmp.Or(os.Mkdir(string(c), 0o755), os.WriteFile(c.file("cgroup.procs"), []byte("0"), 0)); err != nil {
+	made := os.Mkdir(string(c), 0o755)
+	if errors.Is(made, fs.ErrExist) {
+		made = nil
+	}
+	if err := cmp.Or(made, os.WriteFile(c.file("cgroup.procs"), []byte("0"), 0)); err != nil {
 		return fmt.Errorf("%w: %w", errNoGroup, rootCause(err))
 	}
 	return nil

@@ -38,7 +38,7 @@ func launch(spec *rows.WatchdogSpec) error {
 		become = standBy
 	}
 	launcher.watch(spec.Order.Window)
-	err := cgroup(spec.Cgroup).join()
+	err := enterGroup(spec)
 	if err == nil {
 		err = become(spec)
 	}

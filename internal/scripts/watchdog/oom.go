@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"tutti/internal/contract/wire"
+
 	"github.com/prometheus/procfs"
 )
 
@@ -47,8 +49,11 @@ func oomCounter() string {
 }
 
 // watchOOM returns what reports whether there has been such a kill since.
-func watchOOM() func() bool {
-	file := oomCounter()
+func watchOOM(order *wire.StartShare, group cgroup) func() bool {
+	file := group.file("memory.events")
+	if order.Setting.GetSlices() == nil {
+		file = oomCounter()
+	}
 	before := counter(file, "oom_kill")
 	return func() bool { return counter(file, "oom_kill") > before }
 }

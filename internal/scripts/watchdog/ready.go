@@ -158,10 +158,10 @@ func (w *watchdog) lastWords() string {
 // probe is the prober.
 func probe(spec *rows.WatchdogSpec) error {
 	takeTag(spec)
-	if err := cgroup(spec.Cgroup).join(); err != nil {
+	_, _ = os.Stdin.Read([]byte{0}) // If the input has ended, the first try is the last.
+	if err := enterGroup(spec); err != nil {
 		return err
 	}
-	_, _ = os.Stdin.Read([]byte{0}) // If the input has ended, the first try is the last.
 	last := make(chan struct{})
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // However it ends, no more tries are wanted.

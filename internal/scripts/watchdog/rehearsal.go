@@ -79,6 +79,9 @@ func printRehearsal(spec *rows.WatchdogSpec) error {
 }
 
 func playLaunch(spec *rows.WatchdogSpec) *wire.Checked {
+	if _, err := planConfinement(spec.Order); err != nil {
+		return finding(err)
+	}
 	owner, err := becomeOwner(spec.Order.Task)
 	if err != nil {
 		return finding(err)

@@ -44,6 +44,8 @@ type Scripts struct {
 
 	// surroundings is set if this is an agent with no control group.
 	surroundings string
+	// slices describes each of its nodes that is one.
+	slices map[string]*wire.Slices
 
 	dir, boot  string
 	tmp        string // where owners keep their copies of scripts
@@ -205,7 +207,7 @@ func (s *Scripts) newSpec(order *wire.StartShare) *rows.WatchdogSpec {
 	name := "tutti-script-" + rand.Text()
 	return &rows.WatchdogSpec{
 		Version: formatVersion, Order: order, Boot: s.boot, Links: s.Links, Tag: s.brood().tag(), Surroundings: s.surroundings,
-		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.cgroup.child(s.brood().groupName())),
+		Scratch: filepath.Join(s.tmp, name), Cgroup: string(s.above(order).child(s.brood().groupName())),
 	}
 }
 

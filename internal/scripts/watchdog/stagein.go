@@ -26,6 +26,10 @@ const stageGrace = 2 * time.Second
 // Anyone can read a job's reason, so that has none of the command's output.
 func (c *Chores) stageIn(ctx context.Context, node folder, chore *wire.Chore) (trouble string) {
 	env := jobenv.OfStageIn(chore.Job, chore.Node, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
+	if own := c.scripts.slices[chore.Node]; own != nil {
+		chore = proto.CloneOf(chore)
+		chore.Job.Setting.Slices = own
+	}
 	return c.scripts.StageIn(ctx, node.path(choreFolders[chore.Kind]), chore, env)
 }
 

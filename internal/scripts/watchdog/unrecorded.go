@@ -72,6 +72,10 @@ func (s *Scripts) takeCgroup(above cgroup) {
 	if s.cgroup = above; above == "" {
 		s.surroundings = surroundings(os.Getpid())
 	}
+	s.removeUnrecorded(above)
+}
+
+func (s *Scripts) removeUnrecorded(above cgroup) {
 	known := map[cgroup]bool{}
 	for _, w := range s.handles {
 		known[cgroup(w.spec.Cgroup)] = true

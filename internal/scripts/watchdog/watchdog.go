@@ -296,7 +296,7 @@ func (w *watchdog) finish() {
 func (w *watchdog) spawn() {
 	defer w.endpoint.Close()
 	defer w.witness.file.Close()
-	w.outOfMemory = watchOOM()
+	w.outOfMemory = watchOOM(w.order, w.tree.cgroup)
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
 	cue, cueErr := w.openWait()
 	said, say, err := os.Pipe()
@@ -336,6 +336,7 @@ func (w *watchdog) reap(script, prober int, said io.Reader) {
 			prober = 0
 			w.events <- func() { w.probed(status) }
 		case errors.Is(err, syscall.ECHILD):
+			w.events <- func() {} // The exit has then been judged, for which the group's counters are read.
 			w.tree.cgroup.remove()
 			w.events <- func() { w.emptied = Now() }
 			return

@@ -18,7 +18,7 @@ import (
 func (d *daemon) runAgent(ctx context.Context) error {
 	w := d.newWorld()
 	if d.guest {
-		return d.driveAgent(ctx, w, nil, nil, false)
+		return d.driveAgent(ctx, w, nil, nil, false, "")
 	}
 	if err := d.noteNewcomer(); err != nil {
 		return err
@@ -34,6 +34,10 @@ func (d *daemon) runAgent(ctx context.Context) error {
 	if above != "" {
 		d.log.Info("scripts get control groups", "below", above)
 	}
+	unconfined := scripts.UseSlices(d.Site.Group(d.Addr.Group), d.Addr.Agent)
+	if unconfined != "" {
+		d.log.Warn("no script can be confined to a slice, so none runs in one", "cause", unconfined)
+	}
 	if err := jobenv.LinkCommands(d.Folder.Links(), d.SlurmCommands); err != nil {
 		d.log.Warn("scripts will find srun only if it is on their own PATH", "cause", err)
 	} else {
@@ -43,10 +47,10 @@ func (d *daemon) runAgent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.driveAgent(ctx, w, scripts, chores, above == "")
+	return d.driveAgent(ctx, w, scripts, chores, above == "", unconfined)
 }
 
-func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts, chores *watchdog.Chores, noCgroup bool) error {
+func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts, chores *watchdog.Chores, noCgroup bool, unconfined string) error {
 	place, err := d.place()
 	if err != nil {
 		return err
@@ -58,6 +62,7 @@ func (d *daemon) driveAgent(ctx context.Context, w *world, scripts agent.Scripts
 		stateMachine.SetMachine(d.credential.Generation)
 		stateMachine.SetPlace(place)
 		stateMachine.SetNoCgroup(noCgroup)
+		stateMachine.SetUnconfined(unconfined)
 		if chores != nil && !d.hooks.faults().Simulated {
 			stateMachine.SetChores(chores)
 			stateMachine.UseHealthCheck(d.healthCheck(w))

@@ -10,6 +10,7 @@ import (
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/text/hostlist"
 )
 
 // checksAtOnce bounds the health checks of an agent that stands for many nodes.
@@ -22,7 +23,19 @@ func (d *daemon) healthCheck(w *world) agent.HealthCheck {
 	}
 }
 
-func (d *daemon) checkNodes(nodes []string) []string {
+// checkNodes checks each machine once, for all of its slices.
+func (d *daemon) checkNodes(nodes []string) (words []string) {
+	machines, said := hostlist.Machines(nodes), map[string]string{}
+	for i, text := range d.checkMachines(machines) {
+		said[machines[i]] = text
+	}
+	for _, node := range nodes {
+		words = append(words, said[hostlist.Machine(node)])
+	}
+	return words
+}
+
+func (d *daemon) checkMachines(nodes []string) []string {
 	cluster, words := d.Site.Group(d.Addr.Group), make([]string, len(nodes))
 	var checks errgroup.Group
 	checks.SetLimit(checksAtOnce)

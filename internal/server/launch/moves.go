@@ -102,6 +102,9 @@ func CheckMoves(ctx context.Context, s *site.Site, revision *folder.Revision) er
 		if err := checkLeaving(ctx, caller, old, leavingNow(s, old, revision.Before), mayGetBusy); err != nil {
 			return err
 		}
+		if err := checkReslicing(ctx, caller, s, old, revision.Before); err != nil {
+			return err
+		}
 		if err := checkRenames(ctx, caller, old, renamedNow(s, old, revision.Before), mayGetBusy); err != nil {
 			return err
 		}
@@ -116,7 +119,11 @@ func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.
 		if err := checkLeaving(ctx, caller, old, s.returning(old, before), mayGetBusy); err != nil {
 			return err
 		}
+		s.noteResliced(old, before)
 		if s.runsAReplica(old.Group) {
+			if err := checkReslicing(ctx, caller, s.Config, old, before); err != nil {
+				return err
+			}
 			if err := checkLeaving(ctx, caller, old, leavingNow(s.Config, old, before), isBusy); err != nil {
 				return err
 			}
@@ -142,6 +149,9 @@ func (s *Site) checkScripts(before site.Roster) error {
 		leaving := map[string]string{}
 		for name := range leavingNow(s.Config, old, before) {
 			leaving[name] = "move to another cluster"
+		}
+		for _, name := range reslicedNow(s.Config, old, before) {
+			leaving[name] = "be sliced anew"
 		}
 		for _, name := range renamedNow(s.Config, old, before) {
 			leaving[name] = "give way to a new name"

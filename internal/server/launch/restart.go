@@ -44,24 +44,31 @@ func (s *Site) roll(ctx context.Context) error {
 				// A successor that the agents had not yet found could not arm their nodes.
 				time.Sleep(transport.AgentsReturn(cluster))
 			}
-			p := newProcess(s, left[next])
-			if err := p.renew(); err != nil {
-				return err
-			}
-			if _, err := stopHolder(p.folder); err != nil {
-				return err
-			}
-			s.processes[p.addr], left = p, slices.Delete(left, next, next+1)
-			if err := p.locked((*process).start); err != nil {
+			addr := left[next]
+			left = slices.Delete(left, next, next+1)
+			if err := s.restart(addr); err != nil {
 				return err
 			}
 			if _, err := s.awaitWhole(ctx, group); err != nil {
 				return err
 			}
-			s.options.Restart(p.folder.Name())
+			s.options.Restart(s.processes[addr].folder.Name())
 		}
 	}
-	return nil
+	return s.restartResliced()
+}
+
+// restart takes over a process that is running.
+func (s *Site) restart(addr core.Addr) error {
+	p := newProcess(s, addr)
+	if err := p.renew(); err != nil {
+		return err
+	}
+	if _, err := stopHolder(p.folder); err != nil {
+		return err
+	}
+	s.processes[addr] = p
+	return p.locked((*process).start)
 }
 
 // awaitWhole returns a group's leader, once the group could lose any one replica.

@@ -1,0 +1,65 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/text/hostlist"
+)
+
+// To the ledger a slice of a machine is a node like any other. This file has what must be said of machines.
+
+// portion returns the mean part of a machine that some nodes are, or zero if they are all whole.
+func (f *Fleet) portion(nodes []int32) float64 {
+	if !f.cluster.HasSlices() {
+		return 0
+	}
+	var machines float64
+	for _, n := range nodes {
+		machines += f.cluster.Classes[f.cluster.Nodes[n].Class].Portion()
+	}
+	if machines == float64(len(nodes)) {
+		return 0
+	}
+	return machines / float64(len(nodes))
+}
+
+// machinesOf names those of some nodes, once each.
+func (f *Fleet) machinesOf(nodes []int32) []string {
+	var names []string
+	for _, n := range nodes {
+		names = append(names, f.cluster.Nodes[n].Name)
+	}
+	return hostlist.Machines(names)
+}
+
+// Find returns the nodes in a host list, in order and once each. A machine's name stands for all that it is, or has been, offered as.
+func (f *Fleet) Find(list string) ([]int32, error) {
+	if f.sliced == nil && f.cluster.HasSlices() {
+		f.sliced = map[string][]int32{}
+		for i, n := range f.cluster.Nodes {
+			if machine, number := hostlist.CutSlice(n.Name); number > 0 {
+				f.sliced[machine] = append(f.sliced[machine], int32(i))
+			}
+		}
+	}
+	return f.find(list, f.sliced)
+}
+
+// Unconfined names the slices that run no script, with a line for each of the first few causes.
+func (f *Fleet) Unconfined() []string {
+	const most = 5
+	if f.unconfined == nil && f.cluster.HasSlices() {
+		byCause := map[string][]int32{}
+		for i, n := range f.cluster.Nodes {
+			if why := f.agents[n.Agent-1].unconfined; why != "" && !n.Removed && f.cluster.Classes[n.Class].Slices > 0 {
+				byCause[why] = append(byCause[why], int32(i))
+			}
+		}
+		f.unconfined = []string{}
+		for _, why := range slices.Sorted(maps.Keys(byCause))[:min(most, len(byCause))] {
+			f.unconfined = append(f.unconfined, f.shortList(byCause[why])+": "+why)
+		}
+	}
+	return f.unconfined
+}

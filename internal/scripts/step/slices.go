@@ -1,0 +1,47 @@
+package step
+
+import (
+	"cmp"
+	"fmt"
+
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/text/hostlist"
+)
+
+// readNames takes the group's nodes from its roster, as its script knows them.
+func (g *Group) readNames() {
+	roster := g.layout.Roster
+	list := hostlist.ForScript(roster.Nodes)
+	g.names = jobenv.NodeNames(list)
+	if list == roster.Nodes {
+		return
+	}
+	g.aliases, g.firstGPUs = map[string]string{}, map[int32]int32{}
+	byShare := map[int32]int32{}
+	for i, name := range jobenv.NodeNames(roster.Nodes) {
+		if node, share := int32(i), roster.Endpoint[i]; hostlist.Machine(name) != name {
+			g.aliases[name], g.firstGPUs[node] = g.names[i], byShare[share]
+			byShare[share] += GPUsOn(g.layout, node)
+		}
+	}
+}
+
+// asNamed lets a user name any slice as the scheduler does.
+func (g *Group) asNamed(nodes []string) (names []string) {
+	for _, node := range nodes {
+		names = append(names, cmp.Or(g.aliases[node], node))
+	}
+	return names
+}
+
+// apart makes names differ, as MPI libraries need. Two pieces may each have a slice that goes by the same machine's.
+func apart(names []string) []string {
+	seen := make(map[string]bool, len(names))
+	for i, name := range names {
+		if seen[name] {
+			names[i] = fmt.Sprint(name, "-node", i)
+		}
+		seen[name] = true
+	}
+	return names
+}
