@@ -12,6 +12,9 @@ import (
 	"tutti/internal/scripts/watchdog"
 )
 
+// endedBySlurm is the loss that only Slurm's record can explain.
+const endedBySlurm = "Slurm ended its job"
+
 // An inquest finds whether a script came to its end by itself. The watchdog sees only its own
 // node, and a script whose tasks were taken from it may exit with any code.
 type inquest struct {
@@ -27,6 +30,8 @@ type inquest struct {
 	// answer. Counted is when the last such question began.
 	counting, recounting, answered bool
 	counted                        core.Time
+	// ended is set if an answer was that Slurm has ended the job.
+	ended bool
 	// looked is when the nodes were last looked at, and awake since when that has been done without a gap.
 	looked, awake core.Time
 }
@@ -46,7 +51,7 @@ func (s *guardedScripts) openInquest() {
 		if job.preempted && s.state.Outcome == wire.Outcome_OUTCOME_FAILED {
 			s.loss = cmp.Or(s.loss, "Slurm preempted its job")
 		} else if !job.preempted && job.ended && prompt {
-			s.loss = cmp.Or(s.loss, "Slurm ended its job")
+			s.loss = cmp.Or(s.loss, endedBySlurm)
 		}
 	})
 }
@@ -96,8 +101,15 @@ func (s *guardedScripts) silentNode() (node string, lastWord core.Time) {
 	return node, lastWord
 }
 
-// watchNodes notes the loss of another node, and stops the script for it.
+// watchNodes stops the script if another node is lost.
 func (s *guardedScripts) watchNodes(swept bool) {
+	if s.findLoss(swept) {
+		s.Kill(&wire.KillShare{Share: s.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
+	}
+}
+
+// findLoss notes such a loss, and reports whether it is new.
+func (s *guardedScripts) findLoss(swept bool) bool {
 	g, now := s.guards, watchdog.Now()
 	// A pilot that was paused has yet to read what its guards said meanwhile.
 	if now > s.looked.Add(quietTime) {
@@ -110,23 +122,27 @@ func (s *guardedScripts) watchNodes(swept bool) {
 	missing, since := s.roll.missing()
 	switch {
 	case s.loss != "":
-		return
+		return false
 	case g.forsaken != "" && (s.stopped == 0 || g.forsakenAt < s.stopped.Add(toldTime)):
 		s.loss = fmt.Sprintf("its node %s lost touch with the first", g.forsaken)
 	case told && s.stopped == 0 && g.shutDown() == "":
 		g.stay()
-		return
+		return false
 	case missing != "" && !s.countedSince(since.Add(quietTime)), g.shutDown() != "" && !s.countedSince(g.toldAt):
-		return
+		return false
 	case told && g.shutDown() != "" && (s.stopped == 0 || g.toldAt < s.stopped.Add(toldTime)):
 		s.loss = fmt.Sprintf("its node %s was shut down", g.shutDown())
+		// Slurm signals every guard of a job that it has ended, but this node's may have swept by then, and said nothing.
+		if s.ended {
+			s.loss = endedBySlurm
+		}
 	case silent != "" && (silent == g.deserter || now >= max(lastWord.Add(time.Duration(s.ticket.NodeTimeout)), s.awake.Add(quietTime))):
 		s.loss = fmt.Sprintf("its node %s fell silent", silent)
 	default:
-		return
+		return false
 	}
-	s.explained = true
-	s.Kill(&wire.KillShare{Share: s.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
+	s.explained = s.explained || s.loss != endedBySlurm
+	return true
 }
 
 // correct changes the watchdog's verdict by what the inquest has found.

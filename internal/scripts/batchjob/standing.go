@@ -57,6 +57,7 @@ func (s *guardedScripts) countedSince(since core.Time) bool {
 		s.counting, s.recounting = true, s.counted >= since
 		askSlurm(s.ticket, s.post, func(job standing) {
 			s.counting, s.counted, s.answered = false, began, job.ended || job.nodes != nil
+			s.ended = s.ended || job.ended
 			if slices.Contains(job.nodes, ownNode()) {
 				s.guards.dismiss(s.roll.keep(job.nodes))
 			}
