@@ -21,7 +21,7 @@ the run and cleans up. It fails if a promise was broken.
 
 With --slurm it starts two small real Slurm clusters instead, and runs the example
 across them. That needs root, and Debian's slurm-wlm and munge. With --partners it starts
-two sites, makes them partners, and runs the example across those.`,
+three sites, makes them partners, and runs the example across those.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			ctx, stop := signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
@@ -40,7 +40,7 @@ two sites, makes them partners, and runs the example across those.`,
 	}
 	cmd.Flags().BoolVar(&stay, "web", false, "open the live page, and keep the site running until you press Enter")
 	cmd.Flags().BoolVar(&slurm, "slurm", false, "run the example across two real Slurm clusters")
-	cmd.Flags().BoolVar(&partners, "partners", false, "run the example across two sites")
+	cmd.Flags().BoolVar(&partners, "partners", false, "run the example across three sites")
 	cmd.MarkFlagsMutuallyExclusive("web", "slurm", "partners")
 	return cmd
 }

@@ -4,7 +4,6 @@
 package climate
 
 import (
-	"bufio"
 	"fmt"
 	"io"
 	"net"
@@ -27,33 +26,34 @@ type body struct {
 	forcing func(temperature float64) float64
 }
 
-// Atmosphere runs the first piece, which waits for the ocean to call.
+// Atmosphere runs the first piece, which waits for each ocean to call.
 func Atmosphere(getenv func(string) string, out io.Writer) error {
 	radiation := func(temperature float64) float64 { return 0.5 * (20 - temperature) }
 	return run(body{"atmosphere", 14, 4, radiation}, meeting.accept, getenv, out)
 }
 
-// Ocean runs the second piece.
+// Ocean runs any other piece.
 func Ocean(getenv func(string) string, out io.Writer) error {
 	return run(body{"ocean", 8, 30, func(float64) float64 { return 0 }}, meeting.dial, getenv, out)
 }
 
-func run(b body, connect func(meeting) (net.Conn, error), getenv func(string) string, out io.Writer) error {
+func run(b body, connect func(meeting) ([]net.Conn, error), getenv func(string) string, out io.Writer) error {
 	m, err := meetingFrom(getenv)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(out, "%s: running on %s at T%+.3f s\n", b.name, getenv("TUTTI_CLUSTER"), time.Since(m.start).Seconds())
-	conn, err := connect(m)
+	partners, err := connect(m)
 	if err != nil {
 		return fmt.Errorf("the %s did not find its partner: %w", b.name, err)
 	}
-	defer conn.Close()
+	for _, conn := range partners {
+		defer conn.Close()
+	}
 	fmt.Fprintf(out, "%s: met its partner at %s\n", b.name, m.address)
-	in := bufio.NewReader(conn)
 	for month := 1; month <= months; month++ {
 		time.Sleep(monthLength)
-		other, err := swap(conn, in, b.temperature)
+		other, err := swap(partners, b.temperature)
 		if err != nil {
 			return fmt.Errorf("the %s lost its partner in month %d: %w", b.name, month, err)
 		}
@@ -65,14 +65,20 @@ func run(b body, connect func(meeting) (net.Conn, error), getenv func(string) st
 	return nil
 }
 
-// swap sends one temperature and returns the partner's.
-func swap(conn net.Conn, in *bufio.Reader, ours float64) (theirs float64, err error) {
-	if err := conn.SetDeadline(time.Now().Add(patience)); err != nil {
-		return 0, err
+// swap sends one temperature and returns the mean of the partners'.
+func swap(partners []net.Conn, ours float64) (mean float64, _ error) {
+	for _, conn := range partners {
+		if err := conn.SetDeadline(time.Now().Add(patience)); err != nil {
+			return 0, err
+		}
+		if _, err := fmt.Fprintln(conn, ours); err != nil {
+			return 0, err
+		}
+		var theirs float64
+		if _, err := fmt.Fscanln(conn, &theirs); err != nil {
+			return 0, err
+		}
+		mean += theirs / float64(len(partners))
 	}
-	if _, err := fmt.Fprintln(conn, ours); err != nil {
-		return 0, err
-	}
-	_, err = fmt.Fscanln(in, &theirs)
-	return theirs, err
+	return mean, nil
 }

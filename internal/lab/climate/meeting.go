@@ -24,6 +24,8 @@ type meeting struct {
 	// word is known only to the pieces of this attempt.
 	word  string
 	start time.Time
+	// others is how many pieces there are besides the first.
+	others int
 }
 
 func meetingFrom(getenv func(string) string) (meeting, error) {
@@ -33,25 +35,30 @@ func meetingFrom(getenv func(string) string) (meeting, error) {
 		return meeting{}, errors.New("this program is a piece of a workflow; submit examples/climate.toml")
 	}
 	host, _, _ := strings.Cut(getenv("TUTTI_LEADS"), ",")
-	return meeting{net.JoinHostPort(host, getenv("TUTTI_PORT")), word, time.UnixMilli(int64(start * 1000))}, nil
+	return meeting{net.JoinHostPort(host, getenv("TUTTI_PORT")), word, time.UnixMilli(int64(start * 1000)), max(1, strings.Count(getenv("TUTTI_LEADS"), ","))}, nil
 }
 
-// accept returns the first caller that knows the word. So a stranger, or a piece
-// of an earlier attempt, is never taken for the partner.
-func (m meeting) accept() (net.Conn, error) {
+// accept returns a caller that knows the word for each other piece. So a stranger, or a piece
+// of an earlier attempt, is never taken for a partner.
+func (m meeting) accept() (partners []net.Conn, _ error) {
 	listener, err := net.Listen("tcp", m.address)
 	if err != nil {
 		return nil, err
 	}
 	defer listener.Close()
 	defer time.AfterFunc(patience, func() { _ = listener.Close() }).Stop()
-	for {
+	for len(partners) < m.others {
 		conn, err := listener.Accept()
-		if err != nil || m.knowsWord(conn) {
-			return conn, err
+		if err != nil {
+			return nil, err
 		}
-		_ = conn.Close()
+		if m.knowsWord(conn) {
+			partners = append(partners, conn)
+		} else {
+			_ = conn.Close()
+		}
 	}
+	return partners, nil
 }
 
 func (m meeting) knowsWord(conn net.Conn) bool {
@@ -64,12 +71,12 @@ func (m meeting) knowsWord(conn net.Conn) bool {
 }
 
 // dial keeps calling, because the partner may start a moment later.
-func (m meeting) dial() (net.Conn, error) {
+func (m meeting) dial() ([]net.Conn, error) {
 	for deadline := time.Now().Add(patience); ; time.Sleep(redialPause) {
 		conn, err := net.DialTimeout("tcp", m.address, patience)
 		if err == nil {
 			_, err = io.WriteString(conn, m.word)
-			return conn, err
+			return []net.Conn{conn}, err
 		}
 		if time.Now().After(deadline) {
 			return nil, err

@@ -10,14 +10,22 @@ import (
 	"path/filepath"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/examples"
 	"tutti/internal/server/launch"
 )
 
-// coastAhead is how wrong the second site's clocks are.
-const coastAhead = 7 * time.Minute
+// A facility is one of the sites. The first is the workflow's home.
+type facility struct {
+	name, cluster string
+	gpus          int
+	// ahead is how wrong its clocks are.
+	ahead time.Duration
+	admin *client.Client
+}
 
 // partnerFile takes the names of a site and of its one cluster, and the GPUs of each node.
 const partnerFile = `name = %q
@@ -32,7 +40,7 @@ memory = "256G"
 gpus = %d
 `
 
-// RunWithPartners starts two sites that share nothing, makes them partners, and runs the climate example across them.
+// RunWithPartners starts three sites that share nothing, makes them partners, and runs the climate example across them.
 func RunWithPartners(ctx context.Context, out io.Writer) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, longest)
 	defer cancel()
@@ -42,12 +50,12 @@ func RunWithPartners(ctx context.Context, out io.Writer) (err error) {
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 
-	fmt.Fprintf(out, "Starting two sites on this machine, each with its own authority and folder. Coast's clocks are %v ahead.\n", coastAhead)
-	var admins []*client.Client
-	for i, names := range [][2]string{{"harrowgate", "basalt"}, {"coast", "corvid"}} {
-		o := launch.Options{Dir: filepath.Join(dir, names[0]), Attached: true, Disposable: true, WallOffset: time.Duration(i) * coastAhead}
+	sites := []*facility{{"harrowgate", "basalt", 0, 0, nil}, {"coast", "corvid", 4, 7 * time.Minute, nil}, {"hill", "tern", 4, -3 * time.Minute, nil}}
+	fmt.Fprintf(out, "Starting three sites on this machine, each with its own authority and folder. Coast's clocks are %v ahead, and hill's %v behind.\n", sites[1].ahead, -sites[2].ahead)
+	for _, f := range sites {
+		o := launch.Options{Dir: filepath.Join(dir, f.name), Attached: true, Disposable: true, WallOffset: f.ahead}
 		o.SiteFile = o.Dir + ".toml"
-		if err := os.WriteFile(o.SiteFile, fmt.Appendf(nil, partnerFile, names[0], names[1], 4*i), 0o600); err != nil {
+		if err := os.WriteFile(o.SiteFile, fmt.Appendf(nil, partnerFile, f.name, f.cluster, f.gpus), 0o600); err != nil {
 			return err
 		}
 		site, failure := launch.Up(ctx, o)
@@ -60,16 +68,18 @@ func RunWithPartners(ctx context.Context, out io.Writer) (err error) {
 			return failure
 		}
 		defer c.Close()
-		admins = append(admins, c)
+		f.admin = c
 	}
 	s := &story{out: out, file: filepath.Join(dir, "work", "climate.toml")}
-	if err := s.makePartners(ctx, admins[0], admins[1]); err != nil {
-		return err
+	for _, host := range sites[1:] {
+		if err := s.makePartners(ctx, sites[0].admin, host.admin, host.cluster); err != nil {
+			return err
+		}
 	}
-	return s.playAcross(ctx, admins[0], admins[1])
+	return s.playAcross(ctx, sites[0].admin, sites[1:])
 }
 
-func (s *story) makePartners(ctx context.Context, home, host *client.Client) error {
+func (s *story) makePartners(ctx context.Context, home, host *client.Client, cluster string) error {
 	guest, err := user.Current()
 	if os.Geteuid() == 0 {
 		guest, err = user.Lookup("nobody")
@@ -80,9 +90,9 @@ func (s *story) makePartners(ctx context.Context, home, host *client.Client) err
 	homeName, homeCard := home.Card()
 	hostName, hostCard := host.Card()
 	homeCard.Addresses = nil
-	offer := &tuttiv1.Offer{Clusters: []string{"corvid"}, Account: "guests", NodeHours: 100, Users: []*tuttiv1.Offer_User{{Theirs: home.User(), Ours: guest.Username}}}
-	fmt.Fprintf(s.out, "\nEach admin adds the other's card. Only %s can dial. Coast's admin then says:\n", homeName)
-	s.quote(fmt.Sprintf("tutti partner offer %s --cluster corvid --user %s=%s --account guests --node-hours 100", homeName, home.User(), guest.Username))
+	offer := &tuttiv1.Offer{Clusters: []string{cluster}, Account: "guests", NodeHours: 100, Users: []*tuttiv1.Offer_User{{Theirs: home.User(), Ours: guest.Username}}}
+	fmt.Fprintf(s.out, "\nThe admins of %s and %s add each other's cards. Only %[1]s can dial. The admin of %[2]s then says:\n", homeName, hostName)
+	s.quote(fmt.Sprintf("tutti partner offer %s --cluster %s --user %s=%s --account guests --node-hours 100", homeName, cluster, home.User(), guest.Username))
 	_, homeErr := home.Partners(ctx, &tuttiv1.PartnersRequest{Name: hostName, Change: &tuttiv1.PartnersRequest_Add{Add: hostCard}})
 	_, hostErr := host.Partners(ctx, &tuttiv1.PartnersRequest{Name: homeName, Change: &tuttiv1.PartnersRequest_Add{Add: homeCard}})
 	_, err = host.Partners(ctx, &tuttiv1.PartnersRequest{Name: homeName, Change: &tuttiv1.PartnersRequest_Offer{Offer: offer}})
@@ -95,7 +105,7 @@ func (s *story) makePartners(ctx context.Context, home, host *client.Client) err
 	return err
 }
 
-func (s *story) playAcross(ctx context.Context, home, host *client.Client) error {
+func (s *story) playAcross(ctx context.Context, home *client.Client, hosts []*facility) error {
 	program, err := s.openToGuests()
 	if err != nil {
 		return err
@@ -104,7 +114,12 @@ func (s *story) playAcross(ctx context.Context, home, host *client.Client) error
 	if err != nil {
 		return err
 	}
-	spec.Pieces[1].Cluster, spec.Pieces[1].Script.Env = "coast/corvid", []string{"TUTTI=" + program}
+	ocean := spec.Pieces[1]
+	spec.Pieces, ocean.Script.Env = spec.Pieces[:1], []string{"TUTTI=" + program}
+	for _, host := range hosts {
+		ocean.Cluster = host.name + "/" + host.cluster
+		spec.Pieces = append(spec.Pieces, proto.CloneOf(ocean))
+	}
 	summary, err := home.Submit(ctx, spec)
 	if err != nil {
 		return err
@@ -113,13 +128,21 @@ func (s *story) playAcross(ctx context.Context, home, host *client.Client) error
 	if err := s.watch(ctx, home, summary.Id, func() {}); err != nil {
 		return err
 	}
+	fmt.Fprintln(s.out)
+	for _, host := range hosts {
+		err = errors.Join(err, s.showCharge(ctx, host))
+	}
+	return err
+}
+
+func (s *story) showCharge(ctx context.Context, host *facility) error {
 	for ; ; time.Sleep(pollPeriod) {
-		guests, err := host.Jobs(ctx, client.Search{})
+		guests, err := host.admin.Jobs(ctx, client.Search{})
 		if err != nil {
 			return err
 		} else if len(guests) == 1 && guests[0].State == tuttiv1.State_STATE_COMPLETED {
 			g := guests[0]
-			fmt.Fprintf(s.out, "\nCoast ran %s as its job %d, for the user %s, and has charged %.0f node-seconds to %s.\n", g.Name, g.Id, g.User, g.NodeSeconds, g.Account)
+			fmt.Fprintf(s.out, "The site %s ran %s as its job %d, for the user %s, and has charged %.0f node-seconds to %s.\n", host.name, g.Name, g.Id, g.User, g.NodeSeconds, g.Account)
 			return nil
 		}
 	}
