@@ -87,8 +87,10 @@ type BridgeState struct {
 	// Era is added to the count in each label. A restore uses attempts again, so it begins a new one.
 	Era uint64 `protobuf:"varint,3,opt,name=era,proto3" json:"era,omitempty"`
 	// Prologs and epilogs have how long those have taken lately, by the description of a kind of node.
-	Prologs       map[string]*Times `protobuf:"bytes,260,rep,name=prologs,proto3" json:"prologs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Epilogs       map[string]*Times `protobuf:"bytes,261,rep,name=epilogs,proto3" json:"epilogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Prologs map[string]*Times `protobuf:"bytes,260,rep,name=prologs,proto3" json:"prologs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Epilogs map[string]*Times `protobuf:"bytes,261,rep,name=epilogs,proto3" json:"epilogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// RestoredAlone is as in a ChildState.
+	RestoredAlone bool `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *BridgeState) GetEpilogs() map[string]*Times {
 		return x.Epilogs
 	}
 	return nil
+}
+
+func (x *BridgeState) GetRestoredAlone() bool {
+	if x != nil {
+		return x.RestoredAlone
+	}
+	return false
 }
 
 // BridgeHold is one attempt of a workflow on a cluster that Slurm runs. These rows are
@@ -722,14 +731,15 @@ var File_tutti_rows_bridge_proto protoreflect.FileDescriptor
 const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xfb\x02\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xa3\x03\n" +
 	"\vBridgeState\x12\x1b\n" +
 	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
 	"hand_overs\x18\x02 \x01(\rR\thandOvers\x12\x10\n" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12?\n" +
 	"\aprologs\x18\x84\x02 \x03(\v2$.tutti.rows.BridgeState.PrologsEntryR\aprologs\x12?\n" +
-	"\aepilogs\x18\x85\x02 \x03(\v2$.tutti.rows.BridgeState.EpilogsEntryR\aepilogs\x1aM\n" +
+	"\aepilogs\x18\x85\x02 \x03(\v2$.tutti.rows.BridgeState.EpilogsEntryR\aepilogs\x12&\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x1aM\n" +
 	"\fPrologsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +

@@ -115,11 +115,13 @@ type ChildState struct {
 	Lots []*ChildLot `protobuf:"bytes,91,rep,name=lots,proto3" json:"lots,omitempty"`
 	// Restored is what jobs was in the latest backup to be restored.
 	Restored uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
-	// Machines digests where the agents ran when the last backup was taken, or is zero.
+	// Machines digests where the agents ran when a leader had last heard them all, or is zero.
 	Machines uint64 `protobuf:"fixed64,61,opt,name=machines,proto3" json:"machines,omitempty"`
 	// Emptied counts the nodes of all jobs that have been preempted, and emptied_in_vain those that were for a hold which was then given up.
 	Emptied       int64 `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	EmptiedInVain int64 `protobuf:"varint,421,opt,name=emptied_in_vain,json=emptiedInVain,proto3" json:"emptied_in_vain,omitempty"`
+	// RestoredAlone says that the latest restore left the parent as it was.
+	RestoredAlone bool `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *ChildState) GetEmptiedInVain() int64 {
 		return x.EmptiedInVain
 	}
 	return 0
+}
+
+func (x *ChildState) GetRestoredAlone() bool {
+	if x != nil {
+		return x.RestoredAlone
+	}
+	return false
 }
 
 // ChildClock is what one incarnation of an agent had on its own clock at some site time.
@@ -1375,7 +1384,7 @@ var File_tutti_rows_child_proto protoreflect.FileDescriptor
 const file_tutti_rows_child_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/child.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xd4\x03\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xfc\x03\n" +
 	"\n" +
 	"ChildState\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\x04R\x04jobs\x12\x1b\n" +
@@ -1391,7 +1400,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\brestored\x18< \x01(\x04R\brestored\x12\x1a\n" +
 	"\bmachines\x18= \x01(\x06R\bmachines\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x03R\aemptied\x12'\n" +
-	"\x0femptied_in_vain\x18\xa5\x03 \x01(\x03R\remptiedInVainB\v\n" +
+	"\x0femptied_in_vain\x18\xa5\x03 \x01(\x03R\remptiedInVain\x12&\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAloneB\v\n" +
 	"\t_unranked\"n\n" +
 	"\n" +
 	"ChildClock\x12\x14\n" +

@@ -93,8 +93,10 @@ type ParentCounter struct {
 	// Restored is what last was in the latest backup to be restored.
 	Restored uint64 `protobuf:"varint,60,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Watched is the last time that a leader saw by a clock that was only a guess, and steady since when that had not jumped.
-	Watched       int64 `protobuf:"varint,61,opt,name=watched,proto3" json:"watched,omitempty"`
-	Steady        int64 `protobuf:"varint,62,opt,name=steady,proto3" json:"steady,omitempty"`
+	Watched int64 `protobuf:"varint,61,opt,name=watched,proto3" json:"watched,omitempty"`
+	Steady  int64 `protobuf:"varint,62,opt,name=steady,proto3" json:"steady,omitempty"`
+	// RestoredAlone says that the latest restore left the clusters as they were.
+	RestoredAlone bool `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *ParentCounter) GetSteady() int64 {
 		return x.Steady
 	}
 	return 0
+}
+
+func (x *ParentCounter) GetRestoredAlone() bool {
+	if x != nil {
+		return x.RestoredAlone
+	}
+	return false
 }
 
 // ParentSubmission is the part of an unfinished workflow that never changes.
@@ -1042,6 +1051,107 @@ func (x *ParentReservation) GetGranted() bool {
 	return false
 }
 
+// ParentSearch says where a restored parent has yet to look for attempts that are later than its backup.
+type ParentSearch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Before is an id above all that were given out before the restore.
+	Before        uint64  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`
+	Groups        []int32 `protobuf:"varint,2,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentSearch) Reset() {
+	*x = ParentSearch{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentSearch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentSearch) ProtoMessage() {}
+
+func (x *ParentSearch) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentSearch.ProtoReflect.Descriptor instead.
+func (*ParentSearch) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ParentSearch) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
+func (x *ParentSearch) GetGroups() []int32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// ParentSurvivor is a workflow of which that search has found something.
+type ParentSurvivor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Groups have attempts of it that the parent has yet to take over or release. With none, the workflow
+	// is live and was pieced together from them, and its submission is lost.
+	Groups        []int32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentSurvivor) Reset() {
+	*x = ParentSurvivor{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentSurvivor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentSurvivor) ProtoMessage() {}
+
+func (x *ParentSurvivor) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentSurvivor.ProtoReflect.Descriptor instead.
+func (*ParentSurvivor) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ParentSurvivor) GetGroups() []int32 {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 // Culprit is the piece whose end stopped the attempt.
 type ParentProgress_Culprit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1055,7 +1165,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[8]
+	mi := &file_tutti_rows_parent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1177,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[8]
+	mi := &file_tutti_rows_parent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,13 +1212,14 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x8b\x01\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xb3\x01\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x01R\astretch\x12\x1a\n" +
 	"\brestored\x18< \x01(\x04R\brestored\x12\x18\n" +
 	"\awatched\x18= \x01(\x03R\awatched\x12\x16\n" +
-	"\x06steady\x18> \x01(\x03R\x06steady\"\x86\x01\n" +
+	"\x06steady\x18> \x01(\x03R\x06steady\x12&\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\"\x86\x01\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
@@ -1208,7 +1319,12 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x15.tutti.v1.ReservationR\x04spec\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
-	"\agranted\x18\x04 \x01(\bR\agrantedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\agranted\x18\x04 \x01(\bR\agranted\">\n" +
+	"\fParentSearch\x12\x16\n" +
+	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\x05R\x06groups\"(\n" +
+	"\x0eParentSurvivor\x12\x16\n" +
+	"\x06groups\x18\x01 \x03(\x05R\x06groupsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once
@@ -1223,7 +1339,7 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
@@ -1234,38 +1350,40 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*ParentLoss)(nil),             // 6: tutti.rows.ParentLoss
 	(*ParentStandby)(nil),          // 7: tutti.rows.ParentStandby
 	(*ParentReservation)(nil),      // 8: tutti.rows.ParentReservation
-	(*ParentProgress_Culprit)(nil), // 9: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 10: tutti.v1.JobSpec
-	(*wire.NodeList)(nil),          // 11: tutti.wire.NodeList
-	(tuttiv1.State)(0),             // 12: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 13: tutti.v1.Event
-	(*Ticket)(nil),                 // 14: tutti.rows.Ticket
-	(*wire.Fallback)(nil),          // 15: tutti.wire.Fallback
-	(*wire.Signals)(nil),           // 16: tutti.wire.Signals
-	(*tuttiv1.Piece)(nil),          // 17: tutti.v1.Piece
-	(*tuttiv1.ClusterUse)(nil),     // 18: tutti.v1.ClusterUse
-	(*wire.RunStatus)(nil),         // 19: tutti.wire.RunStatus
-	(*tuttiv1.Reservation)(nil),    // 20: tutti.v1.Reservation
+	(*ParentSearch)(nil),           // 9: tutti.rows.ParentSearch
+	(*ParentSurvivor)(nil),         // 10: tutti.rows.ParentSurvivor
+	(*ParentProgress_Culprit)(nil), // 11: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 12: tutti.v1.JobSpec
+	(*wire.NodeList)(nil),          // 13: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 14: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 15: tutti.v1.Event
+	(*Ticket)(nil),                 // 16: tutti.rows.Ticket
+	(*wire.Fallback)(nil),          // 17: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 18: tutti.wire.Signals
+	(*tuttiv1.Piece)(nil),          // 19: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 20: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 21: tutti.wire.RunStatus
+	(*tuttiv1.Reservation)(nil),    // 22: tutti.v1.Reservation
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	10, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	12, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
 	0,  // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	11, // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
-	9,  // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	12, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	13, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	14, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	15, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
-	16, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	17, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
-	18, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	16, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
-	14, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	12, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	19, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	17, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	20, // 16: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
-	12, // 17: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	13, // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	11, // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	14, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	15, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	16, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	17, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	18, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	19, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	20, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	18, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
+	16, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	14, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	21, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	19, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	22, // 16: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
+	14, // 17: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
 	18, // [18:18] is the sub-list for method output_type
 	18, // [18:18] is the sub-list for method input_type
 	18, // [18:18] is the sub-list for extension type_name
@@ -1287,7 +1405,7 @@ func file_tutti_rows_parent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1599,8 +1599,12 @@ type JobNews struct {
 	Midway *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
 	// Fenced is true from a parent whose restored workflows wait for the old machines. A child answers false
 	// once its own have all been heard, or have surely stopped. A bridge is not asked.
-	Fenced        *bool           `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
-	Naming        *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
+	Fenced *bool           `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
+	Naming *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
+	// Restored comes before each Inventory of a cluster that has been restored alone. It is true while the cluster's fence stands.
+	Restored *bool `protobuf:"varint,540,opt,name=restored,proto3,oneof" json:"restored,omitempty"`
+	// Remnant, from a restored parent, has only a job and an attempt. The child answers with the rest.
+	Remnant       *Remnant `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1677,20 @@ func (x *JobNews) GetFenced() bool {
 func (x *JobNews) GetNaming() *JobNews_Naming {
 	if x != nil {
 		return x.Naming
+	}
+	return nil
+}
+
+func (x *JobNews) GetRestored() bool {
+	if x != nil && x.Restored != nil {
+		return *x.Restored
+	}
+	return false
+}
+
+func (x *JobNews) GetRemnant() *Remnant {
+	if x != nil {
+		return x.Remnant
 	}
 	return nil
 }
@@ -4095,6 +4113,85 @@ func (x *Lacks) GetLacks() []*Lacks_Lack {
 	return nil
 }
 
+// Remnant is what a child can tell of an attempt that is later than its parent's backup.
+type Remnant struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// Part is unset if the child does not know the attempt.
+	Part *Part `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
+	// Tasks and signals match the part's pieces, if they are still known. A script has no more than its hetjob.
+	Tasks         []*Task    `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	Signals       []*Signals `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remnant) Reset() {
+	*x = Remnant{}
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remnant) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remnant) ProtoMessage() {}
+
+func (x *Remnant) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
+func (*Remnant) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *Remnant) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Remnant) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Remnant) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Remnant) GetTasks() []*Task {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *Remnant) GetSignals() []*Signals {
+	if x != nil {
+		return x.Signals
+	}
+	return nil
+}
+
 // End says that nothing of a job or array runs, or ever will. Its state is
 // unspecified if the id was never given out.
 type JobNews_End struct {
@@ -4102,14 +4199,16 @@ type JobNews_End struct {
 	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
 	State tuttiv1.State          `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	// Cancelled is set if the job was, or any task of the array. A probe leaves it out.
-	Cancelled     bool `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Cancelled bool `protobuf:"varint,3,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// Lost, with no state, says that the id may have been given out before its scheduler was restored alone.
+	Lost          bool `protobuf:"varint,540,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4121,7 +4220,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,6 +4257,13 @@ func (x *JobNews_End) GetCancelled() bool {
 	return false
 }
 
+func (x *JobNews_End) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
 // Probe asks a job's scheduler whether the id has been given out, and comes
 // back to the group that it is from with the last one that has.
 type JobNews_Probe struct {
@@ -4176,7 +4282,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4294,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4373,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4385,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4448,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4354,7 +4460,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4509,18 +4615,21 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x93\x05\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x87\x06\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
 	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x12\x1b\n" +
 	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x12\x1b\n" +
 	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x123\n" +
-	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x1a\\\n" +
+	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x12 \n" +
+	"\brestored\x18\x9c\x04 \x01(\bH\x02R\brestored\x88\x01\x01\x12.\n" +
+	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x1aq\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1c\n" +
-	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x1a\xbc\x01\n" +
+	"\tcancelled\x18\x03 \x01(\bR\tcancelled\x12\x13\n" +
+	"\x04lost\x18\x9c\x04 \x01(\bR\x04lost\x1a\xbc\x01\n" +
 	"\x05Probe\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x05R\x04from\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\x12\x10\n" +
@@ -4536,7 +4645,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
 	"\x04jobs\x18\x05 \x03(\x04R\x04jobsB\t\n" +
 	"\a_midwayB\t\n" +
-	"\a_fenced\"\xbf\x01\n" +
+	"\a_fencedB\v\n" +
+	"\t_restored\"\xbf\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
@@ -4719,7 +4829,13 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\x03R\x05begin\x12\x14\n" +
 	"\x05nodes\x18\x03 \x01(\x05R\x05nodes\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why*f\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xb2\x01\n" +
+	"\aRemnant\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
+	"\x04part\x18\x03 \x01(\v2\x10.tutti.wire.PartR\x04part\x12&\n" +
+	"\x05tasks\x18\x04 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12-\n" +
+	"\asignals\x18\x05 \x03(\v2\x13.tutti.wire.SignalsR\asignals*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +
@@ -4740,7 +4856,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),             // 0: tutti.wire.Phase
 	(*ToChild)(nil),        // 1: tutti.wire.ToChild
@@ -4788,19 +4904,20 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Reserve)(nil),        // 43: tutti.wire.Reserve
 	(*Reserved)(nil),       // 44: tutti.wire.Reserved
 	(*Lacks)(nil),          // 45: tutti.wire.Lacks
-	(*JobNews_End)(nil),    // 46: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),  // 47: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil), // 48: tutti.wire.JobNews.Naming
-	(*Lacks_Lack)(nil),     // 49: tutti.wire.Lacks.Lack
-	(*Visit)(nil),          // 50: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),  // 51: tutti.v1.Piece
-	(*Task)(nil),           // 52: tutti.wire.Task
-	(*Meeting)(nil),        // 53: tutti.wire.Meeting
-	(*Signals)(nil),        // 54: tutti.wire.Signals
-	(Outcome)(0),           // 55: tutti.wire.Outcome
-	(*RunStatus)(nil),      // 56: tutti.wire.RunStatus
-	(*Place)(nil),          // 57: tutti.wire.Place
-	(tuttiv1.State)(0),     // 58: tutti.v1.State
+	(*Remnant)(nil),        // 46: tutti.wire.Remnant
+	(*JobNews_End)(nil),    // 47: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),  // 48: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil), // 49: tutti.wire.JobNews.Naming
+	(*Lacks_Lack)(nil),     // 50: tutti.wire.Lacks.Lack
+	(*Visit)(nil),          // 51: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),  // 52: tutti.v1.Piece
+	(*Task)(nil),           // 53: tutti.wire.Task
+	(*Meeting)(nil),        // 54: tutti.wire.Meeting
+	(*Signals)(nil),        // 55: tutti.wire.Signals
+	(Outcome)(0),           // 56: tutti.wire.Outcome
+	(*RunStatus)(nil),      // 57: tutti.wire.RunStatus
+	(*Place)(nil),          // 58: tutti.wire.Place
+	(tuttiv1.State)(0),     // 59: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -4826,7 +4943,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	36, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
 	38, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
 	40, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	50, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	51, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
 	32, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
 	41, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
 	43, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
@@ -4840,43 +4957,47 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	3,  // 34: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
 	19, // 35: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
 	45, // 36: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	51, // 37: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	52, // 37: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	4,  // 38: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	8,  // 39: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	10, // 40: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	46, // 41: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	47, // 42: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	48, // 43: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	4,  // 44: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 45: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 46: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 47: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 48: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	52, // 49: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 50: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	52, // 51: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 52: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	53, // 53: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	54, // 54: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	54, // 55: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	55, // 56: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 57: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	39, // 58: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 59: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	56, // 60: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	42, // 61: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	57, // 62: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	42, // 63: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	44, // 64: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	51, // 65: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	49, // 66: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	58, // 67: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	46, // 68: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	47, // 41: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	48, // 42: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	49, // 43: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	46, // 44: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	4,  // 45: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 46: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 47: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 48: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 49: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	53, // 50: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 51: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	53, // 52: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 53: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	54, // 54: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	55, // 55: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	55, // 56: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	56, // 57: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 58: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	39, // 59: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 60: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	57, // 61: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	42, // 62: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	58, // 63: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	42, // 64: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	44, // 65: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	52, // 66: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	50, // 67: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	4,  // 68: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	53, // 69: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	55, // 70: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
+	59, // 71: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	47, // 72: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -4935,7 +5056,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
