@@ -56,7 +56,7 @@ func (t *trial) judgeCall(call *record.Call) {
 // judgeDoubt is for a call that got no answer.
 func (t *trial) judgeDoubt(call *record.Call) {
 	j := t.byID[call.ID]
-	if call.Op != record.Get || call.Via != record.Go || j == nil || call.Patience < failover {
+	if call.Op != record.Get || call.Via != record.Go || j == nil || call.Patience < failover || call.Code == record.Expired {
 		return
 	}
 	hindered := union(j.cut, t.during(frayed, j.Clusters()...), t.during(sluggish, append(j.Clusters(), record.Parent)...))
