@@ -116,7 +116,7 @@ func (f *specFlags) asSbatch() (args []string) {
 		{"gpus", "gpus-per-node", strings.TrimPrefix(fmt.Sprint(p.GpuType, ":", p.Gpus), ":")}, {"gpus", "gpus", 0},
 		{"feature", "constraint", strings.Join(p.Features, "&")},
 		{"limit", "time", fmt.Sprintf("%.3fs", f.job.Limit)}, {"account", "account", f.job.Account},
-		{"array", "array", f.job.Array.GetIndices()}, {"after", "dependency", ""},
+		{"array", "array", f.job.Array.GetIndices()}, {"after", "dependency", ""}, {"reservation", "reservation", f.job.Reservation},
 	} {
 		if f.set.Changed(each.flag) {
 			args = append(args, fmt.Sprint("--", each.option, "=", each.value))

@@ -73,6 +73,8 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.StringArrayVar(&f.env, "env", nil, "set `NAME=value` for the script; may be repeated")
 	set.BoolVar(&f.cleanEnv, "clean-env", false, "do not pass your own variables and resource limits to the script")
 	set.Var(typedFlag[float64]{&f.job.Begin, jobfile.ParseBegin, nil}, "begin", "start no earlier than this `time`: +2h, 18:30 or \"2027-03-01 18:30\"")
+	set.Var(typedFlag[float64]{&f.job.Deadline, jobfile.ParseBegin, nil}, "deadline", "fail, and do not start, once the limit would run past this `time`")
+	set.StringVar(&f.job.Reservation, "reservation", "", "run in your account's reservation of this `name`")
 	set.BoolVar(&f.job.FixedStart, "fixed-start", false, "never move a workflow's promised start earlier")
 	set.BoolVar(&f.job.Book, "book", false, "book a firm start at --begin, if your account has that right")
 	set.VarP(typedFlag[*tuttiv1.Array]{&f.job.Array, jobspec.ParseArray, nil}, "array", "a", "make a task for each of these `indices`, as 1-99:2; add %4 to run 4 at a time")

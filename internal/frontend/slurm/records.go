@@ -52,7 +52,7 @@ func (r *row) record(w *records, moment func(float64) string) {
 	w.line("RunTime", fully(r.elapsed()), "TimeLimit", fully(r.limit()), "TimeMin", "N/A")
 	w.line("SubmitTime", moment(r.Submitted), "EligibleTime", eligible)
 	w.line("AccrueTime", eligible)
-	w.line("StartTime", moment(r.likelyStart()), "EndTime", moment(r.end()), "Deadline", "N/A")
+	w.line("StartTime", moment(r.likelyStart()), "EndTime", moment(r.end()), "Deadline", moments("N/A")(r.Deadline))
 	w.line("SuspendTime", "None", "SecsPreSuspend", "0")
 	r.recordNodes(w)
 	paths := r.paths()

@@ -40,6 +40,7 @@ var (
 	failed    = state{"FAILED", "F"}
 	timedOut  = state{"TIMEOUT", "TO"}
 	cancelled = state{"CANCELLED", "CA"}
+	tooLate   = state{"DEADLINE", "DL"}
 	// completing is for a piece that has ended before its workflow. That may yet fail or
 	// run again, so a final state would mislead.
 	completing = state{"COMPLETING", "CG"}
@@ -87,6 +88,9 @@ func (r *row) jobState() state {
 	case tuttiv1.State_STATE_COMPLETED:
 		return completed
 	case tuttiv1.State_STATE_FAILED:
+		if strings.HasPrefix(r.Reason, jobspec.MissedDeadline) {
+			return tooLate
+		}
 		return failed
 	case tuttiv1.State_STATE_TIMEOUT:
 		return timedOut
@@ -113,6 +117,10 @@ func (r *row) reason() string {
 		return "NodeNotResponding"
 	case r.state() == failed:
 		return "NonZeroExitCode"
+	case r.state() == tooLate:
+		return "DeadLine"
+	case r.state() == pending && r.Reservation != "" && r.Cause == tuttiv1.Cause_CAUSE_PRIORITY:
+		return "Reservation"
 	case r.state() == timedOut:
 		return "TimeLimit"
 	case r.Cause == tuttiv1.Cause_CAUSE_DEPENDENCY && strings.HasPrefix(r.Reason, jobspec.NeverMet):

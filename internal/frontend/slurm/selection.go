@@ -176,7 +176,7 @@ func (ref reference) covers(r *row) bool {
 func parseStates(words list) (states []state, err error) {
 	known := []state{
 		pending, running, completed, failed, timedOut, cancelled, {"SUSPENDED", "S"}, completing, {"CONFIGURING", "CF"},
-		{"NODE_FAIL", "NF"}, {"PREEMPTED", "PR"}, {"BOOT_FAIL", "BF"}, {"DEADLINE", "DL"}, {"OUT_OF_MEMORY", "OOM"}, {"STOPPED", "ST"},
+		{"NODE_FAIL", "NF"}, {"PREEMPTED", "PR"}, {"BOOT_FAIL", "BF"}, tooLate, {"OUT_OF_MEMORY", "OOM"}, {"STOPPED", "ST"},
 		requeued, {"REQUEUE_HOLD", "RH"}, {"REQUEUE_FED", "RF"}, {"RESV_DEL_HOLD", "RD"}, {"RESIZING", "RS"},
 		{"REVOKED", "RV"}, {"SIGNALING", "SI"}, {"SPECIAL_EXIT", "SE"}, {"STAGE_OUT", "SO"},
 	}

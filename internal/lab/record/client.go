@@ -240,8 +240,9 @@ func (f *finisher) submit(j *job) Submit {
 		s.Home, s.Hosts = home.Name, f.hosts(l, home)
 	}
 	if l.Book {
-		s.Book, s.Priority, s.NoRequeue = true, max(l.Priority, core.BookingPriority), true
+		s.Book, s.Priority = true, max(l.Priority, core.BookingPriority)
 	}
+	s.Deadline, s.Reservation = l.Deadline, l.Reservation
 	if l.Urgent {
 		s.Urgent, s.Priority = true, jobspec.UrgentPriority(l.Priority)
 	}
@@ -251,7 +252,7 @@ func (f *finisher) submit(j *job) Submit {
 	}
 	shown, likely, latest := f.shown(j.start), f.shown(j.forecast.GetLikely()), f.shown(j.forecast.GetLatest())
 	switch {
-	case len(j.line.Pieces) == 1 && !l.Book && !l.Urgent:
+	case len(j.line.Pieces) == 1 && !l.Book && !l.Urgent && l.Reservation == "":
 		s.Answer, s.Estimate, s.Latest, s.Reserved = Queued, likely, latest, shown
 	case j.state == tuttiv1.State_STATE_WAITING || shown == nil:
 		s.Answer, s.Estimate, s.Latest, s.Reserved = Waiting, likely, latest, shown

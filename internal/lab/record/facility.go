@@ -19,7 +19,7 @@ func (s *Site) FacilityOf(cluster string) string {
 
 // ForParent reports whether a job is a parent's, unless it was played uncoupled.
 func (s *Submit) ForParent() bool {
-	return trace.ForParent(s.Pieces) || s.Book || s.Urgent || len(s.Hosts) > 0 || s.Singleton != ""
+	return trace.ForParent(s.Pieces) || s.Book || s.Reservation != "" || s.Urgent || len(s.Hosts) > 0 || s.Singleton != ""
 }
 
 func (f *finisher) hosts(job *trace.Line, home *site.Facility) (names []string) {

@@ -147,7 +147,9 @@ type Submit struct {
 	Home  string   `json:"home,omitempty"`
 	Hosts []string `json:"hosts,omitempty"`
 	// Book marks a booking, whose start is Begin.
-	Book bool `json:"book,omitempty"`
+	Book        bool     `json:"book,omitempty"`
+	Deadline    *float64 `json:"deadline,omitempty"`
+	Reservation string   `json:"reservation,omitempty"`
 	// Array is the id of a task's array, which has no line of its own.
 	Array string `json:"array,omitempty"`
 	trace.Gates

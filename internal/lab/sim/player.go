@@ -244,5 +244,5 @@ func (s *Sim) newKey() string {
 }
 
 func forCluster(l *trace.Line) bool {
-	return len(l.Pieces) == 1 && !trace.HasChoice(l.Pieces) && !l.Book && !l.Urgent
+	return len(l.Pieces) == 1 && !trace.HasChoice(l.Pieces) && !l.Book && !l.Urgent && l.Reservation == ""
 }

@@ -88,6 +88,8 @@ type Line struct {
 	Grace       *float64 `json:"grace,omitempty"`
 	Urgent      bool     `json:"urgent,omitempty"`
 	Preemptible bool     `json:"preemptible,omitempty"`
+	Deadline    *float64 `json:"deadline,omitempty"`
+	Reservation string   `json:"reservation,omitempty"`
 	// Home is the facility that the job is submitted to, if it is not that of its first piece.
 	Home string `json:"home,omitempty"`
 	Gates
@@ -249,6 +251,9 @@ func (l *Line) Spec(zero core.Time) *tuttiv1.JobSpec {
 	}
 	if l.Tasks > 0 {
 		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", l.Tasks-1), Throttle: l.Throttle}
+	}
+	if spec.Reservation = l.Reservation; l.Deadline != nil {
+		spec.Deadline = zero.Seconds() + *l.Deadline
 	}
 	if l.Begin != nil {
 		spec.Begin = zero.Seconds() + *l.Begin

@@ -66,7 +66,7 @@ func (t *Trace) Uncoupled() *Trace {
 				piece := whole.Pieces[i]
 				piece.Or, piece.MaxNodes, piece.Service, piece.Needs, piece.ReadyAfter, piece.ReadyLimit = nil, 0, false, nil, 0, 0
 				part.ID, part.Pieces, part.FixedStart, part.Book, part.Home = id, []Piece{piece}, false, false, ""
-				part.Urgent = false
+				part.Urgent, part.Reservation = false, ""
 			case KindCancel:
 				if l.Piece != nil && *l.Piece != i {
 					continue
@@ -85,7 +85,7 @@ func (t *Trace) Uncoupled() *Trace {
 // The trace must have been checked against the site.
 func (l *Line) Group(s *site.Site) int {
 	switch f := l.Facility(s); {
-	case len(l.Pieces) == 1 && !HasChoice(l.Pieces) && !l.Book && !l.Urgent && l.Singleton == "" && f == s.FacilityOf(s.Cluster(l.Pieces[0].Cluster).Group):
+	case len(l.Pieces) == 1 && !HasChoice(l.Pieces) && !l.Book && !l.Urgent && l.Reservation == "" && l.Singleton == "" && f == s.FacilityOf(s.Cluster(l.Pieces[0].Cluster).Group):
 		return s.Cluster(l.Pieces[0].Cluster).Group
 	case l.Hosts() != "":
 		cluster, _ := home(s, l.Hosts())

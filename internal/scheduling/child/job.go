@@ -85,6 +85,7 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 func (c *Child) saveJob(j *job) {
 	c.env.Put(core.NumberKey(tableJobs, j.ID), j.row)
 	c.jobs.note(j)
+	c.lobby.MindDeadline(j.ID, j.spec)
 	c.lobby.Changed(j.row.Ticket)
 }
 

@@ -64,6 +64,7 @@ func (c *Child) Decode(key core.Key, value []byte) func() error {
 		c.addJob(j)
 		c.loaded.lastSubmitted = max(c.loaded.lastSubmitted, j.Submitted)
 		c.lobby.Loaded(j.ID, row.Ticket)
+		c.lobby.MindDeadline(j.ID, j.spec)
 		c.lobby.Names(j.ID, row.Spec, row.Ticket)
 		switch {
 		case j.queued():

@@ -45,7 +45,7 @@ func (h *hold) yieldsInDoubt() bool {
 	})
 	// A machine that dies just before the limit is missed only after it.
 	unheard := h.anyRun(func(s *wire.RunStatus) bool { return s.GetSilence() != nil || timedOut && s.GetEnded() == 0 })
-	return (unheard || h.partnersInDoubt) && !h.Row.Part.Booked && !h.Row.Part.NoRequeue && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
+	return (unheard || h.partnersInDoubt) && !h.Row.Part.NoRequeue && slices.ContainsFunc(h.runs, (*fleet.Run).Yields)
 }
 
 func (h *hold) mayRetry(outcome wire.Outcome) bool {
@@ -62,7 +62,7 @@ func (h *hold) isLast(now core.Time) bool {
 			return true
 		}
 	}
-	return part.Booked && now >= core.Time(part.Begin)
+	return part.Booked && now >= core.Time(part.Begin) && (part.NoRequeue || h.runs == nil)
 }
 
 // settlePlace queues a lost attempt's part again before its nodes can go to lower jobs.

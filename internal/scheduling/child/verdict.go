@@ -89,6 +89,6 @@ func (c host) Settle(id uint64, state tuttiv1.State, reason string) {
 	if j.row.Until != 0 {
 		c.stopJob(j, state, reason)
 	} else {
-		c.finishAs(j, j.late(j.row.Ticket.Doubted), state, reason)
+		c.finishAs(j, j.late(j.row.Ticket.GetDoubted()), state, reason)
 	}
 }

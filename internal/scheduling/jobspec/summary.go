@@ -19,6 +19,7 @@ func Summarize(id uint64, spec *tuttiv1.JobSpec, submitted float64) *tuttiv1.Sum
 		Id: id, Name: spec.Name, User: spec.User, Account: spec.Account, Priority: spec.Priority,
 		Comment: spec.Comment, Where: Where(spec), Choices: Choices(spec.Pieces), Limit: spec.Limit, Submitted: submitted,
 		Limits: Limits(spec, spec.Pieces), Urgent: spec.Urgent, Preemptible: spec.Preemptible,
+		Deadline: spec.Deadline, Reservation: spec.Reservation,
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 
 // A booking is a workflow that starts at its begin time or never. It is accepted when that start
 // is first promised, which takes every cluster's saved hold. Until then any obstacle ends it, and from
-// then on only the passing of the start.
+// then on only the passing of the start. Once it has had go it is like any workflow, but must start again within its booked time.
 
 const (
 	// bookingPatience is how long the children have to accept a booking.
@@ -28,6 +28,11 @@ const (
 )
 
 func (w *workflow) bookedStart() core.Time { return core.TimeOf(w.spec.Begin) }
+
+func (w *workflow) bookedEnd() core.Time { return w.bookedStart().Add(w.limit()) }
+
+// booked reports whether w starts at its begin time or never.
+func (w *workflow) booked() bool { return w.spec.Book && !w.row.Retries }
 
 func (w *workflow) accepted() bool {
 	return w.spec.Book && (w.row.Accepted || w.row.Acknowledged != 0)
@@ -63,6 +68,10 @@ func (n *negotiator) lapsed(w *workflow) string {
 		return notBooked + "its clusters did not agree to it in time"
 	case !w.accepted() || w.bookedInDoubt() || !n.reached(w, w.bookedStart()):
 		return ""
+	case w.row.Retries && (n.fencedLoss(w.id) != nil || !n.reached(w, w.bookedEnd())):
+		return ""
+	case w.row.Retries:
+		return "it lost its run, and could not start again within its booked time"
 	case jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 && w.row.NodeSeconds > 0:
 		return "its run was given up, and a booking cannot run again"
 	}
@@ -71,7 +80,7 @@ func (n *negotiator) lapsed(w *workflow) string {
 
 // failBooking ends one that has lapsed. If it was released from a doubt, it keeps the record of its run.
 func (r *runner) failBooking(w *workflow, why string) {
-	if loss := r.lossOf(w.id, w.row.Ticket.GetDoubted()); loss != nil {
+	if loss := r.lossOf(w.id, w.row.Ticket.GetDoubted()); loss != nil && w.spec.NoRequeue {
 		r.finishAs(w, loss, tuttiv1.State_STATE_FAILED, r.attemptOf(w, loss).Loss+jobspec.NotRequeued, 0)
 	} else {
 		r.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
@@ -134,9 +143,16 @@ func refusalOf(s *tuttiv1.Summary) error {
 	return nil
 }
 
-// rankAsAccepted puts the parts of an accepted booking that has lost its holds ahead of all others.
+// rankAsAccepted puts the parts of an accepted booking that has lost its holds ahead of all others, until it has had its start.
 func (w *workflow) rankAsAccepted() {
-	if w.row.Accepted {
+	if w.row.Retries {
+		w.asked = proto.CloneOf(w.asked)
+		w.spec, w.asked.FixedStart = w.asked, false
+		for _, pt := range w.parts {
+			pt.wire = proto.CloneOf(pt.wire)
+			pt.wire.Priority, pt.wire.Booked, pt.wire.FixedStart = int64(w.spec.Priority), false, false
+		}
+	} else if w.row.Accepted {
 		for _, pt := range w.parts {
 			pt.wire = proto.CloneOf(pt.wire)
 			pt.wire.Priority = core.KeptPriority

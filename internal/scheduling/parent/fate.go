@@ -105,7 +105,7 @@ func (p host) Settle(id uint64, state tuttiv1.State, reason string) {
 	w := p.live[id]
 	if w.begun() {
 		p.running.finishAt(w, p.env.Now(), state, reason, 0)
-	} else if loss := p.running.lossOf(id, w.row.Ticket.Doubted); loss != nil {
+	} else if loss := p.running.lossOf(id, w.row.Ticket.GetDoubted()); loss != nil {
 		p.running.finishAs(w, loss, state, reason, 0)
 	} else {
 		p.running.finish(w, state, reason, 0)

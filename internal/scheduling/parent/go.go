@@ -14,6 +14,8 @@ func (r *runner) openGate(w *workflow) {
 	for _, run := range w.runs() {
 		w.row.Leads, w.row.Ports = append(w.row.Leads, run.GetLead()), append(w.row.Ports, run.GetPort())
 	}
+	w.row.Retries = w.spec.Book && !w.spec.NoRequeue
+	w.rankAsAccepted()
 	r.nameGroups(w)
 	r.save(w)
 	r.sendGo(w)

@@ -50,7 +50,7 @@ func (n *negotiator) noteOffer(w *workflow, b *bid) {
 }
 
 // queues reports whether w would wait with a joint start, if it were put off.
-func (w *workflow) queues() bool { return !w.decided() && !w.spec.Book && !w.ordinary() }
+func (w *workflow) queues() bool { return !w.decided() && !w.booked() && !w.ordinary() }
 
 func (l *link) offerOf(w *workflow) int {
 	return slices.IndexFunc(l.offers, func(o offer) bool { return o.w == w })

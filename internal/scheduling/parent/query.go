@@ -82,7 +82,7 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 			p.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, why))
 			return
 		}
-		o := pl.outlook(p.env.Now())
+		o := pl.outlook(p.env.Now()).by(pl.lastStart(spec.Deadline))
 		if why := pl.missesBooking(o); why != "" {
 			o = outlook{start: o.start, reason: why}
 		}

@@ -54,10 +54,15 @@ func (p *Planner) WithdrawUnmentionedBookings() {
 	}
 }
 
-// asRequeued returns the part that waits once its hold is lost. Nothing may pass a booking then.
+// asRequeued returns the part that waits once its hold is lost. Nothing may pass a booking then, unless it has had its start.
 func (p *Planner) asRequeued(h *Hold) *wire.Part {
 	spec := h.Row.Part
-	if spec.Booked {
+	if spec.Booked && !spec.NoRequeue && int64(p.env.Now()) >= spec.Begin {
+		spec = proto.CloneOf(spec)
+		if spec.Booked, spec.FixedStart = false, false; spec.Priority == core.KeptPriority {
+			spec.Priority = core.BookingPriority
+		}
+	} else if spec.Booked {
 		spec = proto.CloneOf(spec)
 		spec.Priority = core.KeptPriority
 		if take := h.Row.Committed.GetTake(); len(take) == len(p.capacity) {

@@ -4,7 +4,7 @@ package planner
 
 // Presume queues the part of an attempt that has not failed, but may yet be requeued.
 func (p *Planner) Presume(h *Hold) {
-	if pt := p.partFor(h.Row.Part); pt.hold == nil {
+	if pt := p.partFor(p.asRequeued(h)); pt.hold == nil {
 		pt.presumed = true
 		p.Requeue(h)
 	}
