@@ -35,3 +35,10 @@ Their records were not kept, so no run can now show their causes. A run that pas
 ## Types of GPU on Slurm
 
 A pending Slurm job that named a type was guessed onto every node with GPUs. That had no argument, and the type is now read. Counts still are not, which can only make a workflow wait.
+
+Counts for each node or task are now read too. A job's total is not, since it may be spread over more nodes than `squeue` shows.
+
+## What outlives a Slurm
+
+A controller that has gone for good looks like one that will return, and a reaper and a guard each have work to do if it does. So each waits, for a bounded time: a reaper for its shift of 270 s, or until Slurm's configuration has gone,
+and a guard for 15 minutes without its pilot. The guard had had no bound. A pilot that has its piece's only verdict still waits to be heard.

@@ -21,6 +21,9 @@ No look at the clock can guard the call itself.
 
 A file that is already empty, as nearly all are, is no longer truncated at all.
 
+In a closed folder the notice was at first a lock. Some file systems have none, and on others it succeeds and stays on one machine. It is now the file's sticky bit. A file that takes no such bit is added to, after a line that says so.
+A launcher that is killed within the call leaves the bit behind, and later attempts are then refused until its owner clears it.
+
 ## With no control group
 
 A process that sheds every mark in a watchdog's last second is still missed, and a shell that gets no CPU for 0.5 s can still notice a freeze.

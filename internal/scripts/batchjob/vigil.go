@@ -18,6 +18,8 @@ import (
 const (
 	// mourners is how many guards, after the first node's, cancel a job that has lost that node.
 	mourners = 3
+	// lastVigil outlasts the outages that a workflow does. Leaving costs its node only a minute, if Slurm returns.
+	lastVigil = 15 * time.Minute
 	// lateBeat is the least silence for which Slurm is asked anything.
 	lateBeat = beatPeriod + beatPeriod/2
 	// A live bridge changes its pulse within stillTime, and a guard reads that each pulseGap.
@@ -41,6 +43,8 @@ type vigil struct {
 	relent context.CancelFunc
 	// heard is when the silence began, and looked when it was last measured.
 	heard, looked core.Time
+	// alone is how long it has awaited its end with no word.
+	alone time.Duration
 }
 
 func newVigil() *vigil {
@@ -89,15 +93,18 @@ func (v *vigil) silence() time.Duration {
 }
 
 // awaitEnd returns once Slurm has signalled the guard, or the step's daemon, which would do that, has died.
+// In case Slurm has gone for good, it also does once the pilot has said nothing for some time.
 func (v *vigil) awaitEnd(ending <-chan os.Signal, daemon int) {
-	for os.Getppid() == daemon {
+	for os.Getppid() == daemon && v.alone < lastVigil {
 		v.mourn()
 		select {
 		case <-ending:
 			return
 		case line, open := <-v.orders:
 			v.hear(line, open)
+			v.alone = 0
 		case <-time.After(guardNap):
+			v.alone += guardNap
 		}
 	}
 }

@@ -87,3 +87,11 @@ func TestAGuardEndsAJobOnlyIfItsPilotAndItsBridgeStaySilent(t *testing.T) {
 	}
 	all.Wait()
 }
+
+func TestAGuardDoesNotAwaitAVanishedSlurmForEver(t *testing.T) {
+	v, ending := &vigil{alone: lastVigil - guardNap}, make(chan os.Signal)
+	giveUp := time.AfterFunc(time.Minute, func() { close(ending) })
+	if v.awaitEnd(ending, os.Getppid()); !giveUp.Stop() {
+		t.Error("it is still there")
+	}
+}

@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -19,7 +17,7 @@ import (
 // A machine or its file system can stall for any time within the call that empties a file, and by
 // then a later attempt may have run elsewhere. So a launcher first leaves a notice beside the file,
 // and then sees that its window is still open. A later attempt that finds the notice takes a new file.
-// Where the folder takes no new files, the notice is a lock, and the later attempt is not launched.
+// Where the folder takes no new files, the notice is a mark on the file, and the later attempt is not launched.
 
 // openOutput opens a file for a script to add to. Only the first run of a job with
 // one script empties it, because other pieces or runs, or a prepare command, may share it.
@@ -59,9 +57,11 @@ func emptyInTime(file *os.File, notice string, window *wire.Window) error {
 	// The owner may have a file in a folder that is closed to new ones.
 	if left, err := os.OpenFile(notice, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
 		left.Close()
+	} else if setMark(file, emptying) {
+		defer setMark(file, 0)
 	} else {
-		_ = unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, emptying(unix.F_WRLCK))   // Some file systems have no locks.
-		defer unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, emptying(unix.F_UNLCK)) //nolint:errcheck // The same.
+		_, err := fmt.Fprintln(file, "tutti: this file cannot be emptied safely, so the job's output follows")
+		return err
 	}
 	defer os.Remove(notice) //nolint:errcheck // It may not have been made.
 	if Now() > core.Time(window.Closes) {
@@ -70,18 +70,24 @@ func emptyInTime(file *os.File, notice string, window *wire.Window) error {
 	return file.Truncate(0)
 }
 
-// emptyingByte is far past the end of any file, so no script locks it by itself.
-const emptyingByte = 1 << 62
+// emptying means nothing else for a file, and unlike a lock it reaches other machines on any file system.
+const emptying = fs.ModeSticky
 
-func emptying(kind int16) *unix.Flock_t {
-	return &unix.Flock_t{Type: kind, Start: emptyingByte, Len: 1}
+// setMark reports whether the file has the mark afterwards.
+func setMark(file *os.File, mark fs.FileMode) bool {
+	info, err := file.Stat()
+	return err == nil && file.Chmod(info.Mode()&^emptying|mark) == nil && isMarked(file)
+}
+
+func isMarked(file *os.File) bool {
+	info, err := file.Stat()
+	return err == nil && info.Mode()&emptying != 0
 }
 
 func checkNotBeingEmptied(file *os.File) error {
-	held := emptying(unix.F_WRLCK)
-	if unix.FcntlFlock(file.Fd(), unix.F_OFD_GETLK, held) == nil && held.Type != unix.F_UNLCK && held.Start == emptyingByte {
+	if isMarked(file) {
 		file.Close()
-		return fmt.Errorf("an earlier attempt has stalled as it empties %s, and would destroy this one's output", file.Name())
+		return fmt.Errorf("an earlier attempt has stalled as it empties %s, and would destroy this one's output: once that is gone, use chmod -t", file.Name())
 	}
 	return nil
 }

@@ -43,7 +43,7 @@ func TestALauncherThatStallsAndCanLeaveNoNoticeKeepsALaterAttemptFromStarting(t 
 	// Root can write in any folder, so the notice's name is taken while the launcher tries it.
 	notice := noticeFor(r.order, filepath.Join(r.work, "out"), info)
 	first := folder(filepath.Join(t.TempDir(), "first"))
-	stalled := r.traced("-e trace=ftruncate -e inject=ftruncate:delay_enter=2s", string(first), launchWord)
+	stalled := r.traced("-e trace=ftruncate,fcntl -e inject=ftruncate:delay_enter=2s -e inject=fcntl:error=ENOLCK -P "+filepath.Join(r.work, "out"), string(first), launchWord)
 	if err := cmp.Or(os.Mkdir(notice, 0o700), first.create(r.scripts.newSpec(r.order)), stalled.Start()); err != nil {
 		t.Fatal(err)
 	}

@@ -124,7 +124,9 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	nodes := record{}
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)
-		names, nodes[r["PartitionName"]] = append(names, r["PartitionName"]), r["Nodes"]
+		if nodes[r["PartitionName"]] = r["Nodes"]; isPublic(all, r) {
+			names = append(names, r["PartitionName"])
+		}
 		if r["PartitionName"] == c.Partition || c.Partition == "" && r["Default"] == "YES" {
 			partition = r
 		}
@@ -165,9 +167,10 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 			read.Obstacles = append(read.Obstacles, fmt.Sprintf(format, args...))
 		}
 	}
+	known := cmp.Or(strings.Join(names, ", "), "those that sinfo shows")
 	lacks(all.number("SLURM_VERSION") < 22, "its Slurm is version %s, and a bridge needs 22.05 or later", all["SLURM_VERSION"])
-	lacks(partition == nil && c.Partition != "", "Slurm has no partition %q, only %s", c.Partition, strings.Join(names, ", "))
-	lacks(partition == nil && c.Partition == "", "Slurm has no default partition: give the site file one of %s", strings.Join(names, ", "))
+	lacks(partition == nil && c.Partition != "", "Slurm has no partition %q, only %s", c.Partition, known)
+	lacks(partition == nil && c.Partition == "", "Slurm has no default partition: give the site file one of %s", known)
 	lacks(partition["RootOnly"] == "YES", "Slurm's partition %s has RootOnly=YES, and pieces are their owners' jobs", read.partition)
 	lacks(all["SchedulerType"] != "sched/backfill" || tuning["bf_interval"] == "-1",
 		"Slurm makes no plan to quote from: set SchedulerType=sched/backfill, and a bf_interval other than -1")
@@ -178,6 +181,11 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 	read.unusable = read.Obstacles
 	lacks(partition != nil && partition["State"] != "UP", "Slurm's partition %s is %s, so it starts no job", read.partition, partition["State"])
 	return read
+}
+
+// isPublic reports whether Slurm shows a partition to every user.
+func isPublic(all, partition record) bool {
+	return partition["Hidden"] != "YES" && cmp.Or(partition["AllowGroups"], "ALL") == "ALL" && !strings.Contains(all["PrivateData"], "partitions")
 }
 
 // checkCPUs takes scontrol's lines of nodes. It adds an obstacle if the partition has nodes, and none that a job may have whole.

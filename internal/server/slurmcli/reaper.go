@@ -158,6 +158,8 @@ func (c *Client) reap(shift time.Duration) (err error) {
 		if err == nil {
 			usual = time.Since(began)
 			c.endorse(found)
+		} else if _, gone := os.Stat(c.Conf); errors.Is(gone, os.ErrNotExist) {
+			return gone // A controller that is only away would have left it.
 		}
 		switch {
 		case err != nil || heldUp:

@@ -32,7 +32,8 @@ type request struct {
 	// named has all the nodes that it can use, if it names enough. Like has some that backfill once chose for it.
 	named, like     string
 	cpus, mebibytes int64
-	gpus            bool
+	// gpus is the fewest that each of its nodes needs.
+	gpus int
 	// gpuTypes has those that it names, each after a colon and before a comma.
 	gpuTypes string
 }
@@ -49,7 +50,7 @@ func (u usable) has(n int32) bool {
 }
 
 var (
-	wantsGPUs = regexp.MustCompile(`(?:^|,)(?:gres[:/])?gpu(?::[^:=,]*[a-zA-Z][^:=,]*)?(?:[:=][1-9]\d*)?(?:$|,)`)
+	wantsGPUs = regexp.MustCompile(`(?:^|,)(?:gres[:/])?gpu(?::[^:=,]*[a-zA-Z][^:=,]*)?(?:[:=]([1-9]\d*))?(?:$|,)`)
 	gpuType   = regexp.MustCompile(`(?:^|,)(?:gres[:/])?gpu:([^:=,]*[a-zA-Z][^:=,]*)`)
 	// amount matches a size such as 500M or 1.50G.
 	amount = regexp.MustCompile(`^([\d.]+)([MGT])$`)
@@ -59,7 +60,10 @@ func readRequest(r record) request {
 	resources := r["tres-per-node"] + "," + r["tres-per-job"] + "," + r["tres-per-task"]
 	q := request{
 		partitions: r["Partition"], excluded: r.text("ExcNodes"), features: r.text("Feature"), cpus: r.number("MinCpus"),
-		gpus: wantsGPUs.MatchString(resources),
+	}
+	if wantsGPUs.MatchString(resources) {
+		// A count for the whole job may be spread over more nodes than squeue shows.
+		q.gpus = max(1, countGPUs(r["tres-per-node"]), countGPUs(r["tres-per-task"]))
 	}
 	for _, match := range gpuType.FindAllStringSubmatch(resources, -1) {
 		q.gpuTypes += ":" + match[1] + ","
@@ -80,6 +84,13 @@ func readRequest(r record) request {
 	return q
 }
 
+func countGPUs(resources string) (count int) {
+	if match := wantsGPUs.FindStringSubmatch(resources); match != nil {
+		count, _ = strconv.Atoi(match[1]) // It may give none.
+	}
+	return count
+}
+
 func countNodes(list string) int {
 	names, _ := hostlist.Expand(list) // Slurm wrote it.
 	return len(names)
@@ -88,9 +99,9 @@ func countNodes(list string) int {
 func (q request) suits(class site.Class) bool {
 	has := func(feature string) bool { return slices.Contains(class.Features, feature) }
 	switch {
-	case int64(class.CPUs) < q.cpus || class.Memory < q.mebibytes*mebibyte || q.gpus && class.GPUs == 0:
+	case int64(class.CPUs) < q.cpus || class.Memory < q.mebibytes*mebibyte || class.GPUs < q.gpus:
 		return false
-	case q.gpus && q.gpuTypes != "" && class.GPUType != "" && !strings.Contains(q.gpuTypes, ":"+class.GPUType+","):
+	case q.gpus > 0 && q.gpuTypes != "" && class.GPUType != "" && !strings.Contains(q.gpuTypes, ":"+class.GPUType+","):
 		return false
 	case q.features == "" || strings.ContainsAny(q.features, "*[("):
 		return true

@@ -3,6 +3,7 @@ package slurmcli
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tutti/internal/contract/site"
 )
@@ -73,5 +74,32 @@ func TestAPendingJobCanUseOnlyTheTypeOfGPUThatItNames(t *testing.T) {
 		if got := q.suits(site.Class{GPUs: 2, GPUType: kind}); got != want {
 			t.Errorf("a node with GPUs of type %q suits it: %v", kind, got)
 		}
+	}
+}
+
+func TestAPendingJobCanUseOnlyNodesWithEnoughGPUs(t *testing.T) {
+	for fields, least := range map[string]int{
+		"tres-per-node=gres:gpu:4": 4, "tres-per-node=gres/gpu:a100:2": 2, "tres-per-task=cpu=8,gres/gpu=3": 3, "tres-per-job=gres:gpu:8": 1,
+	} {
+		if q := readRequest(pairs(fields)); q.suits(site.Class{GPUs: least - 1}) || !q.suits(site.Class{GPUs: least}) {
+			t.Errorf("%s is not read as %d on each node", fields, least)
+		}
+	}
+}
+
+func TestAWrongPartitionNamesNoneThatIsHidden(t *testing.T) {
+	const partitions = "PartitionName=batch Default=YES\nPartitionName=secret Hidden=YES\nPartitionName=staff AllowGroups=wheel\n"
+	for private, want := range map[string]string{"none": "batch", "jobs,partitions": "those that sinfo shows"} {
+		got := new(Client).parseConfig("SLURM_VERSION = 22\nPrivateData = "+private, partitions, time.Unix(0, 0), time.Unix(0, 0)).of("nope").Obstacles[0]
+		if got != `Slurm has no partition "nope", only `+want {
+			t.Error(got)
+		}
+	}
+}
+
+func TestAReaperLeavesOnceSlurmsConfigurationHasGone(t *testing.T) {
+	began, dir := time.Now(), t.TempDir()
+	if err := (&Client{Slurm: site.Slurm{Conf: dir + "/slurm.conf", Commands: dir}}).reap(time.Second); err == nil || time.Since(began) >= reaperGrace {
+		t.Errorf("it left after %v, with %v", time.Since(began), err)
 	}
 }
