@@ -75,9 +75,22 @@ But a job is planned with the longest tail of all the kinds that suit it, so one
 
 **The first health check** after a boot now ends before the agent connects. Doing that at every start would keep running jobs from their leases, and draining unchecked nodes would cost starts at each restart of an agent.
 
+## A third
+
+**Epilogs are blamed as prologs are.** We had let no node off, since it may really be unclean. But it returned after 10 minutes all the same, and no cleaner, while one user's array of 100 tasks kept all 64 nodes from everyone. Only a health check can tell, and a node that is let off must still pass that.
+
+**The counts are saved,** in one archived row for each program. A new leader had let as many nodes fail again.
+
+**A kind that is never used** kept every job that it suits at `prolog_limit`.
+
+| Option | Against it |
+| --- | --- |
+| Borrow the others' time as one sample, as for epilogs | One sample is allowed 26 times over, so a prolog of 30 s still gets the limit. |
+| Borrow it in full | A GPU node's prolog is often the longest, and its first workflow would lose its start. |
+| **Prepare an idle node of that kind beside a job, only to time it** | It costs 12 prologs, and happens only while nothing waits. |
+
 ## What is left
 
-- An epilog that fails for one user takes out each node that the user had. The node may really be unclean, so none is let off.
 - Where over a tenth of the nodes fail prologs and no health check finds them, the first user to meet them has jobs held.
 - Where an agent stands for many nodes, each has its own keeper, and 16 health checks run at a time.
 - A prolog is told the spares among the job's nodes. An epilog on any machine but the script's is not told the script's exit code.

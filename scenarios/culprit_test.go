@@ -75,3 +75,38 @@ func TestABookingWhosePrologFailsEverywhereIsHeld(t *testing.T) {
 	s.send(s.Now(), &trace.Line{Cancel: "j"})
 	s.finish(21 * minute)
 }
+
+func (s *stage) drained() (count int32) {
+	for _, set := range ask[*tuttiv1.NodesResponse](s, "a", &tuttiv1.NodesRequest{}).Sets {
+		if set.Reason != "" {
+			count += set.Count
+		}
+	}
+	return count
+}
+
+func TestAnEpilogThatFailsForOneUserKeepsNoNodeFromAnother(t *testing.T) {
+	s := newStage(t, 64, sim.Options{})
+	programs := prolog("a[1-64]", 1, 2)
+	programs.Epilog = []float64{1, 2}
+	s.send(0, programs)
+	s.send(0, &trace.Line{NodeSick: "a[1-64]", How: "epilog", For: minute})
+	line := job("j", "jo", 5, on("a", 1))
+	line.Tasks = 100
+	s.send(1, line)
+	s.send(minute, job("other", "wendy", 10, on("a", 64)))
+	s.finish(10*minute).wantStart("other", minute, minute+5)
+}
+
+func TestANewLeaderKnowsWhoIsToBlame(t *testing.T) {
+	s := newStage(t, 64, sim.Options{Full: true})
+	s.send(0, prolog("a[1-64]", 1, 1))
+	s.send(0, ailing("a[1-64]", "prolog"))
+	s.send(1, job("first", "jo", 10, on("a", 1)))
+	s.send(40, fault(trace.Kill, "a", trace.Leader, 5))
+	s.send(50, job("second", "jo", 10, on("a", 1)))
+	s.RunUntil(55)
+	if shown := s.get("second").Summary; shown.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || s.drained() > 0 {
+		t.Errorf("%d nodes are drained, and it is %v", s.drained(), shown)
+	}
+}

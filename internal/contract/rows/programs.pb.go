@@ -93,6 +93,68 @@ func (x *FleetOffences) GetSwitching() int64 {
 	return 0
 }
 
+// FleetTallies says for whom the prolog, or the epilog, has failed.
+type FleetTallies struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tallies []*FleetTallies_Tally  `protobuf:"bytes,1,rep,name=tallies,proto3" json:"tallies,omitempty"`
+	// Failed has the nodes on which it failed when it last ran, and failed_for the user of each.
+	Failed        []int32  `protobuf:"varint,2,rep,packed,name=failed,proto3" json:"failed,omitempty"`
+	FailedFor     []string `protobuf:"bytes,3,rep,name=failed_for,json=failedFor,proto3" json:"failed_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetTallies) Reset() {
+	*x = FleetTallies{}
+	mi := &file_tutti_rows_programs_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetTallies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetTallies) ProtoMessage() {}
+
+func (x *FleetTallies) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_programs_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetTallies.ProtoReflect.Descriptor instead.
+func (*FleetTallies) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_programs_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FleetTallies) GetTallies() []*FleetTallies_Tally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
+func (x *FleetTallies) GetFailed() []int32 {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
+func (x *FleetTallies) GetFailedFor() []string {
+	if x != nil {
+		return x.FailedFor
+	}
+	return nil
+}
+
 // ProgramSpec is the file that tells a keeper which of the admin's programs to run.
 type ProgramSpec struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -106,7 +168,7 @@ type ProgramSpec struct {
 
 func (x *ProgramSpec) Reset() {
 	*x = ProgramSpec{}
-	mi := &file_tutti_rows_programs_proto_msgTypes[1]
+	mi := &file_tutti_rows_programs_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -118,7 +180,7 @@ func (x *ProgramSpec) String() string {
 func (*ProgramSpec) ProtoMessage() {}
 
 func (x *ProgramSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_programs_proto_msgTypes[1]
+	mi := &file_tutti_rows_programs_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -131,7 +193,7 @@ func (x *ProgramSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramSpec.ProtoReflect.Descriptor instead.
 func (*ProgramSpec) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_programs_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_programs_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProgramSpec) GetPath() string {
@@ -179,7 +241,7 @@ type ProgramReport struct {
 
 func (x *ProgramReport) Reset() {
 	*x = ProgramReport{}
-	mi := &file_tutti_rows_programs_proto_msgTypes[2]
+	mi := &file_tutti_rows_programs_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +253,7 @@ func (x *ProgramReport) String() string {
 func (*ProgramReport) ProtoMessage() {}
 
 func (x *ProgramReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_programs_proto_msgTypes[2]
+	mi := &file_tutti_rows_programs_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +266,7 @@ func (x *ProgramReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgramReport.ProtoReflect.Descriptor instead.
 func (*ProgramReport) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_programs_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_programs_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProgramReport) GetBoot() string {
@@ -249,6 +311,83 @@ func (x *ProgramReport) GetOutput() []byte {
 	return nil
 }
 
+// Tally has the nodes on which it did for one user, and the job or array of each.
+type FleetTallies_Tally struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Nodes         []int32                `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Jobs          []uint64               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	Latest        int64                  `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	Blamed        bool                   `protobuf:"varint,5,opt,name=blamed,proto3" json:"blamed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetTallies_Tally) Reset() {
+	*x = FleetTallies_Tally{}
+	mi := &file_tutti_rows_programs_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetTallies_Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetTallies_Tally) ProtoMessage() {}
+
+func (x *FleetTallies_Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_programs_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetTallies_Tally.ProtoReflect.Descriptor instead.
+func (*FleetTallies_Tally) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_programs_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *FleetTallies_Tally) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *FleetTallies_Tally) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *FleetTallies_Tally) GetJobs() []uint64 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *FleetTallies_Tally) GetLatest() int64 {
+	if x != nil {
+		return x.Latest
+	}
+	return 0
+}
+
+func (x *FleetTallies_Tally) GetBlamed() bool {
+	if x != nil {
+		return x.Blamed
+	}
+	return false
+}
+
 var File_tutti_rows_programs_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_programs_proto_rawDesc = "" +
@@ -259,7 +398,18 @@ const file_tutti_rows_programs_proto_rawDesc = "" +
 	"\x05count\x18\x01 \x01(\x05R\x05count\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05least\x18\x03 \x01(\x03R\x05least\x12\x1c\n" +
-	"\tswitching\x18\x04 \x01(\x03R\tswitching\"]\n" +
+	"\tswitching\x18\x04 \x01(\x03R\tswitching\"\xf6\x01\n" +
+	"\fFleetTallies\x128\n" +
+	"\atallies\x18\x01 \x03(\v2\x1e.tutti.rows.FleetTallies.TallyR\atallies\x12\x16\n" +
+	"\x06failed\x18\x02 \x03(\x05R\x06failed\x12\x1d\n" +
+	"\n" +
+	"failed_for\x18\x03 \x03(\tR\tfailedFor\x1au\n" +
+	"\x05Tally\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x12\n" +
+	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\x03R\x06latest\x12\x16\n" +
+	"\x06blamed\x18\x05 \x01(\bR\x06blamed\"]\n" +
 	"\vProgramSpec\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
@@ -285,18 +435,21 @@ func file_tutti_rows_programs_proto_rawDescGZIP() []byte {
 	return file_tutti_rows_programs_proto_rawDescData
 }
 
-var file_tutti_rows_programs_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tutti_rows_programs_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_rows_programs_proto_goTypes = []any{
-	(*FleetOffences)(nil), // 0: tutti.rows.FleetOffences
-	(*ProgramSpec)(nil),   // 1: tutti.rows.ProgramSpec
-	(*ProgramReport)(nil), // 2: tutti.rows.ProgramReport
+	(*FleetOffences)(nil),      // 0: tutti.rows.FleetOffences
+	(*FleetTallies)(nil),       // 1: tutti.rows.FleetTallies
+	(*ProgramSpec)(nil),        // 2: tutti.rows.ProgramSpec
+	(*ProgramReport)(nil),      // 3: tutti.rows.ProgramReport
+	(*FleetTallies_Tally)(nil), // 4: tutti.rows.FleetTallies.Tally
 }
 var file_tutti_rows_programs_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	4, // 0: tutti.rows.FleetTallies.tallies:type_name -> tutti.rows.FleetTallies.Tally
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_programs_proto_init() }
@@ -310,7 +463,7 @@ func file_tutti_rows_programs_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_programs_proto_rawDesc), len(file_tutti_rows_programs_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,6 +21,8 @@ import (
 type preparer struct {
 	*Child
 	open map[uint64]*preparation
+	// scouts has, by class, the id of the latest.
+	scouts map[int32]uint64
 	// stirred lists those that are due for a review, and short those that lack nodes.
 	stirred, short []*preparation
 	tidying        []planner.Span
@@ -76,6 +78,9 @@ func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 	}
 	r.count(p)
 	r.stir(p)
+	if p.want > 0 && len(r.cluster.Classes) > 1 {
+		r.after(&timers.Timer{}, 0, func() { r.scout(p, task) }) // The rest of this pass's starts go first.
+	}
 }
 
 // handOver follows the run's taking its nodes. The rest are its spares.

@@ -9,6 +9,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/text/units"
 )
@@ -34,7 +35,7 @@ type unfitness struct {
 	// widespreadAt is when they were last more than a few.
 	widespreadAt core.Time
 	timer        timers.Timer
-	tallies
+	tallies      [wire.Chore_KIND_EPILOG + 1]tallies
 }
 
 // aFewOf returns how many of a cluster's nodes or machines may be kept out on suspicion.

@@ -169,6 +169,9 @@ func (f *Fleet) handBack(s *share) {
 		if node := &f.pool.nodes[n]; b != nil && node.step == b.readyStep() && !s.started && f.mayJoin(n) {
 			f.berthNode(b, n)
 		} else {
+			if s.started {
+				node.guest = s.run.guest()
+			}
 			f.stir(n)
 		}
 	}
@@ -258,10 +261,9 @@ func (f *Fleet) hearTime(p *peer, t *wire.ChoreTime) {
 		if !f.hosts(p.number, n) {
 			continue
 		}
-		if b := f.pool.nodes[n].berth; t.Kind == wire.Chore_KIND_PROLOG {
-			if f.tallyPass(n); b != nil {
-				b.quickest = cmp.Or(b.quickest, time.Duration(t.Took))
-			}
+		f.tallyPass(t.Kind, n)
+		if b := f.pool.nodes[n].berth; b != nil && t.Kind == wire.Chore_KIND_PROLOG {
+			b.quickest = cmp.Or(b.quickest, time.Duration(t.Took))
 		}
 		if class := f.cluster.Nodes[n].Class; !slices.Contains(classes, class) && f.timer != nil {
 			classes = append(classes, class)

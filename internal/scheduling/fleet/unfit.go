@@ -52,7 +52,7 @@ func (f *Fleet) hearTroubles(p *peer, troubles []*wire.Trouble) {
 				reworded = append(reworded, n)
 			}
 		}
-		innocent := f.tallyPrologs(fresh, t.Reason)
+		innocent := f.tallyFailures(fresh, t.Reason)
 		f.takeOut(fresh, t.Reason)
 		f.letOff(innocent)
 		f.drain(reworded, t.Reason)
