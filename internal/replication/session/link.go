@@ -75,7 +75,7 @@ func (l *link) open(from core.Addr, segment *wire.Segment, relayed bool, now cor
 	}
 	l.addr, l.relayed = from, relayed
 	l.session = &Session{link: l, local: l.word, remote: segment.From, proof: core.Time(segment.Echo) - 1, answerAt: now}
-	l.session.out.window = l.newWindow()
+	l.session.out.window, l.session.out.weighed = l.newWindow(), l.addr.Partner() != 0
 	l.session.upToDate = l.session.proof - core.Time(segment.Behind)
 	l.word = l.table.newWord()
 	l.table.config.Handler.Connected(l.addr.Peer)

@@ -1,15 +1,20 @@
 package session
 
 import (
+	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 )
 
 // A partner is not trusted to keep what it has this end hold small. Its session ends at these bounds.
 const (
-	mostPartnerMessage = 32 << 20
+	// mostPartnerMessage is a core.Weight. Its large messages together may outweigh their bytes by that much in each decodingTime.
+	mostPartnerMessage = 16 << 20
+	decodingTime       = time.Second
 	mostPartnerQueue   = 1 << 18
 )
 
@@ -50,4 +55,20 @@ func (ls *links) toSchedulers() []*link {
 		all = append(all, ls.partners[number])
 	}
 	return all
+}
+
+var errTooHeavy = errors.New("the partner's message would take too much to decode")
+
+// mayDecode is asked before a large message is.
+func (s *Session) mayDecode(encoded []byte) error {
+	if s.link.addr.Partner() == 0 {
+		return nil
+	}
+	weight, ok := core.Weigh(encoded, &wire.Message{}, mostPartnerMessage)
+	now := s.link.table.now()
+	s.decodedUntil = max(s.decodedUntil, now).Add(decodingTime * time.Duration(weight-len(encoded)) / mostPartnerMessage)
+	if !ok || s.decodedUntil > now.Add(decodingTime) {
+		return errTooHeavy
+	}
+	return nil
 }

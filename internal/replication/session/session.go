@@ -43,6 +43,8 @@ type Session struct {
 	// time for another probe.
 	answerAt, probeAt core.Time
 	retries           int
+	// decodedUntil is when a partner will have paid for its large messages.
+	decodedUntil core.Time
 
 	out outbox
 	in  inbox
@@ -93,7 +95,7 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 		return
 	}
 	receive := func(msg *wire.Message) { l.table.config.Handler.Receive(l.addr.Peer, msg) }
-	if err := s.in.take(segment, receive); err != nil || s.overloaded() {
+	if err := s.in.take(segment, s.mayDecode, receive); err != nil || s.overloaded() {
 		l.end()
 	} else if segment.Owed <= s.in.received {
 		s.upToDate = max(s.upToDate, core.Time(segment.Echo-segment.Behind))

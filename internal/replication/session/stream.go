@@ -38,6 +38,8 @@ type outbox struct {
 	acked  uint64
 	bytes  int
 	window window
+	// weighed is set for a partner, to which SegmentBytes is a core.Weight.
+	weighed bool
 	// movedAt is when flight last gained a first chunk.
 	movedAt core.Time
 	// The chunks from resend up to resendEnd are to be sent again.
@@ -130,10 +132,13 @@ func (o *outbox) next(now core.Time) *chunk {
 func (o *outbox) cut() *chunk {
 	c, most := &chunk{}, min(SegmentBytes, o.window.bytes()/2)
 	if len(o.rest) == 0 {
-		n := 0
+		n, weight := 0, 0
 		for ; n < len(o.queue); n++ {
 			size := proto.Size(o.queue[n])
-			if c.bytes+size > most {
+			if o.weighed && size <= most {
+				weight += core.Weight(&wire.Segment{Messages: o.queue[n : n+1]})
+			}
+			if c.bytes+size > most || weight > SegmentBytes {
 				break
 			}
 			c.bytes += size
@@ -168,7 +173,7 @@ type inbox struct {
 }
 
 // take passes on the messages that segment makes available.
-func (in *inbox) take(segment *wire.Segment, receive func(*wire.Message)) error {
+func (in *inbox) take(segment *wire.Segment, mayDecode func([]byte) error, receive func(*wire.Message)) error {
 	if segment.Number <= in.received || segment.Number > in.received+windowSegments {
 		return nil
 	}
@@ -187,6 +192,9 @@ func (in *inbox) take(segment *wire.Segment, receive func(*wire.Message)) error 
 		}
 		in.partial = append(in.partial, segment.Fragment...)
 		if len(in.partial) > 0 && !segment.More {
+			if err := mayDecode(in.partial); err != nil {
+				return err
+			}
 			msg := &wire.Message{}
 			if err := proto.Unmarshal(in.partial, msg); err != nil {
 				return err

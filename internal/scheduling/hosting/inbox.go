@@ -3,8 +3,6 @@ package hosting
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
@@ -14,33 +12,33 @@ import (
 // Most count for 1. A flood therefore delays only the partner's own orders. If too many wait, its links open afresh.
 const (
 	effortPerSecond = 5000
-	// These are added for a new guest, for an answer that may take a whole plan, and for so many bytes.
+	// These are added for a new guest, for an answer that may take a whole plan, and for so much core.Weight.
 	guestEffort  = 9
 	planEffort   = 99
-	bytesInUnit  = 1024
+	weightInUnit = 4096
 	effortInPass = 512
 
-	mostWaiting      = 1 << 16
-	mostWaitingBytes = 64 << 20
+	mostWaiting       = 1 << 18
+	mostWaitingWeight = 128 << 20
 )
 
 const unitOfEffort = time.Second / effortPerSecond
 
 // An inbox has the orders that wait for their turn.
 type inbox struct {
-	line  []waiting
-	bytes int
+	line   []waiting
+	weight int
 	// paidUntil is when the effort that has been spent will have been earned.
 	paidUntil core.Time
 	next      timers.Timer
 }
 
 type waiting struct {
-	order *wire.Order
-	bytes int
+	order  *wire.Order
+	weight int
 }
 
-func (in *inbox) clear() { in.line, in.bytes = nil, 0 }
+func (in *inbox) clear() { in.line, in.weight = nil, 0 }
 
 // Order takes a home's order.
 func (h *Host) Order(partner int, m *wire.Order) {
@@ -49,9 +47,9 @@ func (h *Host) Order(partner int, m *wire.Order) {
 	if !o.linkNamed(m.Cluster).takes(m) {
 		return
 	}
-	bytes := proto.Size(m)
-	in.line, in.bytes = append(in.line, waiting{m, bytes}), in.bytes+bytes
-	if len(in.line) > mostWaiting || in.bytes > mostWaitingBytes {
+	weight := core.Weight(m)
+	in.line, in.weight = append(in.line, waiting{m, weight}), in.weight+weight
+	if len(in.line) > mostWaiting || in.weight > mostWaitingWeight {
 		in.clear()
 		for _, l := range o.links {
 			l.reopen()
@@ -67,8 +65,8 @@ func (o *home) takeOrders() {
 	until := min(now, in.paidUntil.Add(effortInPass*unitOfEffort))
 	for len(in.line) > 0 && in.paidUntil <= until {
 		first := in.line[0]
-		in.line[0], in.line, in.bytes = waiting{}, in.line[1:], in.bytes-first.bytes
-		o.spend(1 + first.bytes/bytesInUnit)
+		in.line[0], in.line, in.weight = waiting{}, in.line[1:], in.weight-first.weight
+		o.spend(1 + first.weight/weightInUnit)
 		if l := o.linkNamed(first.order.Cluster); l.takes(first.order) {
 			l.obey(first.order.Order)
 		}

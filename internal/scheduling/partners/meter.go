@@ -13,8 +13,8 @@ import (
 // Orders wait for their turn in package hosting. All else that a partner sends is taken at once, and has a price in time, of which
 // the partner may save up mostSaved. If that runs out it has no session for shunFor, and then starts afresh like any that was away.
 const (
-	messagePrice = 50 * time.Microsecond
-	bytePrice    = 250 * time.Nanosecond
+	messagePrice = 20 * time.Microsecond
+	weightPrice  = 50 * time.Nanosecond
 	// An inventory is compared with every active workflow, and terms with the partnership's whole row.
 	inventoryPrice = 5 * time.Millisecond
 	termsPrice     = 50 * time.Millisecond
@@ -37,14 +37,14 @@ func (p *partner) affords(m *wire.ToPartner) bool {
 	case m.GetOrder() != nil || p.env.Faultless():
 		return true
 	}
-	price, bytes := messagePrice, proto.Size(m)
+	price, weight := messagePrice, core.Weight(m)
 	if m.GetTerms() != nil {
-		price, bytes = termsPrice, bytes+proto.Size(p.row)
+		price, weight = termsPrice, weight+proto.Size(p.row)
 	} else if m.GetNews().GetNews().GetInventory() != nil {
 		price = inventoryPrice
 	}
 	now := p.env.Now()
-	paidUntil := max(p.meter.paidUntil, now.Add(-mostSaved)).Add(price + time.Duration(bytes)*bytePrice)
+	paidUntil := max(p.meter.paidUntil, now.Add(-mostSaved)).Add(price + time.Duration(weight)*weightPrice)
 	if paidUntil <= now {
 		p.meter.paidUntil = paidUntil
 		return true

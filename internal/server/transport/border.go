@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
@@ -26,10 +27,9 @@ import (
 
 const (
 	// A partner's connections are read at no more than partnerBytes a second, in which
-	// each frame counts for frameBytes more, and each message for messageBytes.
+	// each frame counts for its core.Weight and frameBytes more.
 	partnerBytes = 64 << 20
 	frameBytes   = 4 << 10
-	messageBytes = 512
 	// partnerQuiet is longer than the gap between a session's heartbeats. After it, the partner may have a new leader.
 	partnerQuiet = 600 * time.Millisecond
 	// A partner that stays away is dialled less and less often, between these.
@@ -234,24 +234,38 @@ func (l *line) write(ctx context.Context, conn *tls.Conn) (err error) {
 
 // read ends a connection that is silent for longer than a session lasts, since both leaders keep sending.
 func (b *Border) read(ctx context.Context, a *abroad, from core.Addr, conn *tls.Conn) error {
-	header := make([]byte, headerSize)
 	for {
 		if err := conn.SetReadDeadline(time.Now().Add(session.Timeout + time.Second)); err != nil {
 			return err
 		}
-		if _, err := io.ReadFull(conn, header); err != nil {
-			return err
-		}
-		size := int(binary.BigEndian.Uint32(header))
-		envelope, err := readEnvelope(conn, size, maxMemberFrame)
+		segment, weight, err := readSegment(conn)
 		if err != nil {
 			return err
 		}
-		segment := envelope.GetSegment()
-		if err := a.limit.WaitN(ctx, size+frameBytes+messageBytes*len(segment.GetMessages())); err != nil {
+		if err := a.limit.WaitN(ctx, weight+frameBytes); err != nil {
 			return err
 		}
 		a.heard.Store(time.Now().UnixNano())
 		b.Deliver(from, &wire.Envelope{Body: &wire.Envelope_Segment{Segment: segment}})
 	}
+}
+
+// readSegment decodes a partner's frame only if it is light enough.
+func readSegment(in io.Reader) (_ *wire.Segment, weight int, _ error) {
+	var size uint32
+	if err := binary.Read(in, binary.BigEndian, &size); err != nil {
+		return nil, 0, err
+	} else if err := checkSize(int(size), maxMemberFrame); err != nil {
+		return nil, 0, err
+	}
+	frame, envelope := make([]byte, size), &wire.Envelope{}
+	if _, err := io.ReadFull(in, frame); err != nil {
+		return nil, 0, err
+	}
+	weight, ok := core.Weigh(frame, envelope, maxMemberFrame)
+	if !ok {
+		return nil, 0, errors.New("a frame is malformed, or has too many fields")
+	}
+	err := proto.Unmarshal(frame, envelope)
+	return envelope.GetSegment(), weight, err
 }
