@@ -8,6 +8,9 @@ const MaxReplicas = 5
 // MaxOffsetError is how far off a home may be in converting a time for a partner, if there is to be a start.
 const MaxOffsetError = 250 * time.Millisecond
 
+// Parting is how many times slower than the clock two sites' times move apart, at most.
+const Parting = 300
+
 // A Partner is another site, with whose parent this site's has a session.
 type Partner struct {
 	// Number counts from 1.

@@ -1,7 +1,7 @@
 package sim_test
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/audit"
 	"tutti/internal/lab/record"
@@ -132,28 +131,33 @@ func TestAFacilityThatIsCutOffIsFreeOfHoldsWithinHalfAMinute(t *testing.T) {
 }
 
 func TestPiecesStartTogetherThoughAHostsTimeMovesAfterThePromise(t *testing.T) {
-	var wrong error
 	for _, faults := range [][]*trace.Line{
 		{{At: 2, Fault: sim.Drift, By: 900, For: 900}},
+		{{At: 2, Fault: sim.Drift, By: -900, For: 900}},
+		{{At: 2, Fault: sim.Drift, By: 900, For: 900, Target: "north"}},
+		{{At: 5, Fault: trace.Skew, By: -20, For: 900}, {At: 20, Fault: sim.PowerCut, For: 2}},
+		{{At: 5, Fault: trace.Skew, By: 1, For: 900}, {At: 20, Fault: sim.PowerCut, For: 2}},
+		{{At: 5, Fault: trace.Skew, By: 20, For: 900, Target: "north"}, {At: 20, Fault: sim.PowerCut, For: 2, Target: "north"}},
 		{{At: 5, Fault: trace.Skew, By: 20, For: 900}, {At: 20, Fault: sim.PowerCut, For: 2}},
 		{{At: 5, Fault: trace.Skew, By: 20, For: 900}, {At: 6, Fault: sim.PowerCut, For: 2}},
 	} {
 		for _, fault := range faults {
-			fault.Target, fault.Who = "south", trace.WholeCluster
+			fault.Target, fault.Who = cmp.Or(fault.Target, "south"), trace.WholeCluster
 		}
 		played := playUnaudited(t, true, wide("w", "north", 5, `"begin":600,`, "ash", "beech")+`{"at":680,"stop":true}`, faults...)
 		checkAllCompleted(t, played)
-		report := audit.Check(played)
-		if report.Appointments.Unexplained == 0 && report.Err() != nil {
-			t.Error(report.Err())
+		if err := audit.Check(played).Err(); err != nil {
+			t.Error(err)
 		}
-		wrong = errors.Join(wrong, report.Err())
+		// A drift keeps the promise. After a step it may be made again, but at once.
+		if last := played.Promises[len(played.Promises)-1]; last.At > 60 || faults[0].Fault == sim.Drift && last.Attempt != 1 {
+			t.Errorf("after %s at %s, the promises are %v", faults[0].Fault, faults[0].Target, played.Promises)
+		}
 		first, last := played.Runs[0], played.Runs[len(played.Runs)-1]
-		if last.Start-first.Start > 0.3 {
+		if last.Start-first.Start > 0.1 {
 			t.Errorf("after %s, its pieces started at %.3f and %.3f", faults[0].Fault, first.Start, last.Start)
 		}
 	}
-	knownbug.Expect(t, "a partner's drift", wrong)
 }
 
 func TestAJobMayPassItsOwnersEarlierOneThatHasALongerGrace(t *testing.T) {

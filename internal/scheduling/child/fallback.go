@@ -16,7 +16,7 @@ import (
 
 // keepFallback makes the hold's committed claim its fallback, if the parent names that one.
 func (b *book) keepFallback(h *hold, m *wire.Fallback) {
-	if committed := h.Row.Committed; m != nil && committed.GetStart() == m.Start && h.mayMove() {
+	if committed := h.Row.Committed; m != nil && committed != nil && sameStart(committed.Start, m.Start) && h.mayMove() {
 		b.dropFallback(h.id.Job)
 		h.Row.Fallback, h.Row.FallbackUntil = committed, m.Until
 	}
@@ -56,11 +56,11 @@ func (b *book) dropFallback(job uint64) {
 // the plan, which may still count the failed attempt's own runs.
 func (b *book) fallBack(m *wire.Hold) *planner.Claim {
 	h := b.fallbacks[m.Part.Job]
-	if h == nil || !h.released() || h.Row.Fallback.Start != m.Start || !sameSize(m.Part, h.Row.Part) {
+	if h == nil || !h.released() || !sameStart(h.Row.Fallback.Start, m.Start) || !sameSize(m.Part, h.Row.Part) {
 		return nil
 	}
 	claim := proto.CloneOf(h.Row.Fallback)
-	claim.NoSpare = false
+	claim.Start, claim.NoSpare = m.Start, false
 	return claim
 }
 

@@ -9,7 +9,7 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners cues places visit:stays rank:stays prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
+		signal partners retime cues places visit:stays rank:stays prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
 		account:stays priority:stays submitted:stays booked:stays had:stays reservation:stays evicts:stays`,
 	"tutti.wire.Watch":        `part`,
@@ -24,6 +24,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict:stays`,
 	"tutti.wire.Fallback":     `start:time until:time`,
 	"tutti.wire.Hope":         `start:time until:time`,
+	"tutti.wire.Retime":       `job:job attempt revision start:time`,
 	"tutti.wire.Settle":       `job:job`,
 	"tutti.wire.Abort":        `job:job attempt revision`,
 	"tutti.wire.Doubt":        `job:job attempt until:time`,

@@ -12,8 +12,8 @@ import (
 const (
 	// A home asks the time this often, and more often while it cannot convert well enough.
 	timeGap, eagerTimeGap = 500 * time.Millisecond, 100 * time.Millisecond
-	// parting is how many times slower than the clock two sites' times move apart, at most.
-	parting = 300
+	// leastDrift is how far a hold's start may move from its workflow's before it is named afresh.
+	leastDrift = 2 * grain
 	// The offset in use is a multiple of grain, so that a time is most often converted alike twice, even in two sessions.
 	grain = 20 * time.Millisecond
 	// mostDoubt leaves a hold's start some room to drift within core.MaxOffsetError.
@@ -29,7 +29,9 @@ type clock struct {
 	measured        core.Time
 	// offset is what is added to this site's times.
 	offset time.Duration
-	next   timers.Timer
+	// retimed is the offset by which all holds' starts were last named.
+	retimed time.Duration
+	next    timers.Timer
 }
 
 // doubt bounds the error of a time that is converted now.
@@ -42,7 +44,7 @@ func (p *partner) spread() time.Duration {
 	if p.env.Faultless() {
 		return p.clock.halfTrip
 	}
-	return p.clock.halfTrip + p.env.Now().Sub(p.clock.measured)/parting
+	return p.clock.halfTrip + p.env.Now().Sub(p.clock.measured)/core.Parting
 }
 
 func (p *partner) askTime() {
@@ -75,8 +77,15 @@ func (p *partner) takeTime(m *wire.HostTime) {
 	if (c.ahead - c.offset).Abs() > grain*3/4 {
 		c.offset = c.ahead.Round(grain)
 	}
+	drifted := (c.offset - c.retimed).Abs() >= leastDrift
+	if drifted {
+		c.retimed = c.offset
+	}
 	for _, saved := range p.row.Remotes {
 		p.remotes[int(saved.Group)].steady = false
+		if drifted {
+			p.parent.Retime(int(saved.Group), 0)
+		}
 	}
 	for _, cluster := range m.InStep {
 		if r := p.byName[p.row.Name+"/"+cluster.Name]; r != nil {

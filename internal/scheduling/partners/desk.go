@@ -39,6 +39,8 @@ type Parent interface {
 	Unfinished(job uint64) bool
 	// StartOf returns the start that is decided for a revision of an attempt, if that has yet to have go everywhere.
 	StartOf(job uint64, attempt, revision uint32) (core.Time, bool)
+	// Retime names a workflow's decided start afresh to a cluster, or those of all if job is 0.
+	Retime(group int, job uint64)
 	// MayRun reports whether a piece of a workflow could be on a cluster.
 	MayRun(job uint64, piece int32, cluster string) bool
 	// CancelOn cancels a workflow that may use a cluster, or all that may if job is 0.

@@ -172,8 +172,12 @@ func (r *remote) vetReport(report *wire.Report) {
 	}
 	// The host keeps a start by its own clock, which may have drifted or been put right since.
 	start, decided := r.parent.StartOf(report.Job, report.Attempt, report.Revision)
-	waits := report.Phase == wire.Phase_PHASE_COMMITTED || report.Phase == wire.Phase_PHASE_READY
-	if decided && waits && start.Sub(core.Time(report.Start)).Abs()+min(r.doubt(), mostDoubt) > core.MaxOffsetError {
+	switch drift := start.Sub(core.Time(report.Start)).Abs(); {
+	case !decided:
+	case report.Phase == wire.Phase_PHASE_COMMITTED && drift >= leastDrift:
+		// An inventory has yet to open the link.
+		r.timers.Set(&timers.Timer{}, r.env.Now(), func() { r.parent.Retime(r.cluster.Group, report.Job) })
+	case report.Phase == wire.Phase_PHASE_READY && drift+min(r.doubt(), mostDoubt) > core.MaxOffsetError:
 		report.Phase, report.Reason = wire.Phase_PHASE_COMMITTED, "its site's clock has moved against this one's since the start was agreed"
 	}
 }

@@ -25,6 +25,7 @@ type Book interface {
 	Hold(m *wire.Hold)
 	Commit(m *wire.Commit) (found bool)
 	Abort(m *wire.Abort)
+	Retime(m *wire.Retime)
 	Settle(job uint64)
 	Rank(m *wire.Rank)
 	Go(m *wire.Go)
@@ -69,6 +70,8 @@ func (l *Link) Receive(m *wire.ToChild) {
 		}
 	case *wire.ToChild_Abort:
 		l.book.Abort(body.Abort)
+	case *wire.ToChild_Retime:
+		l.book.Retime(body.Retime)
 	case *wire.ToChild_Settle:
 		l.book.Settle(body.Settle.Job)
 	case *wire.ToChild_Rank:
