@@ -1227,6 +1227,8 @@ type ChildHold_Claim struct {
 	Lead   int64 `protobuf:"varint,180,opt,name=lead,proto3" json:"lead,omitempty"`
 	Tail   int64 `protobuf:"varint,181,opt,name=tail,proto3" json:"tail,omitempty"`
 	Prolog bool  `protobuf:"varint,182,opt,name=prolog,proto3" json:"prolog,omitempty"`
+	// Retimed is how much later its start has become by wire.Retime.
+	Retimed int64 `protobuf:"varint,480,opt,name=retimed,proto3" json:"retimed,omitempty"`
 	// ClearBy is as in a Hold. Cleared is set once a claim that evicts has told all the victims that it needs.
 	ClearBy       int64 `protobuf:"varint,420,opt,name=clear_by,json=clearBy,proto3" json:"clear_by,omitempty"`
 	Cleared       bool  `protobuf:"varint,421,opt,name=cleared,proto3" json:"cleared,omitempty"`
@@ -1318,6 +1320,13 @@ func (x *ChildHold_Claim) GetProlog() bool {
 		return x.Prolog
 	}
 	return false
+}
+
+func (x *ChildHold_Claim) GetRetimed() int64 {
+	if x != nil {
+		return x.Retimed
+	}
+	return 0
 }
 
 func (x *ChildHold_Claim) GetClearBy() int64 {
@@ -1464,7 +1473,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xf8\b\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\x93\t\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1487,7 +1496,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x06spared\x18\xb5\x01 \x01(\bR\x06spared\x12\x15\n" +
 	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
-	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x1a\xfa\x01\n" +
+	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x1a\x95\x02\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -1496,7 +1505,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\bno_spare\x18\x05 \x01(\bR\anoSpare\x12\x13\n" +
 	"\x04lead\x18\xb4\x01 \x01(\x03R\x04lead\x12\x13\n" +
 	"\x04tail\x18\xb5\x01 \x01(\x03R\x04tail\x12\x17\n" +
-	"\x06prolog\x18\xb6\x01 \x01(\bR\x06prolog\x12\x1a\n" +
+	"\x06prolog\x18\xb6\x01 \x01(\bR\x06prolog\x12\x19\n" +
+	"\aretimed\x18\xe0\x03 \x01(\x03R\aretimed\x12\x1a\n" +
 	"\bclear_by\x18\xa4\x03 \x01(\x03R\aclearBy\x12\x19\n" +
 	"\acleared\x18\xa5\x03 \x01(\bR\acleared\"\x87\x01\n" +
 	"\x05Phase\x12\x10\n" +

@@ -114,6 +114,7 @@ type ToChild struct {
 	//	*ToChild_Cues
 	//	*ToChild_Prolong
 	//	*ToChild_Reserve
+	//	*ToChild_Retime
 	Body          isToChild_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -399,6 +400,15 @@ func (x *ToChild) GetReserve() *Reserve {
 	return nil
 }
 
+func (x *ToChild) GetRetime() *Retime {
+	if x != nil {
+		if x, ok := x.Body.(*ToChild_Retime); ok {
+			return x.Retime
+		}
+	}
+	return nil
+}
+
 type isToChild_Body interface {
 	isToChild_Body()
 }
@@ -511,6 +521,10 @@ type ToChild_Reserve struct {
 	Reserve *Reserve `protobuf:"bytes,450,opt,name=reserve,proto3,oneof"`
 }
 
+type ToChild_Retime struct {
+	Retime *Retime `protobuf:"bytes,480,opt,name=retime,proto3,oneof"`
+}
+
 func (*ToChild_Watch) isToChild_Body() {}
 
 func (*ToChild_Ask) isToChild_Body() {}
@@ -564,6 +578,8 @@ func (*ToChild_Cues) isToChild_Body() {}
 func (*ToChild_Prolong) isToChild_Body() {}
 
 func (*ToChild_Reserve) isToChild_Body() {}
+
+func (*ToChild_Retime) isToChild_Body() {}
 
 // ToParent is a message from a child.
 type ToParent struct {
@@ -2688,6 +2704,76 @@ func (x *Fallback) GetUntil() int64 {
 	return 0
 }
 
+// Retime names a committed hold's start afresh, because the clocks of two sites have moved apart. A child
+// ignores it once the hold is armed, and gives the hold up if no drift could have come to so much.
+type Retime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Revision      uint32                 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	Start         int64                  `protobuf:"varint,4,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retime) Reset() {
+	*x = Retime{}
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retime) ProtoMessage() {}
+
+func (x *Retime) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retime.ProtoReflect.Descriptor instead.
+func (*Retime) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Retime) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Retime) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Retime) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Retime) GetStart() int64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
 // Settle ends a workflow's Fallback.
 type Settle struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2698,7 +2784,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2796,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2809,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Settle) GetJob() uint64 {
@@ -2745,7 +2831,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2843,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2856,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -2808,7 +2894,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2906,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2919,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -2871,7 +2957,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2969,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2982,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -2942,7 +3028,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3040,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3053,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -3012,7 +3098,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3024,7 +3110,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3037,7 +3123,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -3086,7 +3172,7 @@ type Cues struct {
 
 func (x *Cues) Reset() {
 	*x = Cues{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3184,7 @@ func (x *Cues) String() string {
 func (*Cues) ProtoMessage() {}
 
 func (x *Cues) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3197,7 @@ func (x *Cues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cues.ProtoReflect.Descriptor instead.
 func (*Cues) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Cues) GetJob() uint64 {
@@ -3172,7 +3258,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3184,7 +3270,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3197,7 +3283,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -3255,7 +3341,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3353,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3366,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -3321,7 +3407,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +3419,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +3432,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -3396,7 +3482,7 @@ type Partners struct {
 
 func (x *Partners) Reset() {
 	*x = Partners{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3408,7 +3494,7 @@ func (x *Partners) String() string {
 func (*Partners) ProtoMessage() {}
 
 func (x *Partners) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3421,7 +3507,7 @@ func (x *Partners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partners.ProtoReflect.Descriptor instead.
 func (*Partners) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Partners) GetJob() uint64 {
@@ -3457,7 +3543,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3555,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3568,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -3509,7 +3595,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3521,7 +3607,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3534,7 +3620,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Recount) GetId() uint64 {
@@ -3582,7 +3668,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3594,7 +3680,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3607,7 +3693,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -3721,7 +3807,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3819,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3832,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Places) GetJob() uint64 {
@@ -3782,7 +3868,7 @@ type Prolong struct {
 
 func (x *Prolong) Reset() {
 	*x = Prolong{}
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3880,7 @@ func (x *Prolong) String() string {
 func (*Prolong) ProtoMessage() {}
 
 func (x *Prolong) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3893,7 @@ func (x *Prolong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
 func (*Prolong) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Prolong) GetJob() uint64 {
@@ -3846,7 +3932,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3944,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3957,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Room) GetLimit() int64 {
@@ -3914,7 +4000,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +4012,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4025,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Reserve) GetNumber() uint64 {
@@ -3975,7 +4061,7 @@ type Reserved struct {
 
 func (x *Reserved) Reset() {
 	*x = Reserved{}
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4073,7 @@ func (x *Reserved) String() string {
 func (*Reserved) ProtoMessage() {}
 
 func (x *Reserved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4086,7 @@ func (x *Reserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserved.ProtoReflect.Descriptor instead.
 func (*Reserved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reserved) GetName() string {
@@ -4071,7 +4157,7 @@ type Lacks struct {
 
 func (x *Lacks) Reset() {
 	*x = Lacks{}
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4083,7 +4169,7 @@ func (x *Lacks) String() string {
 func (*Lacks) ProtoMessage() {}
 
 func (x *Lacks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4096,7 +4182,7 @@ func (x *Lacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks.ProtoReflect.Descriptor instead.
 func (*Lacks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Lacks) GetNumber() uint64 {
@@ -4129,7 +4215,7 @@ type Remnant struct {
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4141,7 +4227,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4154,7 +4240,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Remnant) GetJob() uint64 {
@@ -4208,7 +4294,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4220,7 +4306,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4282,7 +4368,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4294,7 +4380,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4373,7 +4459,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4385,7 +4471,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4448,7 +4534,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4460,7 +4546,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4473,7 +4559,7 @@ func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks_Lack.ProtoReflect.Descriptor instead.
 func (*Lacks_Lack) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45, 0}
 }
 
 func (x *Lacks_Lack) GetName() string {
@@ -4509,7 +4595,8 @@ var File_tutti_wire_link_proto protoreflect.FileDescriptor
 const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/link.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xf4\t\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xa3\n" +
+	"\n" +
 	"\aToChild\x12)\n" +
 	"\x05watch\x18\x01 \x01(\v2\x11.tutti.wire.WatchH\x00R\x05watch\x12#\n" +
 	"\x03ask\x18\x02 \x01(\v2\x0f.tutti.wire.AskH\x00R\x03ask\x12/\n" +
@@ -4538,7 +4625,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12'\n" +
 	"\x04cues\x18\xc8\x01 \x01(\v2\x10.tutti.wire.CuesH\x00R\x04cues\x120\n" +
 	"\aprolong\x18\x98\x02 \x01(\v2\x13.tutti.wire.ProlongH\x00R\aprolong\x120\n" +
-	"\areserve\x18\xc2\x03 \x01(\v2\x13.tutti.wire.ReserveH\x00R\areserveB\x06\n" +
+	"\areserve\x18\xc2\x03 \x01(\v2\x13.tutti.wire.ReserveH\x00R\areserve\x12-\n" +
+	"\x06retime\x18\xe0\x03 \x01(\v2\x12.tutti.wire.RetimeH\x00R\x06retimeB\x06\n" +
 	"\x04body\"\xe6\x03\n" +
 	"\bToParent\x125\n" +
 	"\tinventory\x18\x01 \x01(\v2\x15.tutti.wire.InventoryH\x00R\tinventory\x12)\n" +
@@ -4723,7 +4811,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05evict\x18\xa4\x03 \x01(\bR\x05evict\"6\n" +
 	"\bFallback\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x03R\x05start\x12\x14\n" +
-	"\x05until\x18\x02 \x01(\x03R\x05until\"\x1a\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05until\"f\n" +
+	"\x06Retime\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
+	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\x12\x14\n" +
+	"\x05start\x18\x04 \x01(\x03R\x05start\"\x1a\n" +
 	"\x06Settle\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\"O\n" +
 	"\x05Abort\x12\x10\n" +
@@ -4856,7 +4949,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),             // 0: tutti.wire.Phase
 	(*ToChild)(nil),        // 1: tutti.wire.ToChild
@@ -4884,40 +4977,41 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*Held)(nil),           // 23: tutti.wire.Held
 	(*Commit)(nil),         // 24: tutti.wire.Commit
 	(*Fallback)(nil),       // 25: tutti.wire.Fallback
-	(*Settle)(nil),         // 26: tutti.wire.Settle
-	(*Abort)(nil),          // 27: tutti.wire.Abort
-	(*Doubt)(nil),          // 28: tutti.wire.Doubt
-	(*Go)(nil),             // 29: tutti.wire.Go
-	(*Extend)(nil),         // 30: tutti.wire.Extend
-	(*SignalPart)(nil),     // 31: tutti.wire.SignalPart
-	(*Cues)(nil),           // 32: tutti.wire.Cues
-	(*Release)(nil),        // 33: tutti.wire.Release
-	(*Forget)(nil),         // 34: tutti.wire.Forget
-	(*Standby)(nil),        // 35: tutti.wire.Standby
-	(*Partners)(nil),       // 36: tutti.wire.Partners
-	(*Inventory)(nil),      // 37: tutti.wire.Inventory
-	(*Recount)(nil),        // 38: tutti.wire.Recount
-	(*Report)(nil),         // 39: tutti.wire.Report
-	(*Places)(nil),         // 40: tutti.wire.Places
-	(*Prolong)(nil),        // 41: tutti.wire.Prolong
-	(*Room)(nil),           // 42: tutti.wire.Room
-	(*Reserve)(nil),        // 43: tutti.wire.Reserve
-	(*Reserved)(nil),       // 44: tutti.wire.Reserved
-	(*Lacks)(nil),          // 45: tutti.wire.Lacks
-	(*Remnant)(nil),        // 46: tutti.wire.Remnant
-	(*JobNews_End)(nil),    // 47: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),  // 48: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil), // 49: tutti.wire.JobNews.Naming
-	(*Lacks_Lack)(nil),     // 50: tutti.wire.Lacks.Lack
-	(*Visit)(nil),          // 51: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),  // 52: tutti.v1.Piece
-	(*Task)(nil),           // 53: tutti.wire.Task
-	(*Meeting)(nil),        // 54: tutti.wire.Meeting
-	(*Signals)(nil),        // 55: tutti.wire.Signals
-	(Outcome)(0),           // 56: tutti.wire.Outcome
-	(*RunStatus)(nil),      // 57: tutti.wire.RunStatus
-	(*Place)(nil),          // 58: tutti.wire.Place
-	(tuttiv1.State)(0),     // 59: tutti.v1.State
+	(*Retime)(nil),         // 26: tutti.wire.Retime
+	(*Settle)(nil),         // 27: tutti.wire.Settle
+	(*Abort)(nil),          // 28: tutti.wire.Abort
+	(*Doubt)(nil),          // 29: tutti.wire.Doubt
+	(*Go)(nil),             // 30: tutti.wire.Go
+	(*Extend)(nil),         // 31: tutti.wire.Extend
+	(*SignalPart)(nil),     // 32: tutti.wire.SignalPart
+	(*Cues)(nil),           // 33: tutti.wire.Cues
+	(*Release)(nil),        // 34: tutti.wire.Release
+	(*Forget)(nil),         // 35: tutti.wire.Forget
+	(*Standby)(nil),        // 36: tutti.wire.Standby
+	(*Partners)(nil),       // 37: tutti.wire.Partners
+	(*Inventory)(nil),      // 38: tutti.wire.Inventory
+	(*Recount)(nil),        // 39: tutti.wire.Recount
+	(*Report)(nil),         // 40: tutti.wire.Report
+	(*Places)(nil),         // 41: tutti.wire.Places
+	(*Prolong)(nil),        // 42: tutti.wire.Prolong
+	(*Room)(nil),           // 43: tutti.wire.Room
+	(*Reserve)(nil),        // 44: tutti.wire.Reserve
+	(*Reserved)(nil),       // 45: tutti.wire.Reserved
+	(*Lacks)(nil),          // 46: tutti.wire.Lacks
+	(*Remnant)(nil),        // 47: tutti.wire.Remnant
+	(*JobNews_End)(nil),    // 48: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),  // 49: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil), // 50: tutti.wire.JobNews.Naming
+	(*Lacks_Lack)(nil),     // 51: tutti.wire.Lacks.Lack
+	(*Visit)(nil),          // 52: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),  // 53: tutti.v1.Piece
+	(*Task)(nil),           // 54: tutti.wire.Task
+	(*Meeting)(nil),        // 55: tutti.wire.Meeting
+	(*Signals)(nil),        // 56: tutti.wire.Signals
+	(Outcome)(0),           // 57: tutti.wire.Outcome
+	(*RunStatus)(nil),      // 58: tutti.wire.RunStatus
+	(*Place)(nil),          // 59: tutti.wire.Place
+	(tuttiv1.State)(0),     // 60: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -4925,79 +5019,80 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	20, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
 	22, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
 	24, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	27, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	29, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	30, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	33, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	34, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	28, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	30, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	31, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	34, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	35, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	11, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	28, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	29, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	26, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
+	27, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
 	13, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
 	9,  // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
 	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
 	18, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	31, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	35, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
-	36, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	38, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
-	40, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	51, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
-	32, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
-	41, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
-	43, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
-	37, // 27: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 28: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 29: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 30: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	39, // 31: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 32: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 33: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
-	3,  // 34: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 35: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	45, // 36: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	52, // 37: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 38: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 39: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 40: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	47, // 41: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	48, // 42: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	49, // 43: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	46, // 44: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
-	4,  // 45: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 46: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 47: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 48: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 49: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	53, // 50: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 51: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	53, // 52: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 53: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	54, // 54: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	55, // 55: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	55, // 56: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	56, // 57: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 58: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	39, // 59: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 60: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	57, // 61: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	42, // 62: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	58, // 63: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	42, // 64: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	44, // 65: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	52, // 66: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	50, // 67: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	4,  // 68: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	53, // 69: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	55, // 70: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
-	59, // 71: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	47, // 72: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	32, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	36, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
+	37, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
+	39, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
+	41, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	52, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	33, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
+	42, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
+	44, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
+	26, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
+	38, // 28: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	15, // 29: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	21, // 30: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	23, // 31: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	40, // 32: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	13, // 33: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	7,  // 34: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	3,  // 35: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
+	19, // 36: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	46, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
+	53, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	4,  // 39: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	8,  // 40: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	10, // 41: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	48, // 42: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	49, // 43: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	50, // 44: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	47, // 45: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	4,  // 46: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	17, // 47: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	16, // 48: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	15, // 49: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 50: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	54, // 51: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	25, // 52: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	54, // 53: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	16, // 54: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	55, // 55: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	56, // 56: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	56, // 57: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	57, // 58: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	25, // 59: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	40, // 60: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 61: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	58, // 62: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	43, // 63: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	59, // 64: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	43, // 65: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	45, // 66: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	53, // 67: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	51, // 68: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	4,  // 69: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	54, // 70: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	56, // 71: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
+	60, // 72: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	48, // 73: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -5036,6 +5131,7 @@ func file_tutti_wire_link_proto_init() {
 		(*ToChild_Cues)(nil),
 		(*ToChild_Prolong)(nil),
 		(*ToChild_Reserve)(nil),
+		(*ToChild_Retime)(nil),
 	}
 	file_tutti_wire_link_proto_msgTypes[1].OneofWrappers = []any{
 		(*ToParent_Inventory)(nil),
@@ -5056,7 +5152,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   50,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
