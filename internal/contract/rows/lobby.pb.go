@@ -847,6 +847,68 @@ func (x *Tally) GetExitCode() int32 {
 	return 0
 }
 
+// LobbyMark is how far a neighbour's ids had come.
+type LobbyMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Last  uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	// A scheduler has one for itself once it has lost the jobs above after. It found that out at noticed.
+	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Noticed       int64  `protobuf:"varint,3,opt,name=noticed,proto3" json:"noticed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LobbyMark) Reset() {
+	*x = LobbyMark{}
+	mi := &file_tutti_rows_lobby_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LobbyMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LobbyMark) ProtoMessage() {}
+
+func (x *LobbyMark) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_lobby_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LobbyMark.ProtoReflect.Descriptor instead.
+func (*LobbyMark) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_lobby_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LobbyMark) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LobbyMark) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *LobbyMark) GetNoticed() int64 {
+	if x != nil {
+		return x.Noticed
+	}
+	return 0
+}
+
 var File_tutti_rows_lobby_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_lobby_proto_rawDesc = "" +
@@ -923,7 +985,11 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06counts\x18\x01 \x03(\x05R\x06counts\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\x03R\x05ended\x12\x1b\n" +
-	"\texit_code\x18\x04 \x01(\x05R\bexitCodeB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\texit_code\x18\x04 \x01(\x05R\bexitCode\"O\n" +
+	"\tLobbyMark\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
+	"\anoticed\x18\x03 \x01(\x03R\anoticedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_lobby_proto_rawDescOnce sync.Once
@@ -938,7 +1004,7 @@ func file_tutti_rows_lobby_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_lobby_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tutti_rows_lobby_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tutti_rows_lobby_proto_goTypes = []any{
 	(Chore_Kind)(0),               // 0: tutti.rows.Chore.Kind
 	(*Ticket)(nil),                // 1: tutti.rows.Ticket
@@ -950,28 +1016,29 @@ var file_tutti_rows_lobby_proto_goTypes = []any{
 	(*Sweep)(nil),                 // 7: tutti.rows.Sweep
 	(*Swept)(nil),                 // 8: tutti.rows.Swept
 	(*Tally)(nil),                 // 9: tutti.rows.Tally
-	(tuttiv1.Cause)(0),            // 10: tutti.v1.Cause
-	(*tuttiv1.Dependency)(nil),    // 11: tutti.v1.Dependency
-	(*tuttiv1.Dependencies)(nil),  // 12: tutti.v1.Dependencies
-	(tuttiv1.State)(0),            // 13: tutti.v1.State
-	(*tuttiv1.ChangeRequest)(nil), // 14: tutti.v1.ChangeRequest
+	(*LobbyMark)(nil),             // 10: tutti.rows.LobbyMark
+	(tuttiv1.Cause)(0),            // 11: tutti.v1.Cause
+	(*tuttiv1.Dependency)(nil),    // 12: tutti.v1.Dependency
+	(*tuttiv1.Dependencies)(nil),  // 13: tutti.v1.Dependencies
+	(tuttiv1.State)(0),            // 14: tutti.v1.State
+	(*tuttiv1.ChangeRequest)(nil), // 15: tutti.v1.ChangeRequest
 }
 var file_tutti_rows_lobby_proto_depIdxs = []int32{
-	10, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
-	11, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
-	10, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
-	10, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
-	12, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
+	11, // 0: tutti.rows.Ticket.hold:type_name -> tutti.v1.Cause
+	12, // 1: tutti.rows.Ticket.after:type_name -> tutti.v1.Dependency
+	11, // 2: tutti.rows.Ticket.outside:type_name -> tutti.v1.Cause
+	11, // 3: tutti.rows.Ticket.restored:type_name -> tutti.v1.Cause
+	13, // 4: tutti.rows.Ticket.asked:type_name -> tutti.v1.Dependencies
 	2,  // 5: tutti.rows.Ticket.recall:type_name -> tutti.rows.Recall
-	10, // 6: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
-	11, // 7: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
+	11, // 6: tutti.rows.Recall.hold:type_name -> tutti.v1.Cause
+	12, // 7: tutti.rows.LobbyArray.after:type_name -> tutti.v1.Dependency
 	9,  // 8: tutti.rows.LobbyArray.over:type_name -> tutti.rows.Tally
 	5,  // 9: tutti.rows.LobbyArray.chores:type_name -> tutti.rows.Chore
 	0,  // 10: tutti.rows.Chore.kind:type_name -> tutti.rows.Chore.Kind
 	6,  // 11: tutti.rows.Chore.change:type_name -> tutti.rows.Change
-	10, // 12: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
-	13, // 13: tutti.rows.Change.settle:type_name -> tutti.v1.State
-	14, // 14: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
+	11, // 12: tutti.rows.Change.hold:type_name -> tutti.v1.Cause
+	14, // 13: tutti.rows.Change.settle:type_name -> tutti.v1.State
+	15, // 14: tutti.rows.Sweep.request:type_name -> tutti.v1.ChangeRequest
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -991,7 +1058,7 @@ func file_tutti_rows_lobby_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_lobby_proto_rawDesc), len(file_tutti_rows_lobby_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -736,7 +736,10 @@ type NodeSteps struct {
 	// Trouble says why their stage-in failed.
 	Trouble string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// ScriptBytes is how much of a script they have been sent ahead.
-	ScriptBytes   int64 `protobuf:"varint,5,opt,name=script_bytes,json=scriptBytes,proto3" json:"script_bytes,omitempty"`
+	ScriptBytes int64 `protobuf:"varint,5,opt,name=script_bytes,json=scriptBytes,proto3" json:"script_bytes,omitempty"`
+	// Output and error are the files of a stage-in that failed.
+	Output        string `protobuf:"bytes,400,opt,name=output,proto3" json:"output,omitempty"`
+	Error         string `protobuf:"bytes,401,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +807,20 @@ func (x *NodeSteps) GetScriptBytes() int64 {
 		return x.ScriptBytes
 	}
 	return 0
+}
+
+func (x *NodeSteps) GetOutput() string {
+	if x != nil {
+		return x.Output
+	}
+	return ""
+}
+
+func (x *NodeSteps) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
 }
 
 // NodePrograms lists those of an agent's nodes that have a prolog, and an epilog.
@@ -3208,13 +3225,15 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"$\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\x9e\x01\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\xce\x01\n" +
 	"\tNodeSteps\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
 	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +
 	"\atrouble\x18\x04 \x01(\tR\atrouble\x12!\n" +
-	"\fscript_bytes\x18\x05 \x01(\x03R\vscriptBytes\">\n" +
+	"\fscript_bytes\x18\x05 \x01(\x03R\vscriptBytes\x12\x17\n" +
+	"\x06output\x18\x90\x03 \x01(\tR\x06output\x12\x15\n" +
+	"\x05error\x18\x91\x03 \x01(\tR\x05error\">\n" +
 	"\fNodePrograms\x12\x16\n" +
 	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
 	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\x81\x02\n" +
