@@ -913,6 +913,8 @@ type ChildHold struct {
 	Spared bool   `protobuf:"varint,181,opt,name=spared,proto3" json:"spared,omitempty"`
 	// Fatal is as in a Report.
 	Fatal bool `protobuf:"varint,182,opt,name=fatal,proto3" json:"fatal,omitempty"`
+	// StageIns is as in a Report.
+	StageIns []*wire.RunStatus `protobuf:"bytes,400,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
 	// Room is as in a Report.
 	Room *wire.Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
 	// Emptied is as in a Report.
@@ -1082,6 +1084,13 @@ func (x *ChildHold) GetFatal() bool {
 		return x.Fatal
 	}
 	return false
+}
+
+func (x *ChildHold) GetStageIns() []*wire.RunStatus {
+	if x != nil {
+		return x.StageIns
+	}
+	return nil
 }
 
 func (x *ChildHold) GetRoom() *wire.Room {
@@ -1473,7 +1482,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\x93\t\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xc8\t\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1494,7 +1503,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04hope\x18n \x01(\v2\x10.tutti.wire.HopeR\x04hope\x12\x15\n" +
 	"\x05berth\x18\xb4\x01 \x01(\x06R\x05berth\x12\x17\n" +
 	"\x06spared\x18\xb5\x01 \x01(\bR\x06spared\x12\x15\n" +
-	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x12%\n" +
+	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x123\n" +
+	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x1a\x95\x02\n" +
 	"\x05Claim\x12\x1a\n" +
@@ -1588,14 +1598,15 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	0,  // 19: tutti.rows.ChildHold.phase:type_name -> tutti.rows.ChildHold.Phase
 	12, // 20: tutti.rows.ChildHold.fallback:type_name -> tutti.rows.ChildHold.Claim
 	23, // 21: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
-	24, // 22: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
-	25, // 23: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
-	13, // 24: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	14, // 22: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
+	24, // 23: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
+	25, // 24: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
+	13, // 25: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

@@ -1615,7 +1615,10 @@ type JobNews struct {
 	Midway *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
 	// Fenced is true from a parent whose restored workflows wait for the old machines. A child answers false
 	// once its own have all been heard, or have surely stopped. A bridge is not asked.
-	Fenced *bool           `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
+	Fenced *bool `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
+	// Last is the sender's latest id, and heard the latest that it was ever told of the receiver's. Either may be left out.
+	Last   uint64          `protobuf:"varint,400,opt,name=last,proto3" json:"last,omitempty"`
+	Heard  uint64          `protobuf:"varint,401,opt,name=heard,proto3" json:"heard,omitempty"`
 	Naming *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
 	// Restored comes before each Inventory of a cluster that has been restored alone. It is true while the cluster's fence stands.
 	Restored *bool `protobuf:"varint,540,opt,name=restored,proto3,oneof" json:"restored,omitempty"`
@@ -1688,6 +1691,20 @@ func (x *JobNews) GetFenced() bool {
 		return *x.Fenced
 	}
 	return false
+}
+
+func (x *JobNews) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *JobNews) GetHeard() uint64 {
+	if x != nil {
+		return x.Heard
+	}
+	return 0
 }
 
 func (x *JobNews) GetNaming() *JobNews_Naming {
@@ -3656,6 +3673,8 @@ type Report struct {
 	Start int64 `protobuf:"varint,300,opt,name=start,proto3" json:"start,omitempty"`
 	// Fatal says that the reason is the job's own fault, so that no other attempt should follow.
 	Fatal bool `protobuf:"varint,180,opt,name=fatal,proto3" json:"fatal,omitempty"`
+	// StageIns has, once the attempt has ended, the node-seconds of each piece's. One that failed also has its node and files.
+	StageIns []*RunStatus `protobuf:"bytes,400,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
 	// Progress is a word or two for users, on how far the part has come before go. Nothing is decided by it.
 	Progress string `protobuf:"bytes,181,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Room answers the last Prolong.
@@ -3771,6 +3790,13 @@ func (x *Report) GetFatal() bool {
 		return x.Fatal
 	}
 	return false
+}
+
+func (x *Report) GetStageIns() []*RunStatus {
+	if x != nil {
+		return x.StageIns
+	}
+	return nil
 }
 
 func (x *Report) GetProgress() string {
@@ -4703,13 +4729,15 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x87\x06\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xb3\x06\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
 	"\x05probe\x18\x03 \x01(\v2\x19.tutti.wire.JobNews.ProbeR\x05probe\x12\x1b\n" +
 	"\x06midway\x18\x04 \x01(\bH\x00R\x06midway\x88\x01\x01\x12\x1b\n" +
-	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x123\n" +
+	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x12\x13\n" +
+	"\x04last\x18\x90\x03 \x01(\x04R\x04last\x12\x15\n" +
+	"\x05heard\x18\x91\x03 \x01(\x04R\x05heard\x123\n" +
 	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x12 \n" +
 	"\brestored\x18\x9c\x04 \x01(\bH\x02R\brestored\x88\x01\x01\x12.\n" +
 	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x1aq\n" +
@@ -4874,7 +4902,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
 	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x9b\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd0\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -4886,7 +4914,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05doubt\x18\b \x01(\x03R\x05doubt\x12\x18\n" +
 	"\alasting\x182 \x01(\bR\alasting\x12\x15\n" +
 	"\x05start\x18\xac\x02 \x01(\x03R\x05start\x12\x15\n" +
-	"\x05fatal\x18\xb4\x01 \x01(\bR\x05fatal\x12\x1b\n" +
+	"\x05fatal\x18\xb4\x01 \x01(\bR\x05fatal\x123\n" +
+	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12\x1b\n" +
 	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\"_\n" +
@@ -5077,22 +5106,23 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	40, // 60: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
 	0,  // 61: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
 	58, // 62: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	43, // 63: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	59, // 64: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	43, // 65: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	45, // 66: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	53, // 67: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	51, // 68: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	4,  // 69: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	54, // 70: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	56, // 71: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
-	60, // 72: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	48, // 73: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	58, // 63: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	43, // 64: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	59, // 65: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	43, // 66: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	45, // 67: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	53, // 68: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	51, // 69: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	4,  // 70: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	54, // 71: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	56, // 72: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
+	60, // 73: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	48, // 74: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
