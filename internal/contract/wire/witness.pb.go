@@ -60,6 +60,8 @@ const (
 	Witness_KIND_RUN_READY Witness_Kind = 201
 	// A share without a script has begun to use its grace, and will end with this outcome.
 	Witness_KIND_RUN_TOLD Witness_Kind = 280
+	// A host gave a partner's workflow an id of its own: partner, home_job.
+	Witness_KIND_GUEST Witness_Kind = 500
 	// A scheduler removed a finished job or array: key, node_seconds.
 	Witness_KIND_JOB_EXPIRED Witness_Kind = 510
 )
@@ -87,6 +89,7 @@ var (
 		200: "KIND_RUN_BEGUN",
 		201: "KIND_RUN_READY",
 		280: "KIND_RUN_TOLD",
+		500: "KIND_GUEST",
 		510: "KIND_JOB_EXPIRED",
 	}
 	Witness_Kind_value = map[string]int32{
@@ -110,6 +113,7 @@ var (
 		"KIND_RUN_BEGUN":      200,
 		"KIND_RUN_READY":      201,
 		"KIND_RUN_TOLD":       280,
+		"KIND_GUEST":          500,
 		"KIND_JOB_EXPIRED":    510,
 	}
 )
@@ -172,6 +176,8 @@ type Witness struct {
 	Chore int32 `protobuf:"varint,180,opt,name=chore,proto3" json:"chore,omitempty"`
 	// Lost names one node. In a start, it is the one that the share replaces.
 	Lost          string  `protobuf:"bytes,220,opt,name=lost,proto3" json:"lost,omitempty"`
+	Partner       int32   `protobuf:"varint,500,opt,name=partner,proto3" json:"partner,omitempty"`
+	HomeJob       uint64  `protobuf:"varint,501,opt,name=home_job,json=homeJob,proto3" json:"home_job,omitempty"`
 	Key           string  `protobuf:"bytes,510,opt,name=key,proto3" json:"key,omitempty"`
 	NodeSeconds   float64 `protobuf:"fixed64,511,opt,name=node_seconds,json=nodeSeconds,proto3" json:"node_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -353,6 +359,20 @@ func (x *Witness) GetLost() string {
 		return x.Lost
 	}
 	return ""
+}
+
+func (x *Witness) GetPartner() int32 {
+	if x != nil {
+		return x.Partner
+	}
+	return 0
+}
+
+func (x *Witness) GetHomeJob() uint64 {
+	if x != nil {
+		return x.HomeJob
+	}
+	return 0
 }
 
 func (x *Witness) GetKey() string {
@@ -726,7 +746,7 @@ var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/wire/witness.proto\x12\n" +
-	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xa1\b\n" +
+	"tutti.wire\x1a\x14tutti/wire/run.proto\"\xe9\b\n" +
 	"\aWitness\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tutti.wire.Witness.KindR\x04kind\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x14\n" +
@@ -749,9 +769,11 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\brestarts\x18\x12 \x01(\rR\brestarts\x12\x14\n" +
 	"\x05where\x18P \x01(\tR\x05where\x12\x15\n" +
 	"\x05chore\x18\xb4\x01 \x01(\x05R\x05chore\x12\x13\n" +
-	"\x04lost\x18\xdc\x01 \x01(\tR\x04lost\x12\x11\n" +
+	"\x04lost\x18\xdc\x01 \x01(\tR\x04lost\x12\x19\n" +
+	"\apartner\x18\xf4\x03 \x01(\x05R\apartner\x12\x1a\n" +
+	"\bhome_job\x18\xf5\x03 \x01(\x04R\ahomeJob\x12\x11\n" +
 	"\x03key\x18\xfe\x03 \x01(\tR\x03key\x12\"\n" +
-	"\fnode_seconds\x18\xff\x03 \x01(\x01R\vnodeSeconds\"\xc7\x03\n" +
+	"\fnode_seconds\x18\xff\x03 \x01(\x01R\vnodeSeconds\"\xd8\x03\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fKIND_PROMISE\x10\x01\x12\x14\n" +
@@ -772,7 +794,9 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x0eKIND_NODE_SHED\x10\xdc\x01\x12\x13\n" +
 	"\x0eKIND_RUN_BEGUN\x10\xc8\x01\x12\x13\n" +
 	"\x0eKIND_RUN_READY\x10\xc9\x01\x12\x12\n" +
-	"\rKIND_RUN_TOLD\x10\x98\x02\x12\x15\n" +
+	"\rKIND_RUN_TOLD\x10\x98\x02\x12\x0f\n" +
+	"\n" +
+	"KIND_GUEST\x10\xf4\x03\x12\x15\n" +
 	"\x10KIND_JOB_EXPIRED\x10\xfe\x03\"\x9b\x05\n" +
 	"\x04Pass\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x1a\n" +

@@ -8,15 +8,15 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
+	"tutti/internal/contract/site"
+	"tutti/internal/lab/facility"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/report"
 	"tutti/internal/lab/trace"
 	"tutti/internal/server/launch"
-	"tutti/internal/upkeep/folder"
 )
 
 const (
@@ -54,46 +54,59 @@ type Result struct {
 	Trouble error
 }
 
-// Run starts a site, plays the trace on it, and stops it again, however the run
-// ends. The trace must have been checked against the site.
+// Run starts a site for each facility, plays the trace on them, and stops them again,
+// however the run ends. The trace must have been checked against the site file.
 func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) {
-	dir, err := os.MkdirTemp(o.Out, "site-")
-	if err != nil {
+	config := site.Harrowgate()
+	if o.SiteFile != "" {
+		if config, err = site.Load(o.SiteFile); err != nil {
+			return nil, err
+		}
+	}
+	s := &stage{Map: facility.Split(config), config: config}
+	if s.dir, err = os.MkdirTemp(o.Out, "site-"); err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, tidy(dir, o)) }()
-	s, err := launch.Up(ctx, launch.Options{Dir: dir, SiteFile: o.SiteFile, Test: true, Simulated: true, Disposable: true, AgentsPerProcess: o.AgentsPerProcess})
-	if err != nil {
+	defer func() { err = errors.Join(err, s.down(o)) }()
+	if err := s.up(ctx, o); err != nil {
 		return nil, cmp.Or(cutShort(ctx), err)
 	}
-	defer func() { err = errors.Join(err, s.Down()) }()
-	fmt.Fprintf(o.Progress, "Started %d processes in %s.\n", len(s.Usage()), dir)
+	fmt.Fprintf(o.Progress, "Started %d processes in %s.\n", len(measure(s).site), s.dir)
 
-	bootTime, err := s.BootTime()
+	bootTime, err := s.sites[0].BootTime()
 	if err != nil {
 		return nil, err
 	}
-	p, err := newPlayer(s.Config, s.Folder.Credential(), clock{bootTime}, o.Progress)
+	p, err := newPlayer(config, s.Map, func(i int) string { return s.sites[i].Folder.Credential() }, clock{bootTime}, o.Progress)
 	if err != nil {
 		return nil, err
 	}
 	defer p.close()
-	p.faults, p.alongside = &injector{clock: p.clock, site: s, builder: p.builder, progress: o.Progress}, o.Alongside
+	if err := s.makePartners(ctx, t, p.client().clients); err != nil {
+		return nil, cmp.Or(cutShort(ctx), err)
+	}
+	p.faults, p.alongside = &injector{clock: p.clock, stage: s, builder: p.builder, progress: o.Progress}, o.Alongside
+	return p.record(ctx, s, t)
+}
+
+// record plays the trace, and collects what was seen.
+func (p *player) record(ctx context.Context, s *stage, t *trace.Trace) (*Result, error) {
 	var atZero reading
 	p.atZero = func() { atZero = measure(s) }
 	terms := p.terms(ctx)
 	if err := p.play(ctx, t); err != nil {
-		return nil, errors.Join(err, s.Crashes())
+		return nil, errors.Join(err, s.crashes())
 	}
-	result := &Result{Processes: roles(s.Config, atZero, measure(s))}
+	result := &Result{Processes: roles(s.config, atZero, measure(s))}
 	if p.struck.Load() {
 		wait, cancel := context.WithTimeout(ctx, recoveryWait)
 		defer cancel()
-		await := s.AwaitReady
+		await := (*launch.Site).AwaitReady
 		if slices.ContainsFunc(t.Lines, func(l *trace.Line) bool { return l.Forever }) {
-			await = s.AwaitSchedulers
+			await = (*launch.Site).AwaitSchedulers
 		}
-		if err := await(wait); err != nil {
+		err := s.each(func(i int, _ *facility.Facility) error { return await(s.sites[i], wait) })
+		if err := cmp.Or(err, s.awaitPartners(wait, p.client().clients)); err != nil {
 			result.Trouble = fmt.Errorf("after every fault had healed: %w", err)
 		}
 	} else {
@@ -105,14 +118,10 @@ func Run(ctx context.Context, t *trace.Trace, o Options) (_ *Result, err error) 
 	}
 	closed := p.now()
 	time.Sleep(witnessWait)
-	witnesses, err := s.Witnesses()
-	if err != nil {
+	if err := s.witnesses(p.clock, p.builder.Witness); err != nil {
 		return nil, err
 	}
-	for _, w := range witnesses {
-		p.builder.Witness(w)
-	}
-	result.Trouble = errors.Join(result.Trouble, unread, s.Crashes())
+	result.Trouble = errors.Join(result.Trouble, unread, s.crashes())
 	result.Record = p.builder.Finish(p.zero, p.stopped, closed)
 	if unread != nil {
 		// The rest is still evidence, but a job that was not asked after is not missing.
@@ -127,19 +136,4 @@ func cutShort(ctx context.Context) error {
 		return fmt.Errorf("the run was cut short: %w", err)
 	}
 	return nil
-}
-
-// tidy copies the logs out of a stopped site's folder, and removes the folder.
-func tidy(dir string, o Options) error {
-	processes, err := folder.Folder(dir).Processes()
-	errs := []error{err, os.MkdirAll(filepath.Join(o.Out, LogsDir), 0o777)}
-	for _, p := range processes {
-		if text, err := os.ReadFile(p.Log()); err == nil {
-			errs = append(errs, os.WriteFile(filepath.Join(o.Out, LogsDir, p.Name()+".log"), text, 0o666))
-		}
-	}
-	if !o.Keep {
-		errs = append(errs, os.RemoveAll(dir))
-	}
-	return errors.Join(errs...)
 }

@@ -85,7 +85,7 @@ func checkJobs(t *testing.T, out string) *record.Record {
 	if i := slices.IndexFunc(rec.Runs, func(r record.Run) bool { return r.ID == "later" }); i < 0 || rec.Runs[i].Start < 0.5 {
 		t.Errorf("the backlog's begin time was not kept: %+v", rec.Runs)
 	}
-	if len(rec.Promises) == 0 || len(rec.Holds) < 2 || len(rec.Queries) != 2 || len(rec.Cancels) != 1 || rec.Cancels[0].Answer != record.OK {
+	if len(rec.Promises) == 0 || len(rec.Holds) < 2 || len(rec.Queries) < 2 || len(rec.Cancels) != 1 || rec.Cancels[0].Answer != record.OK {
 		t.Errorf("got %+v", rec)
 	}
 	return rec

@@ -16,7 +16,7 @@ type Guest struct {
 }
 
 // Client returns an admin's client. Its calls are not recorded.
-func (g *Guest) Client() *client.Client { return g.player.client() }
+func (g *Guest) Client() *client.Client { return g.player.client().first() }
 
 // Submit sends spec, whose name must be the line's id, and records it as the
 // line. It sets the line's time to now.

@@ -12,6 +12,7 @@ import (
 	"tutti/client"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
+	"tutti/internal/lab/facility"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
 )
@@ -30,8 +31,10 @@ type player struct {
 	site     *site.Site
 	builder  *record.Builder
 	progress io.Writer
-	clients  []*client.Client
-	turn     atomic.Uint32
+	clients  []*router
+	// homes is shared by the clients.
+	homes map[string]int
+	turn  atomic.Uint32
 	// faults may be nil if the trace has none.
 	faults    *injector
 	struck    atomic.Bool
@@ -49,26 +52,30 @@ type player struct {
 	open     atomic.Int64
 }
 
-func newPlayer(s *site.Site, credential string, c clock, progress io.Writer) (*player, error) {
+func newPlayer(s *site.Site, facilities *facility.Map, credential func(facility int) string, c clock, progress io.Writer) (*player, error) {
 	p := &player{
 		clock: c, site: s, builder: record.NewBuilder(s), progress: progress,
-		answered: map[string]chan struct{}{}, windows: map[windowKey]chan struct{}{},
+		answered: map[string]chan struct{}{}, windows: map[windowKey]chan struct{}{}, homes: map[string]int{},
 	}
 	for range connections {
-		c, err := client.Open(credential)
-		if err != nil {
-			return nil, err
+		r := &router{site: s, facilities: facilities, clients: map[*facility.Facility]*client.Client{}, homes: p.homes}
+		for i, f := range facilities.All {
+			c, err := client.Open(credential(i))
+			if err != nil {
+				return nil, err
+			}
+			r.clients[f] = c
 		}
-		p.clients = append(p.clients, c)
+		p.clients = append(p.clients, r)
 	}
 	return p, nil
 }
 
-func (p *player) client() *client.Client { return p.clients[p.turn.Add(1)%connections] }
+func (p *player) client() *router { return p.clients[p.turn.Add(1)%connections] }
 
 func (p *player) close() {
 	for _, c := range p.clients {
-		c.Close()
+		c.close()
 	}
 }
 
@@ -80,6 +87,9 @@ func (p *player) play(ctx context.Context, t *trace.Trace) error {
 	for _, l := range t.Lines {
 		for _, id := range l.Needs() {
 			p.answered[id] = make(chan struct{})
+		}
+		if home := l.Facility(p.site); home != nil && l.Kind() == trace.KindJob {
+			p.homes[l.ID] = home.Group
 		}
 	}
 	backlog, timed := t.Split()

@@ -10,6 +10,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
+	"tutti/internal/lab/facility"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
@@ -24,7 +25,10 @@ func PlayOn(ctx context.Context, s *site.Site, t *trace.Trace, credential string
 	if t.Has(trace.KindFault) || t.Has(trace.KindNodeDown) || t.Has(trace.KindNodeSick) || t.Has(trace.KindProlog) {
 		return nil, errors.New("a running site cannot be given the trace's faults, prologs or node failures: make it with --node-failures 0")
 	}
-	p, err := newPlayer(s, credential, ownClock(), progress)
+	if len(s.Facilities) > 0 {
+		return nil, errors.New("a credential leads to one site, and the site file has facilities: leave out --attach")
+	}
+	p, err := newPlayer(s, facility.Split(s), func(int) string { return credential }, ownClock(), progress)
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +47,7 @@ func PlayOn(ctx context.Context, s *site.Site, t *trace.Trace, credential string
 
 // checkSite refuses a site in use, which a trace would flood, and whose keys it might reuse.
 func (p *player) checkSite(ctx context.Context) error {
-	switch c := p.client(); {
+	switch c := p.client().first(); {
 	case !c.Admin():
 		return errors.New("playing a trace needs an admin's credential")
 	case !slices.Equal(c.ClusterNames(), p.site.ClusterNames()):

@@ -16,7 +16,7 @@ const mostElections = 2
 func (p *player) terms(ctx context.Context) []uint64 {
 	ctx, cancel := context.WithTimeout(ctx, queryWait)
 	defer cancel()
-	terms := make([]uint64, len(p.site.Clusters)+1)
+	terms := make([]uint64, p.site.Groups())
 	for group := range terms {
 		status, _ := p.client().Status(ctx, p.site.GroupName(group)) // the queries show a group that does not answer
 		terms[group] = status.GetTerm()

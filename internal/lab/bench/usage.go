@@ -17,8 +17,14 @@ type reading struct {
 	driver launch.Usage
 }
 
-func measure(s *launch.Site) reading {
-	r := reading{at: time.Now(), site: s.Usage()}
+func measure(s *stage) reading {
+	r := reading{at: time.Now()}
+	for i, f := range s.All {
+		for _, u := range s.sites[i].Usage() {
+			u.Addr.Group = f.Global(u.Addr.Group)
+			r.site = append(r.site, u)
+		}
+	}
 	var own syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil {
 		r.driver = launch.Usage{CPU: time.Duration(own.Utime.Nano() + own.Stime.Nano()), PeakMemory: own.Maxrss << 10}

@@ -36,7 +36,7 @@ func (f *Facility) Request(request proto.Message) proto.Message {
 		return request
 	}
 	request = proto.Clone(request)
-	conversion{f.localID, f.Ahead, f.localName}.apply(request.ProtoReflect())
+	conversion{f.LocalID, f.Ahead, f.localName}.apply(request.ProtoReflect())
 	return request
 }
 
@@ -88,8 +88,8 @@ func (f *Facility) globalID(id uint64) uint64 {
 	return id // It is a candidate's, which the record does not name.
 }
 
-// localID gives another facility's job an id that no scheduler here knows.
-func (f *Facility) localID(id uint64) uint64 {
+// LocalID converts a global id. It gives another facility's job an id that no scheduler here knows.
+func (f *Facility) LocalID(id uint64) uint64 {
 	group := slices.Index(f.groups, core.GroupOf(id))
 	if group < 0 {
 		group = len(f.groups)

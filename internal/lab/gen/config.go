@@ -128,7 +128,7 @@ func (c *Config) check(s *site.Site) error {
 			return fmt.Errorf("unknown fault %q%s", kind, suggest.Hint(kind, trace.Faults))
 		}
 	}
-	if groups := append(s.ClusterNames(), s.ParentNames()...); c.KillLeader != "" && !slices.Contains(groups, c.KillLeader) {
+	if groups := append(s.ClusterNames(), s.ParentNames()...); c.KillLeader != "" && c.KillLeader != trace.Parent && !slices.Contains(groups, c.KillLeader) {
 		return fmt.Errorf("unknown scheduler %q%s", c.KillLeader, suggest.Hint(c.KillLeader, groups))
 	}
 	switch {

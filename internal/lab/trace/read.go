@@ -29,7 +29,7 @@ func Load(path string, s *site.Site) (*Trace, error) {
 	jobs, numberOf := map[string]*Line{}, map[string]int{}
 	var mentions []int
 	var numbers []int
-	err := jsonl.Decode(path, decode, func(number int, l *Line) error {
+	add := func(number int, l *Line) error {
 		if err := check.line(l); err != nil {
 			return err
 		}
@@ -52,6 +52,14 @@ func Load(path string, s *site.Site) (*Trace, error) {
 			mentions, numbers = append(mentions, len(t.Lines)), append(numbers, number)
 		}
 		t.Lines = append(t.Lines, l)
+		return nil
+	}
+	err := jsonl.Decode(path, decode, func(number int, written *Line) error {
+		for _, l := range written.aimed(s) {
+			if err := add(number, l); err != nil {
+				return err
+			}
+		}
 		return nil
 	})
 	if err == nil {

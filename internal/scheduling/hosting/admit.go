@@ -112,6 +112,7 @@ func (l *link) newGuest(homeUser string, part *wire.Part) *guest {
 	g := l.add(row)
 	g.withdrawn = true
 	g.save()
+	l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_GUEST, Job: row.Id, Partner: row.Partner, HomeJob: row.HomeJob})
 	return g
 }
 

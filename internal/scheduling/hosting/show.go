@@ -35,12 +35,15 @@ func (h *Host) Summaries(admits func(id uint64, user string) bool) (all []*tutti
 // Cancel ends a live guest.
 func (h *Host) Cancel(id uint64, reason string) { h.byID[id].dismiss(reason) }
 
+// GuestComment begins the comment of every guest.
+const GuestComment = "a guest: job "
+
 func (g *guest) bareJob() *tuttiv1.Job {
 	part, partner := g.row.Part, g.partnership.Name
 	spec := g.specOf(part)
 	spec.User, spec.Account, spec.NoRequeue, spec.ForParent = part.User, part.Account, part.NoRequeue, true
 	spec.Name = fmt.Sprintf("%s/%d", partner, g.row.HomeJob)
-	spec.Comment = fmt.Sprintf("a guest: job %d of %s at %s", g.row.HomeJob, g.row.HomeUser, partner)
+	spec.Comment = GuestComment + fmt.Sprintf("%d of %s at %s", g.row.HomeJob, g.row.HomeUser, partner)
 	return &tuttiv1.Job{Spec: spec, Summary: jobspec.Summarize(g.row.Id, spec, core.Time(part.Submitted).Seconds())}
 }
 

@@ -29,7 +29,7 @@ func (f Folder) ReadSite(file string) (s *site.Site, text []byte, err error) {
 		s, err = site.Parse(file, text)
 	}
 	if err == nil && len(s.Facilities) > 0 {
-		err = errors.New(file + ": only `tutti sim` plays [[facility]] tables. Real sites each have a file, and are joined by `tutti partner`")
+		err = errors.New(file + ": only `tutti sim` and `tutti bench` play [[facility]] tables. Real sites each have a file, and are joined by `tutti partner`")
 	}
 	if err != nil {
 		return nil, nil, SiteFileError{err}
