@@ -63,21 +63,23 @@ func (v *userVerb) checkOnline(ctx context.Context, spec *tuttiv1.JobSpec) error
 
 // checkedJSON is a job as --check prints it. It has no environment, which may hold secrets.
 type checkedJSON struct {
-	Name      string        `json:"name"`
-	Limit     float64       `json:"limit"`
-	Pieces    []trace.Piece `json:"pieces"`
-	Account   string        `json:"account,omitempty"`
-	Begin     float64       `json:"begin,omitempty"`
-	Book      bool          `json:"book,omitempty"`
-	Array     string        `json:"array,omitempty"`
-	After     string        `json:"after,omitempty"`
-	Held      bool          `json:"held,omitempty"`
-	NoRequeue bool          `json:"no_requeue,omitempty"`
-	Comment   string        `json:"comment,omitempty"`
-	Dir       string        `json:"dir,omitempty"`
-	Output    string        `json:"output,omitempty"`
-	Error     string        `json:"error,omitempty"`
-	Input     string        `json:"input,omitempty"`
+	Name        string        `json:"name"`
+	Limit       float64       `json:"limit"`
+	Pieces      []trace.Piece `json:"pieces"`
+	Account     string        `json:"account,omitempty"`
+	Begin       float64       `json:"begin,omitempty"`
+	Book        bool          `json:"book,omitempty"`
+	Urgent      bool          `json:"urgent,omitempty"`
+	Preemptible bool          `json:"preemptible,omitempty"`
+	Array       string        `json:"array,omitempty"`
+	After       string        `json:"after,omitempty"`
+	Held        bool          `json:"held,omitempty"`
+	NoRequeue   bool          `json:"no_requeue,omitempty"`
+	Comment     string        `json:"comment,omitempty"`
+	Dir         string        `json:"dir,omitempty"`
+	Output      string        `json:"output,omitempty"`
+	Error       string        `json:"error,omitempty"`
+	Input       string        `json:"input,omitempty"`
 }
 
 func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
@@ -85,6 +87,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	job := checkedJSON{
 		Name: spec.Name, Limit: cmp.Or(spec.Limit, jobspec.LongestLimit(spec)), Account: spec.Account, Begin: spec.Begin, Held: spec.Held, NoRequeue: spec.NoRequeue,
 		Array: jobspec.FormatArray(spec.Array), After: jobspec.FormatAfter(spec.After...), Comment: spec.Comment, Book: spec.Book,
+		Urgent: spec.Urgent, Preemptible: spec.Preemptible,
 		Dir: script.GetDir(), Output: script.GetOutput(), Error: script.GetError(), Input: script.GetInput(),
 	}
 	for _, p := range spec.Pieces {
@@ -102,6 +105,8 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	}
 	sheet.addIf(job.Begin != 0, "Not before", showTime(job.Begin))
 	sheet.addIf(job.Book, "Booking", "yes")
+	sheet.addIf(job.Urgent, "Urgent", "yes")
+	sheet.addIf(job.Preemptible, "Preemptible", "yes")
 	sheet.addIf(job.Held, "Held", "yes")
 	sheet.addIf(job.NoRequeue, "Requeue", "no")
 	sheet.addPieces(&tuttiv1.Job{Spec: spec})

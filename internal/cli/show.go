@@ -84,6 +84,8 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(spec != nil && spec.Grace != nil, "Grace", showDuration(spec.GetGrace()))
 	s.addStart(summary)
 	s.addIf(spec.GetBook(), "Booking", "yes")
+	s.addIf(summary.Urgent, "Urgent", "yes")
+	s.addIf(summary.Preemptible, "Preemptible", "yes")
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")
 	s.addIf(job.Ended != 0, "Ended", showTime(job.Ended))
 	s.addIf(jobspec.ExitOf(job) != nil, "Exit code", fmt.Sprint(job.ExitCode))

@@ -53,6 +53,10 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 		Name: cmp.Or(whole["job-name"].value, name), Account: whole["account"].value, Comment: whole["comment"].value,
 		Held: whole.has("hold"), Book: whole.has("book"), Array: value(r, whole, "array", parseArray),
 	}
+	spec.Urgent, spec.Preemptible = whole.has("urgent"), whole.has("preemptible")
+	if whole.has("grace") {
+		spec.Grace = new(value(r, whole, "grace", units.ParseDuration).Seconds())
+	}
 	if spec.Array != nil && len(parts) > 1 {
 		r.reject(whole["array"], "a hetjob cannot be an array")
 	}

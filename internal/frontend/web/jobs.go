@@ -116,10 +116,12 @@ func (s *Server) serveListing(w http.ResponseWriter, r *http.Request) {
 // stay out of the browser.
 type detail struct {
 	row
-	Priority int32   `json:"priority"`
-	Booking  bool    `json:"booking,omitempty"`
-	Restarts uint32  `json:"restarts"`
-	Ended    float64 `json:"ended"`
+	Priority    int32   `json:"priority"`
+	Booking     bool    `json:"booking,omitempty"`
+	Urgent      bool    `json:"urgent,omitempty"`
+	Preemptible bool    `json:"preemptible,omitempty"`
+	Restarts    uint32  `json:"restarts"`
+	Ended       float64 `json:"ended"`
 	// ExitCode is set for a job that ended by itself, or whose script was stopped at its limit.
 	ExitCode *int32  `json:"exit_code,omitempty"`
 	Pieces   []piece `json:"pieces"`
@@ -144,6 +146,7 @@ type event struct {
 func detailOf(job *tuttiv1.Job) detail {
 	d := detail{
 		row: rowOf(job.Summary), Priority: job.Spec.GetPriority(), Booking: job.Spec.GetBook(), Ended: job.Ended,
+		Urgent: job.Summary.Urgent, Preemptible: job.Summary.Preemptible,
 		Restarts: jobspec.Restarts(job.Attempt, job.FalseStarts), ExitCode: jobspec.ExitOf(job), Pieces: []piece{}, History: []event{},
 	}
 	if job.Summary.State == tuttiv1.State_STATE_TIMEOUT && job.ExitCode != 0 {

@@ -149,6 +149,7 @@ func (h *history) checkFailure(v *Verdict, j *job, a *attempt, last bool) {
 	case a.short && last && j.final == record.Failed && !j.submit.NoRequeue && *first.End > a.firstStart+window:
 		v.blame(j, "failed for good at %v, though some of its nodes never started", moment(*first.End))
 	case a.short || last || j.workflow && !j.together(a) || a.has(record.NodeFailure, record.KilledAlone):
+	case a.preemptedAt() <= *first.End+record.MergeWithin.Seconds():
 	case !h.resultLost(j, a):
 		v.blame(j, "failed by itself at %v, and ran again", moment(*first.End))
 	}

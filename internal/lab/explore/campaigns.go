@@ -49,7 +49,7 @@ func timeAdded(lines []*trace.Line) (seconds float64) {
 			}
 		}
 	}
-	return seconds
+	return seconds + timePreempted(lines)
 }
 
 // endsWithNewLimits returns how a job ends with each limit that it may have been given.

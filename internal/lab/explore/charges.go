@@ -83,14 +83,19 @@ func (b bill) check(played *record.Record) error {
 		}
 		charged[submit.User] += got
 		least, most = staged(played, submit)
+		if submit.Preemptible {
+			least, most = least-got*(1-played.Site.PreemptibleRate), most-leastRebate(played, submit, got)
+		}
 		leastStaged[submit.User] += least
 		mostStaged[submit.User] += most
 	}
+	least, most := emptied(played)
+	leastStaged[hurrier], mostStaged[hurrier] = leastStaged[hurrier]+least, mostStaged[hurrier]+most
 	// Most seeds last for minutes, of a half-life of days.
 	left := min(0.99, 0.999*math.Exp2(-played.Stop.Closed/played.Site.HalfLife))
 	for _, user := range everyone {
 		if least, most := charged[user]+leastStaged[user], charged[user]+mostStaged[user]; b.users[user] < left*least || b.users[user] > 1.01*most {
-			return fmt.Errorf("%s is charged from %.1f to %.1f node-seconds with stage-ins, but fair-share counts %.1f", user, least, most, b.users[user])
+			return fmt.Errorf("%s is charged from %.1f to %.1f node-seconds with stage-ins and preemption, but fair-share counts %.1f", user, least, most, b.users[user])
 		}
 	}
 	return b.checkTotals(charged)

@@ -104,6 +104,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.hasBookings() {
 		siteFile += bookerAccount
 	}
+	if r.hasUrgency() {
+		siteFile += hurrierAccount
+	}
 	if r.hasPrologs() {
 		siteFile = strings.ReplaceAll(siteFile, "[[cluster]]\n", prologLimits)
 	}
@@ -137,6 +140,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	}
 	if r.seed&campaignSeeds != 0 && r.seed&focusedSeeds == 0 {
 		r.trace = addCampaigns(r.trace, dice{rand.New(rand.NewPCG(r.seed, 43))})
+	}
+	if r.hasUrgency() {
+		r.trace = addUrgency(r.trace, dice{rand.New(rand.NewPCG(r.seed, 50))})
 	}
 	if r.hardStop {
 		r.trace.Stop += timeInTurn(r.trace.Lines) - drawn + timeAdded(r.trace.Lines)

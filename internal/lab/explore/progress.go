@@ -34,6 +34,9 @@ func (r *run) drain(idleRows [][]core.Key) error {
 		deadline += rerunTime
 	}
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
+		if line.Urgent {
+			deadline += line.Limit + max(0, *cmp.Or(line.Begin, &line.At)-r.healedAt) // A cancel may leave a lien.
+		}
 		if line.Book {
 			// Jobs that would run past its start wait for it.
 			deadline += max(0, *line.Begin-r.healedAt)
@@ -144,7 +147,7 @@ func (r *run) checkEnds(played *record.Record) error {
 			allowed[submit.ID] = append(allowed[submit.ID], record.Missing)
 		}
 		sent := !strings.Contains(submit.Error, "not sent")
-		if submit.Answer == record.Refused && sent && !fairlyRefused(played, submit) && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
+		if submit.Answer == record.Refused && sent && !fairlyRefused(played, submit) && !pastItsRight(played, submit) && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
 			return fmt.Errorf("%s was refused: %s", submit.ID, submit.Error)
 		}
 	}

@@ -29,6 +29,7 @@ type book struct {
 	occupancy *occupancy
 	preparer  *preparer
 	link      *uplink.Link
+	state     *rows.ChildState
 	// whyNotLonger is the child's.
 	whyNotLonger func(*occupant, time.Duration) string
 
@@ -145,6 +146,7 @@ func (b *book) place(m *wire.Hold) bool {
 		}
 		return false
 	}
+	termsOfEviction(claim, h, m)
 	if h == nil {
 		h = b.add(&rows.ChildHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
 	}
@@ -174,6 +176,8 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 		b.layFallback(h)
 		b.save(h)
 		b.witness(h, row.Committed, &wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED})
+	} else if m.Evict {
+		b.planner.LetEvict(&h.Hold, m.Revision)
 	} else if m.Hope != nil {
 		b.planner.SetHope(&h.Hold, m.Hope)
 		b.planner.Replan()

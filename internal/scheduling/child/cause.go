@@ -17,6 +17,8 @@ func (c *Child) whyNotSooner(q *wire.Quote, e *planner.Entry) string {
 		return ""
 	case from <= now && q.Estimate <= now+e.Lead() && e.Margins().Lead > 0 && e.NotBefore <= from:
 		return "its nodes there must be prepared first"
+	case q.ClearBy > now:
+		return "preemptible jobs there have their grace first"
 	case from <= max(now, e.NotBefore):
 		return beginReason
 	case closed != "":

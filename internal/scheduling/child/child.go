@@ -73,17 +73,19 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.fleet = fleet.New(env, cluster, s.Policy.NodeTimeout, listener{c})
 	c.lobby = lobby.New(env, &c.timers, s, group, host{c}, records)
 	c.planner = planner.New(env, &c.timers, s, cluster, plannerHost{c})
+	c.planner.EvictWith(evictor{c})
 	c.forecaster = c.newForecaster()
 	c.occupancy = occupancy{
 		env: env, timers: &c.timers, planner: c.planner, forecaster: &c.forecaster,
 		runs: map[fleet.RunID]*occupant{}, busy: make([]int32, len(cluster.Classes)), mender: mender{runs: map[fleet.RunID]*occupant{}},
+		preemptible: map[uint64][]*occupant{}, preemptibleRate: s.Policy.PreemptibleRate,
 	}
 	c.preparer = preparer{Child: c, open: map[uint64]*preparation{}}
 	c.times = timekeeper{Child: c, row: &rows.ChildLeads{}, lastTimed: map[int][2]uint64{}}
 	c.fleet.SetChoreTimer(&c.times)
 	c.book = book{
 		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy, preparer: &c.preparer,
-		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{}, whyNotLonger: c.whyNotLonger,
+		holds: map[uplink.Attempt]*hold{}, fallbacks: map[uint64]*hold{}, whyNotLonger: c.whyNotLonger, state: c.state,
 	}
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
 	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}
@@ -129,6 +131,7 @@ func (c *Child) Advance() core.Time {
 	c.countCapacity()
 	if c.fleet.Settled() {
 		c.fleet.Thaw(c.occupancy.allowOvertime)
+		c.planner.ClearHolds(now)
 	}
 	c.preparer.fill()
 	c.book.armDue(now)

@@ -192,6 +192,7 @@ func (b *book) markReleased(h *hold, why string) {
 	switch h.Row.Phase {
 	case placed, preparing, armed:
 		h.Row.Phase = abandoned
+		b.countInVain(h)
 	case going:
 		h.Row.Phase = spent
 	default:

@@ -27,7 +27,7 @@ const deathPatience = 3 * time.Second
 func (l listener) RunCorrected(run *fleet.Run, was *wire.RunStatus) {
 	if h := l.book.find(run.ID.Job, run.ID.Attempt); h != nil {
 		part := h.Row.Part
-		l.chargeMore(part.Account, part.User, part.Pieces[slices.Index(h.runs, run)].Nodes, was, run.Status)
+		l.chargeMore(part.Account, part.User, part.Pieces[slices.Index(h.runs, run)].Nodes, was, run)
 		l.book.report(h)
 	} else if row := l.findJob(run.ID.Job); row != nil {
 		l.correctJob(row, run, was)
@@ -35,15 +35,15 @@ func (l listener) RunCorrected(run *fleet.Run, was *wire.RunStatus) {
 }
 
 // chargeMore adds to an owner's usage what a correction adds to a run's, and returns that. It may be negative.
-func (c *Child) chargeMore(account, user string, nodes int32, was, is *wire.RunStatus) float64 {
-	more := jobspec.Used(nodes, is) - jobspec.Used(nodes, was)
-	c.occupancy.correct(c.planner.Tree.Member(account, user), more)
+func (c *Child) chargeMore(account, user string, nodes int32, was *wire.RunStatus, run *fleet.Run) float64 {
+	more := jobspec.Used(nodes, run.Status) - jobspec.Used(nodes, was)
+	c.occupancy.correct(c.planner.Tree.Member(account, user), more*c.occupancy.rateOf(run))
 	return more
 }
 
 func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStatus) {
 	status, nodes := run.Status, row.Spec.Pieces[0].Nodes
-	more := c.chargeMore(row.Spec.Account, row.Spec.User, nodes, was, status)
+	more := c.chargeMore(row.Spec.Account, row.Spec.User, nodes, was, run)
 	if row.Attempt == run.ID.Attempt {
 		row.Run = status
 	} else {
@@ -141,7 +141,7 @@ func (c *Child) declareDead(nodes []int32) error {
 
 // expectRerun follows the end of a run.
 func (c *Child) expectRerun(run *fleet.Run) {
-	if id := run.ID.Job; jobspec.Lost(run.Status.Outcome) && run.Status.Started != 0 {
+	if id := run.ID.Job; jobspec.Lost(run.Status.Outcome) && run.Status.Started != 0 && run.Status.Outcome != wire.Outcome_OUTCOME_PREEMPTED {
 		c.planner.ExpectRerun(id, max(c.env.Now(), core.Time(run.Status.Fence)), func() *planner.Entry {
 			if j := c.jobs.get(id); j != nil && j.queued() {
 				return &j.Entry

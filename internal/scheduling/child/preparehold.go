@@ -35,6 +35,9 @@ func isLarge(task *wire.Task) bool {
 // namedFrom returns when a placed hold first tries for its nodes.
 func (h *hold) namedFrom() core.Time {
 	from := core.Time(h.Committed().From)
+	if claim := h.Row.Committed; claim.ClearBy != 0 && claim.Lead > 0 {
+		return min(from, core.Time(claim.Placed)) // Its prologs begin as soon as its victims have gone.
+	}
 	if slices.ContainsFunc(h.Row.Tasks, isLarge) {
 		return min(from, core.Time(h.Row.Committed.Start).Add(-sendingTime))
 	}
@@ -140,6 +143,8 @@ func (h *hold) progress() string {
 	switch {
 	case h.Row.Phase == armed:
 		return "armed"
+	case h.Row.Phase == placed && h.Row.Emptied > 0:
+		return "preempting"
 	case h.Row.Phase != preparing:
 		return ""
 	case h.everyBerth((*preparation).ready):
@@ -155,7 +160,11 @@ func (b *book) earliest(h *hold) int64 { return max(int64(b.env.Now()), h.Row.Pa
 
 func (b *book) mayComeEarlier(h *hold) bool {
 	row := h.Row
-	if row.Phase != preparing || row.Part.FixedStart || !h.everyBerth((*preparation).safe) {
+	done := (*preparation).safe
+	if row.Part.Evicts {
+		done = (*preparation).ready // A spare that was named late would cost it most of another prolog.
+	}
+	if row.Phase != preparing || row.Part.FixedStart || !h.everyBerth(done) {
 		return false
 	}
 	return time.Duration(row.Committed.Start-b.earliest(h)) >= core.MoveGain(core.Time(row.Committed.Start).Sub(b.env.Now()))

@@ -25,7 +25,7 @@ func (b *book) Standby(m *wire.Standby) {
 func (b *book) waive(h *hold, until core.Time) {
 	part, excess := h.Row.Part, 0.0
 	for i, run := range h.runs {
-		excess += jobspec.Excess(part.Pieces[i].Nodes, run.Status, until)
+		excess += jobspec.Excess(part.Pieces[i].Nodes, run.Status, until) * b.occupancy.rateOf(run)
 	}
 	if excess != h.Row.Waived {
 		b.occupancy.correct(b.planner.Tree.Member(part.Account, part.User), h.Row.Waived-excess)

@@ -28,8 +28,6 @@ func checkUrgency(s *site.Site, spec *tuttiv1.JobSpec) error {
 		return errors.New("a preemptible job is requeued when it is stopped, so it cannot have no_requeue")
 	case spec.Preemptible:
 		kind = "a preemptible"
-	case spec.Urgent:
-		return errors.New("urgent jobs are not supported yet")
 	}
 	for piece := range EveryOption(spec.Pieces) {
 		if c := s.Cluster(piece.Cluster); c != nil && c.Slurm != nil {

@@ -221,7 +221,7 @@ func like(array, task *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 // Task is jobspec.Task for a live job that may belong to an array.
 func (l *Lobby) Task(spec *tuttiv1.JobSpec, t *rows.Ticket, piece int) *wire.Task {
 	if t.GetArray() == 0 {
-		return jobspec.Task(spec, piece)
+		return markPreemptible(jobspec.Task(spec, piece), spec, t)
 	}
 	task := jobspec.Task(like(l.specOf(l.arrays[t.Array]), spec), piece)
 	// A task's limit may have been changed by itself.
@@ -232,5 +232,5 @@ func (l *Lobby) Task(spec *tuttiv1.JobSpec, t *rows.Ticket, piece int) *wire.Tas
 		task.Limits[i] = int64(limit)
 	}
 	task.ArrayId, task.ArrayIndex = t.Array, t.Index
-	return task
+	return markPreemptible(task, spec, t)
 }

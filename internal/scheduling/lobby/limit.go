@@ -20,6 +20,9 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 	placed, why := 0, "is starting, running or finished, so it is "+jobspec.TooLateForLimit+"; an admin may lengthen that of a running job"
 	for _, id := range ids {
 		job, _ := l.host.Live(id)
+		if job.Urgent {
+			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is urgent, so its limit counts against its account's right: cancel it, and submit it again", request.Id)
+		}
 		if job.Placed {
 			placed++
 		}

@@ -94,8 +94,8 @@ type Job struct {
 	State  tuttiv1.State
 	// Attempt is the one that is under way, or else the next.
 	Attempt uint32
-	// NoRequeue is its spec's.
-	NoRequeue bool
+	// NoRequeue and Urgent are its spec's.
+	NoRequeue, Urgent bool
 	// Scripted is set if it has a script of its own.
 	Scripted bool
 	// Begun is set once it is too late to keep the job from starting.
@@ -120,7 +120,9 @@ type Job struct {
 type Lobby struct {
 	// MayBook returns what keeps a checked booking out, or nil. Only the parent is sent any.
 	MayBook func(*tuttiv1.JobSpec) error
-	// MayCross does the same for its pieces on partners' clusters.
+	// MayBeUrgent does the same for an urgent job.
+	MayBeUrgent func(*tuttiv1.JobSpec) error
+	// MayCross does the same for a job's pieces on partners' clusters.
 	MayCross func(*tuttiv1.JobSpec) error
 	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.
 	MayUpdate func(*tuttiv1.UpdateRequest) error

@@ -95,6 +95,9 @@ func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 	if err == nil && jobspec.Crosses(spec.Pieces) {
 		err = l.MayCross(spec)
 	}
+	if err == nil && spec.Urgent {
+		err = l.MayBeUrgent(spec)
+	}
 	if err == nil && spec.Book {
 		return l.MayBook(spec)
 	}
@@ -114,6 +117,7 @@ func (l *Lobby) ticketFor(id uint64, spec *tuttiv1.JobSpec) *rows.Ticket {
 }
 
 func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
+	spec = jobspec.AsUrgent(spec)
 	id := l.newID(spec)
 	ticket := l.ticketFor(id, spec)
 	if spec.Array == nil {

@@ -69,7 +69,7 @@ func (r *runner) restart(w *workflow, why string) {
 	w.row = &rows.ParentProgress{
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
-		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen, Accepted: w.accepted(),
+		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
 	}
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
@@ -86,6 +86,9 @@ func (r *runner) restart(w *workflow, why string) {
 func (r *runner) stop(w *workflow, v verdict) {
 	w.row.Stage = rows.ParentProgress_STAGE_STOPPING
 	w.row.Culprit = &rows.ParentProgress_Culprit{Piece: int32(v.piece), State: v.state()}
+	if v.outcome == wire.Outcome_OUTCOME_PREEMPTED {
+		w.row.Culprit.State = tuttiv1.State_STATE_PENDING
+	}
 	r.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping: "+w.describe(v))
 	r.stepStopping(w)
 }
@@ -95,7 +98,7 @@ func (r *runner) stepStopping(w *workflow) {
 	r.followChanges(w, w.runs())
 	if !w.every((*part).ended) {
 		r.tellOfPartners(w)
-		r.releaseParts(w, outcomeFor(w.row.Culprit.State))
+		r.releaseParts(w, partnersOutcome(w.row.Culprit))
 		r.abandonIfHopeless(w)
 		return
 	}
@@ -224,6 +227,7 @@ func (r *runner) endOf(runs []*wire.RunStatus) (ended core.Time) {
 func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, reason string, exitCode int32) {
 	r.starts.dropRound(w)
 	r.starts.dropFallback(w)
+	r.placeLien(w, state)
 	var until core.Time
 	if w.begun() {
 		script, run := r.task(w, 0).Script, w.runs()[0]
@@ -280,6 +284,7 @@ func (r *runner) pastOutcome(report *wire.Report) wire.Outcome {
 // closeAttempt takes a report of the end of an attempt that is not current. A finished
 // workflow's last attempt may end, or be corrected, after it is archived.
 func (r *runner) closeAttempt(l *link, report *wire.Report) {
+	r.noteEmptied(l, report)
 	standby := r.followStandby(l, report)
 	until := core.Time(standby.GetChargedUntil())
 	if len(report.Pieces) > 0 {

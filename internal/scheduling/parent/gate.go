@@ -36,6 +36,7 @@ func (n *negotiator) stepCommitted(w *workflow) {
 		n.promise(w)
 		n.wakeWaiters(w)
 	}
+	n.orderEviction(w)
 	n.showProgress(w)
 	if !w.spec.FixedStart && !n.reached(w, lastMove(w.start())) {
 		n.negotiate(w)

@@ -16,6 +16,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	w.applyChoice()
 	p.live[w.id] = w
 	p.agreeing.admit(w)
+	p.rights.admit(w)
 	if p.byUser[w.spec.User] == nil {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
 	}
@@ -44,6 +45,7 @@ func (p *Parent) evict(w *workflow) {
 	p.roll.set(w.id, nil)
 	delete(p.live, w.id)
 	p.agreeing.forget(w)
+	p.rights.forget(w)
 	delete(p.active, w.id)
 	delete(p.unsure, w.id)
 	delete(p.byUser[w.spec.User], w.id)

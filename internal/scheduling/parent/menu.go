@@ -101,7 +101,9 @@ func (w *workflow) effort() int {
 }
 
 // ordinary reports whether w is at the parent only for the sake of its choice.
-func (w *workflow) ordinary() bool { return len(w.asked.Pieces) == 1 && !w.asked.Book }
+func (w *workflow) ordinary() bool {
+	return len(w.asked.Pieces) == 1 && !w.asked.Book && !w.asked.Urgent
+}
 
 // combinationOf returns the combination that has the same options as some chosen pieces.
 func (m *menu) combinationOf(chosen []*tuttiv1.Piece) *combination {

@@ -189,7 +189,7 @@ func (n *negotiator) sendHolds(w *workflow, r *round, start core.Time) {
 	n.wakeAt(w, r.deadline)
 	for i, b := range r.bids {
 		pt := b.part
-		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start), FallsBack: r.fallsBack}
+		hold := &wire.Hold{Part: pt.wire, Attempt: w.row.Attempt, Revision: r.revision, Start: int64(start), FallsBack: r.fallsBack, ClearBy: r.clearBy(start)}
 		if !w.decided() {
 			hold.Tasks = n.tasks(w, w.spec, pt)
 		} else if !slices.Contains(w.parts, pt) {

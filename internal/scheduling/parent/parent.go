@@ -32,6 +32,7 @@ const (
 	counterTable    = 'c'
 	dyingTable      = 'd'
 	lossTable       = 'l'
+	lienTable       = 'u'
 	submissionTable = 's'
 	progressTable   = 'w'
 	lateWordTable   = 'V'
@@ -75,11 +76,13 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		active:   map[uint64]bool{},
 		unsure:   map[uint64]bool{},
 	}
+	g.rights = newRights()
 	g.driver, p.agreeing.attempts, p.running.starts = p, p.running, p.agreeing
 	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
 	g.env = ownEnv{g.partners.Env(), g}
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p}, records)
 	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
+	p.lobby.MayBeUrgent = g.mayBeUrgent
 	for _, cluster := range s.Clusters {
 		p.addLink(cluster)
 	}
@@ -96,6 +99,8 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 	switch key.Table() {
 	case dyingTable:
 		return p.running.loadDying(key.Number(), value)
+	case lienTable:
+		return p.rights.loadLien(key.Number(), value)
 	case lossTable:
 		return p.running.loadLoss(value)
 	case counterTable:
@@ -181,6 +186,7 @@ func (p *Parent) Start() {
 	for _, id := range slices.Sorted(maps.Keys(p.active)) {
 		p.wake(p.live[id])
 	}
+	p.startLiens()
 	p.partners.Start()
 	p.lobby.Start()
 }

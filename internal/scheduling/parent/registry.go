@@ -32,6 +32,7 @@ type registry struct {
 	roll   roll
 	// losses has, by job and in order, the requeued attempts of which word may yet come.
 	losses map[uint64][]*rows.ParentLoss
+	rights rights
 	// lobby says which workflows may compete for nodes.
 	lobby    *lobby.Lobby
 	sweeping sweeping

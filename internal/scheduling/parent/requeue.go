@@ -18,6 +18,7 @@ func (r *runner) requeue(w *workflow, v verdict) {
 		until = r.beginStandby(w)
 	}
 	runs := w.runs()
+	r.lobby.Forfeit(w.id, w.spec, runs...)
 	piece := slices.IndexFunc(runs, jobspec.CostsTry)
 	if piece >= 0 && !jobspec.CostsTry(v.run) {
 		v = verdictOn(piece, runs[piece], true) // Its partner only said so sooner.

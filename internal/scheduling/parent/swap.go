@@ -42,7 +42,7 @@ func (w *workflow) swaps(r *round) bool {
 
 // partsToSwapTo returns those of the best combination that is worth asking about, or nil.
 func (n *negotiator) partsToSwapTo(w *workflow) (best []*part) {
-	if !n.maySwap(w) || w.slowToCommit() != nil || !n.reachable(w, w.parts) {
+	if w.spec.Urgent || !n.maySwap(w) || w.slowToCommit() != nil || !n.reachable(w, w.parts) {
 		return nil
 	}
 	bestStart := core.Never

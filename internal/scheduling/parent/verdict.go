@@ -159,6 +159,8 @@ func (w *workflow) describe(v verdict) string {
 		what = "reached its time limit"
 	case wire.Outcome_OUTCOME_CANCELLED:
 		what = "was cancelled"
+	case wire.Outcome_OUTCOME_PREEMPTED:
+		what = "was preempted"
 	case wire.Outcome_OUTCOME_REQUEUED:
 		what = "was stopped, to run again"
 	case wire.Outcome_OUTCOME_NODE_FAILURE:

@@ -100,6 +100,8 @@ type partState struct {
 	sent      order
 	sentLease time.Duration
 	signalled uint32
+	// evictsFor is the revision for which it has been let evict.
+	evictsFor uint32
 	// toldPlaces is the revision of the last places.
 	toldPlaces uint32
 	cued       cued
@@ -116,8 +118,8 @@ type partState struct {
 func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.Piece, submitted core.Time) []*part {
 	var parts []*part
 	slack := core.Slack
-	if len(pieces) == 1 || spec.Book {
-		slack = 0 // It cannot choose its start.
+	if len(pieces) == 1 || spec.Book || spec.Urgent {
+		slack = 0 // It cannot choose its start, or must not wait.
 	}
 	for index, piece := range pieces {
 		l := g.link(g.clusterNamed(piece.Cluster).Group)
@@ -131,7 +133,8 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 				Priority:   int64(spec.Priority),
 				Submitted:  int64(submitted),
 				Begin:      int64(core.TimeOf(spec.Begin)),
-				AtOnce:     len(pieces) == 1 && !spec.Book,
+				AtOnce:     len(pieces) == 1 && !spec.Book && !spec.Urgent,
+				Evicts:     spec.Urgent,
 				Booked:     spec.Book,
 				Slack:      int64(slack),
 				FixedStart: spec.FixedStart,

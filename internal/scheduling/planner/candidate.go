@@ -46,6 +46,9 @@ func (p *Planner) enlist(pt *part) {
 	if pt.spec.Booked {
 		p.reserveBooking(pt)
 	}
+	if pt.spec.Evicts {
+		p.clearing.parts = append(p.clearing.parts, pt)
+	}
 	if pt.isAlternative() {
 		pt.Cost, pt.From, pt.wide = 0, plan.Never, false
 		p.parts.alternatives[pt.spec.CandidateOf] = append(p.parts.alternatives[pt.spec.CandidateOf], pt)
@@ -55,6 +58,9 @@ func (p *Planner) enlist(pt *part) {
 func (p *Planner) delist(pt *part) {
 	if pt.spec.Booked {
 		p.dropBooking(pt)
+	}
+	if pt.spec.Evicts {
+		p.clearing.parts = slices.DeleteFunc(p.clearing.parts, func(other *part) bool { return other == pt })
 	}
 	if job := pt.spec.CandidateOf; job != 0 {
 		p.parts.alternatives[job] = slices.DeleteFunc(p.parts.alternatives[job], func(other *part) bool { return other == pt })

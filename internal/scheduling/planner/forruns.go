@@ -84,12 +84,17 @@ func (p *Planner) RoomForRun(need plan.Need, priority, until int64, idle []int32
 	s := &sweep{}
 	s.beginPlan(p, now)
 	swap(&s.line.Timeline, p.forRuns, nil)
+	s.reserveAbove(priority)
+	return takeUpTo(need.Nodes, p.LotsFor(need), lesser(room, s.line.Free(now, until, nil)))
+}
+
+// reserveAbove gives the waiting entries above a priority their reserved starts.
+func (s *sweep) reserveAbove(priority int64) {
 	for e, left := s.next(), mostDisplacers; e != nil && e.Priority > priority && left > 0; e, left = s.next(), left-1 {
 		if !e.Held {
 			s.reserveWaiter(s.waiter())
 		}
 	}
-	return takeUpTo(need.Nodes, p.LotsFor(need), lesser(room, s.line.Free(now, until, nil)))
 }
 
 func takeUpTo(nodes int32, lots, room []int32) []int32 {

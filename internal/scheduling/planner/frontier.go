@@ -37,7 +37,7 @@ func (p *pass) putOffBehindFrontier() {
 		return
 	}
 	for _, pt := range p.planner.parts.asks {
-		first := pt.state == asked && pt.Since > f.version && pt.hold == nil && !pt.ask.Dry && !pt.spec.Booked
+		first := pt.state == asked && pt.Since > f.version && pt.hold == nil && !pt.ask.Dry && !pt.spec.Booked && !pt.spec.Evicts
 		if !first || !pt.SurelyAfter(f.mark) {
 			continue
 		}

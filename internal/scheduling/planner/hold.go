@@ -38,6 +38,9 @@ type Hold struct {
 	roomAt int64
 	// foundBySurvey is set from a survey's nudge until the next quote from the background.
 	foundBySurvey bool
+	// evictsFor is the revision for which the parent has let it evict, and nextLook when that is next considered.
+	evictsFor uint32
+	nextLook  core.Time
 	// slot is its index in the list of placed holds, or of armed ones.
 	slot int
 }
@@ -67,9 +70,11 @@ type holds struct {
 }
 
 // SpanOf returns the room that one of the hold's claims takes.
-func (h *Hold) SpanOf(b *Claim) Span {
+func (h *Hold) SpanOf(b *Claim) Span { return spanOfClaim(h.Row.Part, b) }
+
+func spanOfClaim(spec *wire.Part, b *Claim) Span {
 	from := b.GetStart() - int64(core.ArmAhead) - b.GetLead()
-	return Span{h.Row.Part.Job, from, from + b.GetLead() + int64(core.HoldLength(time.Duration(h.Row.Part.Limit))) + b.GetTail(), b.GetTake()}
+	return Span{spec.Job, from, from + b.GetLead() + int64(core.HoldLength(time.Duration(spec.Limit))) + b.GetTail(), b.GetTake()}
 }
 
 // Committed returns the span of the committed claim.
@@ -79,7 +84,7 @@ func (h *Hold) spareOf(c *Claim) []Span {
 	if c.GetNoSpare() {
 		return nil
 	}
-	return spareFor(h.Row.Part.Job, h.SpanOf(c).From, c)
+	return append(spareFor(h.Row.Part.Job, h.SpanOf(c).From, c), h.keptClear(c)...)
 }
 
 // Claims returns those that there are, with the committed one first.
@@ -141,6 +146,7 @@ func (p *Planner) lift(h *Hold) {
 	p.setSpans(h, nil)
 	p.setSpare(h, nil)
 	h.movesUntil = math.MinInt64
+	h.nextLook, p.clearing.due = 0, p.clearing.due || h.Row.Part.Evicts
 	p.ReplanSoon()
 }
 
@@ -214,6 +220,9 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 
 // chooseNodes prefers those that were free at the part's rank. It also returns what must give way.
 func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim *Claim, way []*obstacle) {
+	if pt.seeksVictims() {
+		return p.chooseOverVictims(pt, view, start), nil
+	}
 	m := pt.Margins()
 	from := start - int64(core.ArmAhead+m.Lead)
 	now, until := int64(p.env.Now()), from+int64(core.HoldLength(pt.Limit()))+m.total()
@@ -271,7 +280,11 @@ func hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 // or if a booking or a higher priority now needs them, or before its span if anything else may.
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
-	if early := int64(now) < held.From; early && !within(held.Take, p.padded.Free(int64(now), held.From, nil)) || p.robsAnother(h, int64(now)) {
+	line := p.padded
+	if h.Row.Committed.ClearBy != 0 {
+		line = p.base // It keeps those nodes itself.
+	}
+	if early := int64(now) < held.From; h.Uncleared() || early && !within(held.Take, line.Free(int64(now), held.From, nil)) || p.robsAnother(h, int64(now)) {
 		return nil
 	}
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {

@@ -121,7 +121,7 @@ func (p *pass) visitHeld(pt *part) (more []Span) {
 	if p.stateOf(pt) != asked {
 		// No later start would gain enough.
 		last = min(last, max(p.now, own-int64(core.MoveGain(time.Duration(held.From-p.now)))))
-		if !p.mayFitEarlier(&pt.Entry, first, last, own) {
+		if h.Row.Committed.ClearBy == 0 && !p.mayFitEarlier(&pt.Entry, first, last, own) {
 			return nil
 		}
 	}

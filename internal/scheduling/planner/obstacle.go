@@ -87,9 +87,9 @@ func (p *Planner) topClout() int64 {
 }
 
 // cloutOf returns the priority below which obstacles give way to an entry that has some priority. None
-// does to a booking that may yet be refused.
+// does to a booking that may yet be refused, or to a part that evicts.
 func cloutOf(e *Entry, priority int64) int64 {
-	if e.part != nil && e.part.spec.Booked && priority != core.KeptPriority {
+	if e.part != nil && (e.part.spec.Booked || e.part.spec.Evicts) && priority != core.KeptPriority {
 		return math.MinInt32
 	}
 	return priority

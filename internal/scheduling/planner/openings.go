@@ -153,6 +153,9 @@ func (s *survey) reserve(w waiter) Span {
 }
 
 func (s *survey) yieldingTo(w waiter) []Span {
+	if w.part.spec.Evicts && s.planned < frontDepth {
+		return s.evictable
+	}
 	if s.planned < mostDisplacers {
 		return s.lowerThan(w.clout)
 	}

@@ -48,6 +48,8 @@ type pass struct {
 	oldest    uint64
 	// turnBy is the horizon, and beginBy the last begin time that can be promised.
 	turnBy, beginBy int64
+	// evicting counts the parts that evict, and have not been visited.
+	evicting int
 	// savedAhead counts the saved parts that have been visited.
 	savedAhead int
 	// No ask before asks[answered] is open.
@@ -132,7 +134,7 @@ func (p *pass) begin(planner *Planner, now core.Time, s scope) {
 	}
 	p.pruning.reset(&planner.index, s.focus)
 	p.walk.Keep(p.skips.reset(&planner.index))
-	p.pastFront, p.excused = false, 0
+	p.pastFront, p.excused, p.evicting = false, 0, len(planner.clearing.parts)
 	if s.quotes {
 		p.putOffBehindFrontier()
 	}
@@ -150,6 +152,9 @@ func (p *pass) run(until int) outcome {
 			return outOfWork
 		}
 		e := p.next()
+		if e != nil && e.part != nil && e.part.spec.Evicts {
+			p.evicting--
+		}
 		switch {
 		case e != nil && p.item.Kind == kindFixed:
 			p.passFixed()
@@ -249,7 +254,7 @@ func (p *pass) wanted() bool {
 		p.pastFront = true
 		p.noteFrontier()
 	}
-	if !p.pastFront || p.seeksMoves() {
+	if !p.pastFront || p.seeksMoves() || p.evicting > 0 && len(p.trail) < frontDepth {
 		return true
 	}
 	if p.stale {

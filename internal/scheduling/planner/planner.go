@@ -72,6 +72,7 @@ type Planner struct {
 	parts    parts
 	holds    holds
 	absences absences
+	clearing clearing
 	// passed has, for each job that replaces its lost nodes, the entries that it has overtaken.
 	passed map[uint64][]*Entry
 

@@ -74,7 +74,7 @@ func (p *pass) reviewAsks() (asking, inFront bool) {
 // is made from the quotes, so they should be exact. And a cutoff may rest on holds that would give way to the part, or hide the move that it nudged for.
 func (p *pass) needsWholePlan(pt *part) bool {
 	first := pt.From == 0 && pt.isCoupled() && p.planner.surveysSoon(pt)
-	return (first || pt.hold != nil || p.outranks(pt.clout())) && len(p.trail) < frontDepth && len(p.cutoffs) == 0
+	return (first || pt.hold != nil || pt.spec.Evicts || p.outranks(pt.clout())) && len(p.trail) < frontDepth && len(p.cutoffs) == 0
 }
 
 // askedUpTo returns the last start that the answer to an ask must cover.
@@ -121,6 +121,9 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 
 // yieldingTo returns what a part's quote or move may overlook: lower holds, and lower parts that are about to have one.
 func (p *pass) yieldingTo(pt *part) []Span {
+	if pt.spec.Evicts {
+		return p.evictableFor(pt)
+	}
 	if p.stateOf(pt) != asked {
 		return p.yieldingToMove(pt)
 	}
@@ -180,6 +183,7 @@ func (p *pass) roomFor(pt *part, at, last int64) (q *wire.Quote) {
 	if q.KeptUntil = at + pt.Lead(); !pt.spec.FixedStart {
 		q.Hope = p.hopeFor(pt, at)
 	}
+	q.ClearBy = p.clearBy(pt, at)
 	p.work += quoteWork * len(pt.Needs) * len(pt.Needs)
 	return q
 }

@@ -20,6 +20,8 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	for _, h := range holds {
 		p.setSpans(h, nil)
 	}
+	uncleared := slices.DeleteFunc(slices.Clone(holds), func(h *Hold) bool { return !h.Uncleared() })
+	holds = slices.DeleteFunc(holds, (*Hold).Uncleared)
 	down := slices.Clone(inService)
 	for lot, up := range p.capacity {
 		down[lot] -= up
@@ -37,7 +39,7 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	left = slices.DeleteFunc(left, func(h *Hold) bool {
 		return len(p.capacity) > 1 && p.shiftAlong(h, holds, map[*Hold]bool{}, down, changed, &shifts)
 	})
-	for _, h := range left {
+	for _, h := range append(left, p.refitOverVictims(uncleared, down, changed)...) {
 		lost(h)
 	}
 	p.refitFallbacks(down, changed)

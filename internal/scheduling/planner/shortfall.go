@@ -21,6 +21,7 @@ func (p *Planner) coverShortfalls(now core.Time) (short, stuck []*Hold) {
 		}
 	}
 	p.holds.covered = nil
+	defer p.liftUncleared()()
 	short, line := p.shortHolds(int64(now)), &p.holds.scratch
 	if len(short) == 0 {
 		return nil, nil
@@ -50,7 +51,7 @@ func (p *Planner) shortHolds(now int64) (short []*Hold) {
 		return nil
 	}
 	for _, h := range p.holds.placed {
-		if h.Row.Committed != nil {
+		if h.Row.Committed != nil && !h.Uncleared() {
 			from := max(now, h.Committed().From)
 			free = p.base.Free(from, from+1, free)
 			if slices.Min(free) < 0 {
@@ -106,13 +107,14 @@ func topUp(needs []plan.Need, own, room []int32) []int32 {
 // robsAnother reports whether failures have left too few nodes for both a hold and a firmer one that starts
 // while it runs. Until the first is armed both stay, since the nodes may return.
 func (p *Planner) robsAnother(h *Hold, now int64) bool {
+	defer p.liftUncleared()()
 	held := h.Committed()
 	if slices.Min(p.base.Free(now, held.Until, nil)) >= 0 {
 		return false
 	}
 	tried := 0
 	return slices.ContainsFunc(p.holds.placed, func(other *Hold) bool {
-		if other.firmness() <= h.firmness() || other.Row.Committed == nil || other.Committed().From >= held.Until || tried == mostRobbed {
+		if other.firmness() <= h.firmness() || other.Row.Committed == nil || other.Uncleared() || other.Committed().From >= held.Until || tried == mostRobbed {
 			return false
 		}
 		from := max(now, other.Committed().From)
@@ -127,7 +129,7 @@ func (p *Planner) robsAnother(h *Hold, now int64) bool {
 		tried++
 		lifted := slices.Clone(other.spans)
 		for _, lower := range p.holds.placed {
-			if lower != h && lower.firmness() < other.firmness() {
+			if lower != h && !lower.Uncleared() && lower.firmness() < other.firmness() {
 				lifted = append(lifted, lower.spans...)
 			}
 		}

@@ -33,6 +33,8 @@ type sweep struct {
 	horizon  time.Duration
 	lots     plan.Lots
 	capacity []int32
+	// evictable is the planner's, once it has been needed.
+	evictable []Span
 	// slips is set once room has been kept for a start that may slip.
 	slips bool
 	bounds
@@ -46,6 +48,7 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.walk.Reset(p.Tree)
 	s.loans, s.slips, s.takes = p.newLoans(now), false, p.parts.takes
 	s.obstacles = p.obstaclesFor(p.topClout())
+	s.evictable = nil
 	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }
 

@@ -8,7 +8,8 @@ import { choose, isNamed, redraw, view } from "./view.js";
 
 /**
  * @typedef {{cluster: string, count: number, need: string, nodes: string, started: number, exit_code: number}} Piece
- * @typedef {import("./site.js").Row & {priority: number, booking?: boolean, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
+ * @typedef {import("./site.js").Row & {priority: number, booking?: boolean, urgent?: boolean, preemptible?: boolean,
+ *   restarts: number, ended: number, exit_code?: number, pieces: Piece[],
  *   history: {at: number, text: string, start: number}[]}} Detail
  */
 
@@ -74,6 +75,8 @@ function facts(job) {
     ["Silent", job.silent && job.silent + (job.last_word ? `, last heard at ${format.time(job.last_word)}` : "")],
     ...starts(job),
     ["Booking", job.booking && "yes"],
+    ["Urgent", job.urgent && "yes"],
+    ["Preemptible", job.preemptible && "yes"],
     ["Choices", job.choices],
     ["Limit", !job.limits && format.duration(job.limit)],
     ["Ended", job.ended && format.time(job.ended)],

@@ -1,0 +1,111 @@
+package child
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/planner"
+)
+
+// evictor is the child as a planner.Evictor.
+type evictor struct{ *Child }
+
+func (c evictor) Victims(now int64) (victims []planner.Victim) {
+	tail := c.planner.LongestTail()
+	for _, job := range slices.Sorted(maps.Keys(c.occupancy.preemptible)) {
+		var v planner.Victim
+		for _, o := range c.occupancy.preemptible[job] {
+			gone := core.Time(now).Add(o.run.Grace() + tail)
+			if gone < o.until && planner.Total(o.take) > 0 && o.run.MayPreempt(core.Time(now)) {
+				v.Spans = append(v.Spans, planner.Span{Job: job, From: int64(gone), Until: int64(o.until), Take: slices.Clone(o.take)})
+				v.Loss = float64(o.run.AllNodes()) * o.forfeit(core.Time(now))
+			}
+		}
+		if v.Spans != nil {
+			victims = append(victims, v)
+		}
+	}
+	return victims
+}
+
+// forfeit returns the seconds for which each of a run's nodes will have worked in vain, if it is told now.
+func (o *occupant) forfeit(now core.Time) float64 {
+	return (max(time.Second, now.Sub(core.Time(o.run.Status.Started))) + o.run.Grace()).Seconds()
+}
+
+// Clear charges the hold's owner for the work that is lost on this cluster. The parent stops a workflow's other parts.
+func (c evictor) Clear(room *planner.Hold, take []int32, victims []planner.Victim) {
+	h, part := c.book.of(room), room.Row.Part
+	for _, v := range victims {
+		for _, o := range slices.Clone(c.occupancy.preemptible[v.Job()]) {
+			if o.run.Status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+				c.occupancy.spend(c.planner.Tree.Member(part.Account, part.User), float64(o.nodes)*o.forfeit(c.env.Now()))
+				h.Row.Emptied, c.state.Emptied = h.Row.Emptied+o.nodes, c.state.Emptied+int64(o.nodes)
+				c.env.Put(CounterKey, c.state)
+				c.fleet.Preempt(o.run, fmt.Sprint("for job ", part.Job))
+				c.occupancy.followPreemptible(o)
+			}
+		}
+	}
+	h.Row.Committed.Take, h.Row.Committed.Cleared = take, true
+	c.planner.Lay(room)
+	c.book.layFallback(h)
+	c.book.save(h)
+	c.book.report(h)
+}
+
+// followPreemptible takes any change to a run. The plan has a preemptible one's nodes back at the end of its grace, once it has been told to stop.
+func (y *occupancy) followPreemptible(o *occupant) {
+	if !o.run.Preemptible() {
+		return
+	}
+	job, told := o.run.ID.Job, o.run.ToldAt()
+	i := slices.Index(y.preemptible[job], o)
+	if y.planner.VictimsChanged(); i < 0 || told == 0 && o.run.Status.Ended == 0 {
+		return
+	}
+	if y.preemptible[job] = slices.Delete(y.preemptible[job], i, i+1); len(y.preemptible[job]) == 0 {
+		delete(y.preemptible, job)
+	}
+	if gone := told.Add(o.run.Grace() + y.planner.LongestTail()); o.run.Status.Ended == 0 && gone < o.until {
+		y.shift(o, gone.Sub(o.until))
+	}
+}
+
+// addPreemptible takes any run that has just been counted in the plan.
+func (y *occupancy) addPreemptible(o *occupant) {
+	if o.run.Preemptible() {
+		y.preemptible[o.run.ID.Job] = append(y.preemptible[o.run.ID.Job], o)
+		y.followPreemptible(o)
+	}
+}
+
+// rateOf returns the share of a run's node-seconds that counts against its owner.
+func (y *occupancy) rateOf(run *fleet.Run) float64 {
+	if run.Preemptible() {
+		return y.preemptibleRate
+	}
+	return 1
+}
+
+// termsOfEviction completes a new claim. h is the hold that moves to it, or nil. One that has its victims keeps them.
+func termsOfEviction(claim *planner.Claim, h *hold, m *wire.Hold) {
+	claim.ClearBy, claim.Cleared = m.ClearBy, false
+	if h != nil && (h.Row.Committed.ClearBy != 0 || h.Row.Emptied > 0) {
+		claim.ClearBy, claim.Cleared = cmp.Or(h.Row.Committed.ClearBy, m.ClearBy), h.Row.Committed.Cleared
+	}
+}
+
+// countInVain follows the giving up of a hold.
+func (b *book) countInVain(h *hold) {
+	if h.Row.Emptied > 0 {
+		b.state.EmptiedInVain += int64(h.Row.Emptied)
+		b.env.Put(CounterKey, b.state)
+	}
+}

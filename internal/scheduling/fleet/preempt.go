@@ -1,0 +1,46 @@
+package fleet
+
+import (
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// Preemptible reports whether the run's attempt has agreed to be stopped for another job.
+func (r *Run) Preemptible() bool { return r.row.Task.GetPreemptible() }
+
+// AllNodes counts those of all the pieces of a preemptible run's attempt.
+func (r *Run) AllNodes() int32 { return r.row.Task.AllNodes }
+
+// Grace is the longest that the run may take to stop.
+func (r *Run) Grace() time.Duration {
+	return jobspec.Grace(r.row.Task, wire.Outcome_OUTCOME_PREEMPTED, true)
+}
+
+// ToldAt returns when the run was ordered to stop, or zero.
+func (r *Run) ToldAt() core.Time {
+	if !r.row.Stop.GetOrdered() {
+		return 0
+	}
+	return core.Time(r.row.Stop.At)
+}
+
+// MayPreempt reports whether a preemptible run would hear an order now, and have all of its grace. The lease of a
+// workflow that is stopping grows no more, and its partners' may be a step behind.
+func (r *Run) MayPreempt(now core.Time) bool {
+	status := r.Status
+	needed := min(now.Sub(core.Time(r.row.Start))+core.LeaseStep, time.Duration(r.row.Task.Limit)) + r.Grace()
+	leased := time.Duration(status.Lease) > core.LeaseStep && time.Duration(status.Lease) >= needed
+	return status.Started != 0 && !r.decided() && status.Silence.GetNodes() == "" && (leased || !r.leased())
+}
+
+// Preempt stops a run with all of its grace, and says why.
+func (f *Fleet) Preempt(r *Run, why string) {
+	if !r.decided() {
+		r.row.Stop = &wire.End{Outcome: wire.Outcome_OUTCOME_PREEMPTED, At: int64(f.env.Now()), Ordered: true, Detail: why}
+		f.judge(r)
+		f.stopShares(r)
+	}
+}

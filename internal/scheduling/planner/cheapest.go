@@ -1,0 +1,148 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"tutti/internal/scheduling/plan"
+)
+
+// A gap is room that is wanted in a line, and that victims may have to make.
+type gap struct {
+	line *plan.Timeline
+	// needs are by lot, and most bounds what each lot may give, unless it is nil.
+	needs       []plan.Need
+	most        []int32
+	from, until int64
+}
+
+func (g gap) free() []int32 {
+	free := g.line.Free(g.from, g.until, nil)
+	if g.most != nil {
+		lesser(free, g.most)
+	}
+	return free
+}
+
+// take returns the nodes of each lot that fill the gap, or nil.
+func (g gap) take() []int32 { return takeFrom(g.needs, g.free()) }
+
+// lacks returns no more than the nodes that are missing, and zero only if none is.
+func (g gap) lacks() int32 {
+	free := g.free()
+	if plan.Enough(g.needs, free) {
+		return 0
+	}
+	lacks := int32(1)
+	for _, need := range g.needs {
+		for _, lot := range need.Classes {
+			need.Nodes -= max(0, free[lot])
+		}
+		lacks = max(lacks, need.Nodes)
+	}
+	return lacks
+}
+
+func (g gap) gainsFrom(s Span) bool {
+	return s.From < g.until && g.from < s.Until && slices.ContainsFunc(g.needs, func(need plan.Need) bool {
+		return slices.ContainsFunc(need.Classes, func(lot int32) bool { return s.Take[lot] > 0 })
+	})
+}
+
+// soonest returns the first time, to the millisecond, from which the gap is filled once some spans are off its line. That is plan.Never if it is after last.
+func (g gap) soonest(lifted []Span, last int64) int64 {
+	const step = int64(time.Millisecond)
+	swap(g.line, lifted, nil)
+	defer swap(g.line, nil, lifted)
+	first, steps := g.from, int((max(0, min(last, g.until-step)-g.from)+step-1)/step)+1
+	found := sort.Search(steps, func(i int) bool {
+		g.from = first + int64(i)*step
+		return g.lacks() == 0
+	})
+	if found == steps {
+		return plan.Never
+	}
+	return first + int64(found)*step
+}
+
+// mostTries bounds the search for cheaper victims. It finds the cheapest of all among a dozen.
+const mostTries = 4096
+
+// cheapest returns the victims that fill the gap with the least loss of work, and the nodes that it then has.
+// Those are nil if all are too few. It leaves the line as it was.
+func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
+	s := selection{gap: g, tries: mostTries}
+	for _, v := range victims {
+		if slices.ContainsFunc(v.Spans, g.gainsFrom) {
+			s.victims = append(s.victims, v)
+		}
+	}
+	slices.SortStableFunc(s.victims, func(a, b Victim) int {
+		return cmp.Or(cmp.Compare(a.price(), b.price()), cmp.Compare(b.Loss, a.Loss))
+	})
+	enough := 0
+	for ; g.lacks() > 0 && enough < len(s.victims); enough++ {
+		swap(g.line, s.victims[enough].Spans, nil)
+	}
+	filled := g.lacks() == 0
+	swap(g.line, nil, toldIn(0, s.victims[:enough]))
+	if !filled {
+		return nil, nil
+	}
+	s.best, _ = g.spareSome(s.victims[:enough])
+	for _, v := range s.best {
+		s.least += v.Loss
+	}
+	s.extend(nil, 0, 0)
+	return g.spareSome(s.best)
+}
+
+// price is the loss for each node that is freed here.
+func (v Victim) price() float64 { return v.Loss / float64(v.nodes()) }
+
+// spareSome takes victims that fill the gap, and leaves out those that it can do without, the dearest first.
+func (g gap) spareSome(victims []Victim) (needed []Victim, take []int32) {
+	swap(g.line, toldIn(0, victims), nil)
+	for _, v := range slices.SortedStableFunc(slices.Values(victims), func(a, b Victim) int { return cmp.Compare(b.Loss, a.Loss) }) {
+		if swap(g.line, nil, v.Spans); g.lacks() > 0 {
+			swap(g.line, v.Spans, nil)
+			needed = append(needed, v)
+		}
+	}
+	take = g.take()
+	swap(g.line, nil, toldIn(0, needed))
+	return needed, take
+}
+
+// A selection is a search, by branch and bound, of victims that are in order of price.
+type selection struct {
+	gap
+	victims, best []Victim
+	// least is the loss of best.
+	least float64
+	tries int
+}
+
+// extend tries adding each victim from some place on to those that are off the line, and have some loss.
+func (s *selection) extend(chosen []Victim, loss float64, next int) {
+	// A gain must be more than rounding.
+	const gain = 1 + 1e-9
+	lacks := s.lacks()
+	if lacks == 0 {
+		s.best, s.least = slices.Clone(chosen), loss
+	}
+	for i := next; lacks > 0 && i < len(s.victims) && s.tries > 0; i++ {
+		v := s.victims[i]
+		if (loss+float64(lacks)*v.price())*gain >= s.least {
+			return
+		}
+		if (loss+v.Loss)*gain < s.least {
+			s.tries--
+			swap(s.line, v.Spans, nil)
+			s.extend(append(chosen, v), loss+v.Loss, i+1)
+			swap(s.line, nil, v.Spans)
+		}
+	}
+}

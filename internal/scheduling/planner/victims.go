@@ -1,0 +1,138 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/plan"
+)
+
+// A part that evicts is planned as if every preemptible run ended after its grace. The invariants:
+//  1. Its quotes, openings and moves have those runs lifted. No other entry counts on their nodes before they are told to stop.
+//  2. Its hold is laid in full, over the runs. The plan is overbooked until the hold is cleared, so nothing new
+//     starts there, and a node that comes free by itself spares a victim.
+//  3. It displaces no hold.
+
+// tellingTime is what a quote allows for agreeing on a start, and for telling the victims.
+const tellingTime = time.Second
+
+// A Victim is a running attempt that may be preempted.
+type Victim struct {
+	// Spans are those of its runs, each from when its nodes would be free if it were told now.
+	Spans []Span
+	// Loss is the node-seconds of work that it would have lost by then, on all its clusters.
+	Loss float64
+}
+
+// Job is the id of the victim's job.
+func (v Victim) Job() uint64 { return v.Spans[0].Job }
+
+func (v Victim) goneAt() int64 { return v.Spans[0].From }
+
+func (v Victim) nodes() (nodes int32) {
+	for _, s := range v.Spans {
+		nodes += Total(s.Take)
+	}
+	return nodes
+}
+
+// An Evictor stops runs for the holds that evict.
+type Evictor interface {
+	// Victims lists them in a fixed order.
+	Victims(now int64) []Victim
+	// Clear tells a hold's victims to stop, if it has any, and saves its committed claim as cleared for some nodes of each lot.
+	Clear(h *Hold, take []int32, victims []Victim)
+}
+
+// EvictWith must come before any part that evicts.
+func (p *Planner) EvictWith(e Evictor) { p.clearing.evictor = e }
+
+// VictimsChanged follows news of a preemptible run.
+func (p *Planner) VictimsChanged() {
+	if slices.ContainsFunc(p.clearing.parts, (*part).seeksVictims) {
+		p.ReplanSoon()
+	}
+}
+
+// LongestTail bounds how long a node takes to come free once its run has ended.
+func (q *Queue) LongestTail() (tail time.Duration) {
+	for _, m := range q.margins {
+		tail = max(tail, m.Tail)
+	}
+	return tail
+}
+
+// seeksVictims is false of a part that has its own already, or soon will. It then moves only to room that is free.
+func (pt *part) seeksVictims() bool {
+	return pt.spec.Evicts && (pt.hold == nil || pt.hold.Row.Emptied == 0 && pt.hold.Claims()[0].ClearBy == 0)
+}
+
+// toldIn returns the spans that some victims would give up, if they were told only after a delay.
+func toldIn(delay time.Duration, victims []Victim) (spans []Span) {
+	for _, v := range victims {
+		for _, s := range v.Spans {
+			s.From += int64(delay)
+			spans = append(spans, s)
+		}
+	}
+	return spans
+}
+
+// evictable returns the runs that a quote for a part that evicts may overlook.
+func (p *Planner) evictable(now int64) []Span {
+	return toldIn(tellingTime, p.clearing.evictor.Victims(now))
+}
+
+// evictableFor is yieldingTo for a part that evicts. It also overlooks what lower ones keep, and have not been promised.
+func (p *pass) evictableFor(pt *part) (spans []Span) {
+	state := p.stateOf(pt)
+	if looks := state == asked || pt.claimsRoom(p.now) || pt.hold == nil && state.inLine(); !looks {
+		return nil
+	}
+	for _, other := range p.planner.parts.pinned {
+		if p.quotes && other.Priority < pt.Priority && !other.spec.Booked {
+			spans = append(spans, other.pin...)
+		}
+	}
+	for _, h := range p.planner.holds.placed {
+		if h.firmness() < pt.Priority && (p.quotes || !h.isUndecided(p.now)) {
+			spans = append(spans, h.spare...)
+		}
+	}
+	if spans = append(spans, p.planner.forRuns...); !pt.seeksVictims() {
+		return spans
+	}
+	if p.evictable == nil {
+		p.evictable = p.planner.evictable(p.now)
+	}
+	return append(spans, p.evictable...)
+}
+
+// clearBy is that of a quote, for a part whose span would begin at a time.
+func (p *pass) clearBy(pt *part, at int64) int64 {
+	sets := func(s Span) bool { return time.Duration(s.From-at).Abs() <= core.ArmAhead }
+	if pt.spec.Evicts && (at == p.now || slices.ContainsFunc(p.evictable, sets)) {
+		return at
+	}
+	return 0
+}
+
+// chooseOverVictims is chooseNodes for a part that seeks them. It takes the lots of the cheapest.
+func (p *Planner) chooseOverVictims(pt *part, view *plan.Timeline, start int64) *Claim {
+	claim, now := pt.Margins().allowIn(&Claim{Start: start}), int64(p.env.Now())
+	span := spanOfClaim(pt.spec, claim)
+	g := gap{line: p.base.Clone(), needs: p.lots.Needs(pt.Needs), from: max(now, span.From), until: span.Until}
+	if pt.hold != nil {
+		pt.hold.Committed().release(g.line)
+	}
+	if view != nil {
+		g.most = view.Free(g.from, g.until, nil)
+	}
+	victims := p.clearing.evictor.Victims(now)
+	_, claim.Take = g.cheapest(victims)
+	if g.most = nil; claim.Take == nil {
+		_, claim.Take = g.cheapest(victims)
+	}
+	return claim
+}
