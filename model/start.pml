@@ -5,7 +5,8 @@
  * Time passes in ticks, and may do so between any two steps, so every message
  * and every process can be late by any amount. Each BUG_ switch takes one
  * safeguard out of the design. With PARTNER, the second cluster belongs to
- * another site, which partner.pml describes.
+ * another site, which partner.pml describes. With URGENT, both clusters must
+ * first be cleared of other jobs, as in urgent.pml.
  */
 
 #define ARM_AHEAD 1
@@ -44,7 +45,7 @@ typedef Report { byte phase, revision, tentative, lease; bit lasting, started, c
  * A link is an ordered session, which may end at any moment. Reports need no
  * channel: each is a copy of the child's state, which the parent may act on late.
  */
-mtype = { hold, commit, abort, go, extend, release, doubt };
+mtype = { hold, commit, abort, go, extend, release, doubt, evict };
 chan down[HOPS] = [8] of { mtype, byte };
 
 /* What the parent has saved. */
@@ -114,6 +115,17 @@ inline give_up(i) { me.phase = ENDED; drop_tentative(i) }
 #define on_go(i)     skip
 #endif
 
+#ifdef URGENT
+#include "urgent.pml"
+#else
+#define cleared(i)      true
+#define forget_evict(i) skip
+#define on_commit(i)    skip
+#define on_start(i)     skip
+#define order_eviction(i)
+#define clear_hold(i)
+#endif
+
 #define begins(i) (T(child[i].revision) + error(i))
 
 inline send(i, kind, value) {
@@ -132,7 +144,7 @@ inline end_round() {
 	fi
 }
 
-inline forget_sent(i) { sent_go[i] = 0; sent_release[i] = 0; sent_lease[i] = 0 }
+inline forget_sent(i) { sent_go[i] = 0; sent_release[i] = 0; sent_lease[i] = 0; forget_evict(i) }
 
 inline forget(i) { forget_sent(i); clear(heard[i]) }
 
@@ -264,13 +276,14 @@ end:
 	:: d_step { stage == STARTED && open[i] && !EITHER(lost) && known(i) < grant && sent_lease[i] < grant ->
 		sent_lease[i] = grant; send(i, extend, sent_lease[i]) }
 	:: d_step { stage == STOPPING && open[i] && !sent_release[i] -> sent_release[i] = 1; send(i, release, 0) }
+	order_eviction(i)
 	od
 }
 
 inline obey(i, kind, value) {
 	if
 	:: kind == hold && me.phase <= COMMITTED -> me.tentative = value; me.lasting = 0
-	:: kind == commit && me.tentative == value -> me.phase = COMMITTED; me.revision = value; drop_tentative(i)
+	:: kind == commit && me.tentative == value -> me.phase = COMMITTED; me.revision = value; drop_tentative(i); on_commit(i)
 	:: kind == abort && me.tentative == value -> drop_tentative(i)
 	:: kind == go && me.phase == READY -> me.phase = GOING; on_go(i)
 	:: kind == extend && value > granted[i] ->
@@ -280,6 +293,9 @@ inline obey(i, kind, value) {
 #endif
 	:: kind == release && me.phase == GOING -> killing[i] = 1
 	:: kind == release && me.phase != GOING -> give_up(i)
+#ifdef URGENT
+	:: kind == evict -> evicts_for[i] = value
+#endif
 #ifdef PARTNER
 	:: kind == doubt -> begin_count(value)
 #endif
@@ -293,12 +309,13 @@ proctype Child(bit i) {
 end:
 	do
 	:: d_step { nempty(orders(i)) -> orders(i)?kind, value; obey(i, kind, value); kind = 0; value = 0 }
-	:: d_step { me.phase == COMMITTED && now >= begins(i) - ARM_AHEAD ->
+	:: d_step { me.phase == COMMITTED && cleared(i) && now >= begins(i) - ARM_AHEAD ->
 		me.phase = READY; drop_tentative(i) }
 	:: d_step { me.tentative && !me.lasting -> me.lasting = 1 }
 	/* A hold is lost before it is saved, or yields to priority, to lost nodes or to a long outage. */
 	:: d_step { stormy && me.tentative && !me.lasting -> drop_tentative(i) }
 	:: d_step { stormy && (me.lasting || me.phase == COMMITTED || me.phase == READY) -> give_up(i) }
+	clear_hold(i)
 	od
 }
 
@@ -313,7 +330,7 @@ proctype Agent(bit i) {
 end:
 	do
 	:: d_step { me.phase == GOING && !me.started && now >= begins(i) && in_time(i) ->
-		running[i] = 1; lease[i] = LEASE; me.started = 1;
+		running[i] = 1; lease[i] = LEASE; me.started = 1; on_start(i);
 		assert(T(decided) <= now && now <= T(decided) + DEADLINE);
 		assert(!must_not_run) }
 	:: d_step { running[i] && lease[i] < granted[i] -> lease[i] = granted[i]; me.lease = lease[i] }

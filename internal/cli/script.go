@@ -128,6 +128,9 @@ func (f *specFlags) asSbatch() (args []string) {
 	if f.job.Book {
 		args = append(args, "--book")
 	}
+	if f.job.Urgent {
+		args = append(args, "--urgent")
+	}
 	return args
 }
 

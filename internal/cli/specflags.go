@@ -77,6 +77,8 @@ func addSpecFlags(set *pflag.FlagSet) *specFlags {
 	set.StringVar(&f.job.Reservation, "reservation", "", "run in your account's reservation of this `name`")
 	set.BoolVar(&f.job.FixedStart, "fixed-start", false, "never move a workflow's promised start earlier")
 	set.BoolVar(&f.job.Book, "book", false, "book a firm start at --begin, if your account has that right")
+	set.BoolVar(&f.job.Urgent, "urgent", false, "stop preemptible jobs to start sooner, if your account has that right")
+	set.BoolVar(&f.job.Preemptible, "preemptible", false, "agree to be stopped and requeued for urgent jobs, for a lower charge")
 	set.VarP(typedFlag[*tuttiv1.Array]{&f.job.Array, jobspec.ParseArray, nil}, "array", "a", "make a task for each of these `indices`, as 1-99:2; add %4 to run 4 at a time")
 	set.StringArrayVar(&f.after, "after", nil, "wait for `jobs` to end: ID or afterok:ID, afterany:ID, afternotok:ID, aftercorr:ID, singleton; may be repeated")
 	set.BoolVar(&f.job.KeepWaiting, "keep-waiting", false, "wait on, and not be cancelled, if one of those can never be met")

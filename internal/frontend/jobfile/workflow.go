@@ -19,7 +19,7 @@ import (
 // Beside these, the job and each piece may have a name and a limit.
 var jobKeys = []string{
 	"begin", "deadline", "reservation", "fixed_start", "book", "user", "priority", "key", "runtime", "exit_code",
-	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "grace", "piece",
+	"array", "after", "keep_waiting", "hold", "comment", "no_requeue", "grace", "urgent", "preemptible", "piece",
 }
 
 var pieceKeys = []string{
@@ -65,6 +65,7 @@ func parse(path string, data []byte) (*tuttiv1.JobSpec, error) {
 		FixedStart: top.Bool("fixed_start"), Book: top.Bool("book"), ExitCode: int32(top.Int("exit_code", 0, 255)),
 		Array: tomlfile.Parsed(top, "array", jobspec.ParseArray), After: tomlfile.Parsed(top, "after", jobspec.ParseAfter),
 		Held: top.Bool("hold"), Comment: top.Word("comment"), NoRequeue: top.Bool("no_requeue"), KeepWaiting: top.Bool("keep_waiting"),
+		Urgent: top.Bool("urgent"), Preemptible: top.Bool("preemptible"),
 	}
 	// TOML reads an array's task, 17000_1, as the number 170001. A mark of thousands follows at most three digits.
 	if id := top.Spelling("after"); strings.Index(id, "_") > 3 {

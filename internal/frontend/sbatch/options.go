@@ -49,7 +49,7 @@ const (
 )
 
 // options has every option of Slurm 24.11's sbatch, so that an abbreviation is
-// ambiguous here only if it is there. Only --book, --new and --repeat are Tutti's own.
+// ambiguous here only if it is there. Only --book, --grace, --new, --preemptible, --repeat and --urgent are Tutti's own.
 var options = []option{
 	{name: "account", short: 'A', takes: text, variable: "SBATCH_ACCOUNT"},
 	{name: "acctg-freq", takes: text, variable: "SBATCH_ACCTG_FREQ", ignored: noProfiles},
@@ -92,6 +92,7 @@ var options = []option{
 	{name: "gpus-per-node", takes: amount, variable: "SBATCH_GPUS_PER_NODE"},
 	{name: "gpus-per-socket", takes: amount, variable: "SBATCH_GPUS_PER_SOCKET"},
 	{name: "gpus-per-task", takes: amount, variable: "SBATCH_GPUS_PER_TASK"},
+	{name: "grace", takes: amount},
 	{name: "gres", takes: amount, variable: "SBATCH_GRES"},
 	{name: "gres-flags", takes: text, variable: "SBATCH_GRES_FLAGS", ignored: noBinding},
 	{name: "help", short: 'h'},
@@ -132,6 +133,7 @@ var options = []option{
 	{name: "parsable"},
 	{name: "partition", short: 'p', takes: amount, variable: "SBATCH_PARTITION"},
 	{name: "power", takes: text, variable: "SBATCH_POWER", ignored: noTuning},
+	{name: "preemptible"},
 	{name: "prefer", takes: text, ignored: "a job takes the least scarce nodes that suit it"},
 	{name: "priority", takes: amount, ignored: noOrdering},
 	{name: "profile", takes: text, variable: "SBATCH_PROFILE", ignored: noProfiles},
@@ -160,6 +162,7 @@ var options = []option{
 	{name: "tres-per-task", takes: amount, variable: "SBATCH_TRES_PER_TASK"},
 	{name: "uid", takes: text, refused: noIdentity},
 	{name: "usage", means: "help"},
+	{name: "urgent"},
 	{name: "use-min-nodes", variable: "SBATCH_USE_MIN_NODES"},
 	{name: "verbose", short: 'v', ignored: "to see how a script is read, use tutti submit --check"},
 	{name: "version", short: 'V'},

@@ -56,7 +56,8 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 		}
 	}
 	for _, a := range j.attempts {
-		if a.firstStart <= r.now+lag && a.lastEnd >= r.now-lag {
+		waitsAgain := j.workflow && a.lastEnd <= r.now && a.preemptedAt() != never
+		if a.firstStart <= r.now+lag && a.lastEnd >= r.now-lag && !waitsAgain {
 			if a.lastStart < r.now && a.firstEnd > r.now+lag {
 				least = nodes * (a.firstStart + shortest - r.now)
 			}

@@ -54,8 +54,11 @@ func StateAt(s *site.Site, r *record.Record, now float64) *State {
 
 func jobOf(s *record.Submit) *Job {
 	j := &Job{
-		ID: s.Job, Owner: Owner{s.Account, s.User}, Priority: s.Priority,
+		ID: s.Job, Owner: Owner{s.Account, s.User}, Priority: s.Priority, Urgent: s.Urgent, Preemptible: s.Preemptible,
 		Submitted: core.DurationOf(*s.Sent), Limit: core.DurationOf(s.Limit), Nodes: map[string]int32{},
+	}
+	if s.Grace != nil {
+		j.Grace = core.DurationOf(*s.Grace)
 	}
 	if s.Begin != nil {
 		j.Begin = core.DurationOf(*s.Begin)

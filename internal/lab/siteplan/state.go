@@ -5,6 +5,7 @@
 package siteplan
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -33,12 +34,15 @@ const (
 	Running
 )
 
-// A Job is an ordinary one, or a workflow if it needs several clusters.
+// A Job is an ordinary one, or a workflow if it needs several clusters or is urgent.
 type Job struct {
 	ID uint64
 	Owner
 	Priority                int32
 	Submitted, Begin, Limit time.Duration
+	// Grace is zero for the usual one.
+	Grace               time.Duration
+	Urgent, Preemptible bool
 	// Nodes are by cluster.
 	Nodes map[string]int32
 	Stage Stage
@@ -48,25 +52,29 @@ type Job struct {
 
 // These are the manual's numbers. They are written out again, so that a change to the schedulers' own is noticed.
 const (
-	grace       = 5 * time.Second
+	usualGrace  = 5 * time.Second
 	startWindow = 5 * time.Second
 	arming      = 2 * time.Second
 	slack       = 2 * time.Second
 )
 
-func (j *Job) isWorkflow() bool { return len(j.Nodes) > 1 }
+func (j *Job) isWorkflow() bool { return len(j.Nodes) > 1 || j.Urgent }
+
+func (j *Job) grace() time.Duration { return cmp.Or(j.Grace, usualGrace) }
 
 // taken returns the time for which a job has its nodes, if it starts at start.
 func (j *Job) taken(start time.Duration) (from, until time.Duration) {
 	if j.isWorkflow() {
-		return start - arming, start + startWindow + j.Limit + grace
+		return start - arming, start + startWindow + j.Limit + j.grace()
 	}
-	return start, start + j.Limit + grace
+	return start, start + j.Limit + j.grace()
 }
 
 // reserves returns how long before a reserved start the job's nodes must be free, and for how long in all.
 func (j *Job) reserves() (lead, length time.Duration) {
-	if j.isWorkflow() {
+	if j.Urgent {
+		lead = arming
+	} else if j.isWorkflow() {
 		lead = slack + arming
 	}
 	_, until := j.taken(0)

@@ -36,6 +36,7 @@ users = ['ann', 'bob']
 name = 'biology'
 parent = 'science'
 users = ['cy']
+urgent_node_hours = 100
 `
 
 var owners = []Owner{{"", "eve"}, {"", "fay"}, {"physics", "ann"}, {"physics", "bob"}, {"biology", "cy"}, {"", "gus"}}

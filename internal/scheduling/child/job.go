@@ -165,6 +165,8 @@ func lossOf(status *wire.RunStatus) string {
 	text := "it lost a node"
 	if !jobspec.MayHaveRun(status) {
 		text = "it could not be started"
+	} else if status.Outcome == wire.Outcome_OUTCOME_PREEMPTED {
+		text = "it was preempted"
 	}
 	if status.Detail != "" {
 		text += " (" + status.Detail + ")"
@@ -180,6 +182,7 @@ func (c *Child) note(j *job, text string) {
 }
 
 func (c *Child) requeue(j *job, status *wire.RunStatus) {
+	c.lobby.Forfeit(j.ID, j.spec, status)
 	row := j.row
 	if status.Started != 0 {
 		row.History = append(row.History, eventsOf(status)...)

@@ -13,6 +13,8 @@ func (c *Child) Measure(gauge core.Gauge) {
 	gauge("jobs", float64(status.Queued), "queued")
 	gauge("jobs", float64(status.Held), "promised")
 	gauge("jobs", float64(status.Running), "running")
+	gauge("nodes_emptied", float64(c.state.Emptied))
+	gauge("nodes_emptied_in_vain", float64(c.state.EmptiedInVain))
 	if !c.fleet.Settled() {
 		return
 	}

@@ -25,6 +25,9 @@ type occupancy struct {
 
 	runs   map[fleet.RunID]*occupant
 	mender mender
+	// preemptible has, by job, those that are so and have not been told to stop. Their owners pay preemptibleRate.
+	preemptible     map[uint64][]*occupant
+	preemptibleRate float64
 	// remains counts those that have ended, and keep nodes for a script that may be alive.
 	remains int
 	// jobs counts the ordinary jobs that have runs, or have finished and are fenced.
@@ -78,6 +81,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 		l.occupancy.reserve(o, o.until)
 	}
 	l.occupancy.mender.follow(o)
+	l.occupancy.followPreemptible(o)
 	o.changed()
 	l.noteNews(o)
 }
@@ -92,6 +96,7 @@ func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	o.planned = until
 	y.reserve(o, until.Add(o.run.Overtime()))
 	y.mender.follow(o)
+	y.addPreemptible(o)
 }
 
 // allowOvertime lets a run make up the time that it was frozen, as far as no hold or
@@ -140,7 +145,7 @@ func (y *occupancy) vacate(o *occupant) {
 	y.forecaster.ended(o, len(y.runs))
 	o.owner.AddRunning(-o.cost)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
-		y.spend(o.owner, used)
+		y.spend(o.owner, used*y.rateOf(o.run))
 	}
 }
 

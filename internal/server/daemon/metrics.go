@@ -27,6 +27,8 @@ var gauges = map[string]struct{ label, help string }{
 	"jobs":                      {"state", "Unfinished jobs, and parts of workflows. On the parent, workflows."},
 	"nodes":                     {"state", "The cluster's nodes."},
 	"idle_held_nodes":           {"", "Nodes that are idle now, and kept for promised workflows."},
+	"nodes_emptied":             {"", "Nodes whose jobs the cluster has ever preempted."},
+	"nodes_emptied_in_vain":     {"", "Those of them that were emptied for a start that was then given up."},
 	"in_maintenance":            {"", "Whether any maintenance window of the cluster is open."},
 	"cluster_linked":            {"cluster", "Whether the parent is in touch with a cluster."},
 }
