@@ -20,11 +20,12 @@ func (s *State) queueOf(cluster string) (queue []*Job) {
 	}
 	var left []*Job
 	for _, j := range s.Jobs {
-		if j.Stage == Running && j.Preemptible {
+		switch {
+		case j.Stage == Running && j.Preemptible:
 			r.charge(j.Owner, j.cost(cluster)*s.Site.Policy.PreemptibleRate)
-		} else if j.Stage == Running {
+		case j.Stage == Running:
 			r.charge(j.Owner, j.cost(cluster))
-		} else if j.Nodes[cluster] > 0 {
+		case j.Nodes[cluster] > 0:
 			left = append(left, j)
 		}
 	}

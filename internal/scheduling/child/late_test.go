@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/coretest"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
@@ -336,7 +337,7 @@ func TestACorrectionThatLowersAChargeLowersUsage(t *testing.T) {
 	id := r.submit(spec("u", 4, 30, 10))
 	r.until(11)
 	row := r.findJob(id)
-	r.chargeMore(row.Spec.Account, "u", 4, row.Run, &wire.RunStatus{NodeSeconds: new(12.0)})
+	r.chargeMore(row.Spec.Account, "u", 4, row.Run, &fleet.Run{Status: &wire.RunStatus{NodeSeconds: new(12.0)}})
 	if usage := call[*tuttiv1.ShareResponse](r, &tuttiv1.ShareRequest{User: "u"}).Standings[0].Usage; usage < 11.9 || usage > 12.1 {
 		t.Errorf("its owner's usage is %v", usage)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // Preemptible reports whether the run's attempt has agreed to be stopped for another job.
-func (r *Run) Preemptible() bool { return r.row.Task.GetPreemptible() }
+func (r *Run) Preemptible() bool { return r.row.GetTask().GetPreemptible() }
 
 // AllNodes counts those of all the pieces of a preemptible run's attempt.
 func (r *Run) AllNodes() int32 { return r.row.Task.AllNodes }
