@@ -67,7 +67,7 @@ linters:
           list-mode: lax
           allow: [
             tutti/internal/contract/core$, tutti/internal/contract/endpoint$, tutti/internal/scheduling/jobspec$,
-            tutti/internal/contract/pki$, tutti/internal/contract/tether$, tutti/internal/text/suggest$]
+            tutti/internal/contract/pki$, tutti/internal/contract/tether$, tutti/internal/contract/wire$, tutti/internal/text/suggest$]
           deny:
             - {pkg: tutti/internal, desc: other programs link the client}
         front-ends:

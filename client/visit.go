@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/tether"
+	"tutti/internal/contract/wire"
 )
 
 // Visit opens a stream to one of a job's nodes, and returns it with that node's name. What is said on it is
@@ -28,7 +30,8 @@ func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (io.Re
 		return nil, "", err
 	}
 	response, err := call(ctx, s, reads, api.Visit, request)
-	if err == nil {
+	abroad := strings.Contains(response.GetCluster(), "/")
+	if err == nil && !abroad {
 		s, err = c.named(ctx, response.Cluster)
 	}
 	if err != nil {
@@ -36,10 +39,13 @@ func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (io.Re
 	}
 	config := c.credential.ClientTLS(s.group)
 	config.NextProtos = []string{tether.Protocol}
-	// The leader comes last, since it has other work.
-	follower := int(s.leader.Load()) + 1
-	addresses := slices.Concat(s.addresses[follower:], s.addresses[:follower])
-	conn, err := tether.Visit(ctx, tether.Dialers(addresses, config, []byte(response.Token)))
+	// The leader comes last, since it has other work. But only it has a way to other sites.
+	first, meet := int(s.leader.Load())+1, tether.Visit
+	if abroad {
+		first, meet = first-1, tether.Abroad
+	}
+	addresses := slices.Concat(s.addresses[first:], s.addresses[:first])
+	conn, err := meet(ctx, tether.Dialers(addresses, config, &wire.Passage{Token: response.Token, Abroad: abroad}))
 	if err != nil {
 		return nil, "", fmt.Errorf("%s was asked, and %w", response.Node, err)
 	}

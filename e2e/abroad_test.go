@@ -67,10 +67,14 @@ type road struct {
 }
 
 func newRoad(to *facility, roundTrip time.Duration) *road {
+	return roadTo(to.T, roundTrip, to.Admin.Schedulers[parent].Addresses...)
+}
+
+func roadTo(t *testing.T, roundTrip time.Duration, addresses ...string) *road {
 	r := &road{}
-	for _, address := range to.Admin.Schedulers[parent].Addresses {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))(to)
-		to.Cleanup(func() { listener.Close() })
+	for _, address := range addresses {
+		listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+		t.Cleanup(func() { listener.Close() })
 		r.addresses = append(r.addresses, listener.Addr().String())
 		go func() {
 			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
@@ -222,8 +226,6 @@ func TestEitherSiteCanEndAWorkflowOrThePartnership(t *testing.T) {
 		reason string
 	}{
 		{func(id uint64) {
-			home.sh.shows(home.sh.run(1, "exec", "--dir", string(home.Folder), "--piece", "1", fmt.Sprint(id), "true"), "partner")
-			home.eventually("a note", func() bool { return strings.Contains(home.run(0, "output", fmt.Sprint(id)), "partner") })
 			home.run(0, "cancel", fmt.Sprint(id))
 		}, "cancelled by"},
 		{func(uint64) {
@@ -276,12 +278,12 @@ func TestAPromiseAcrossSitesOutlivesBothLeadersAndEndsWithTheLink(t *testing.T) 
 	home.eventually("a new promise", func() bool { return holds(coast)+holds(home) == 2 })
 }
 
-func TestTheDemoRunsAcrossTwoSites(t *testing.T) {
+func TestTheDemoRunsAcrossThreeSites(t *testing.T) {
 	t.Parallel()
 	sh := newShell(t)
 	check(t, os.Chmod(filepath.Dir(sh.temp), 0o711))
 	check(t, os.Chmod(sh.temp, 0o777|os.ModeSticky)) // The guest's account needs it too.
-	sh.shows(sh.run(0, "demo", "--partners"), `64 nodes of coast/corvid at .*T[+-][0-4]\.`, `ocean: year 3`, `node-seconds to guests`)
+	sh.shows(sh.run(0, "demo", "--partners"), `64 nodes of coast/corvid at .*T[+-][0-4]\.`, `(?s)ocean: year 3.*ocean: year 3`, `hill ran .* node-seconds to guests`)
 	if left := must(os.ReadDir(sh.temp))(t); len(left) > 0 {
 		t.Errorf("the demo left %v", left)
 	}

@@ -2442,7 +2442,9 @@ type PieceRun struct {
 	// STATE_CANCELLED for a piece that was cancelled by itself.
 	Dismissed State `protobuf:"varint,202,opt,name=dismissed,proto3,enum=tutti.v1.State" json:"dismissed,omitempty"`
 	// LastWords are those of a ready command that never passed. Only the owner and admins see them.
-	LastWords     string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
+	LastWords string `protobuf:"bytes,203,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
+	// HostJob is the job's id at the partner whose cluster the piece is on.
+	HostJob       uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2573,6 +2575,13 @@ func (x *PieceRun) GetLastWords() string {
 		return x.LastWords
 	}
 	return ""
+}
+
+func (x *PieceRun) GetHostJob() uint64 {
+	if x != nil {
+		return x.HostJob
+	}
+	return 0
 }
 
 // Event is one entry of a job's history.
@@ -6471,7 +6480,7 @@ type VisitResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	// Token leads to the node from any of that cluster's replicas, for a few seconds.
+	// Token leads to the node for a few seconds: from any of that cluster's replicas, or from the parent's leader if it is a partner's.
 	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -7092,7 +7101,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04runs\x18\x06 \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12)\n" +
 	"\ahistory\x18\a \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12!\n" +
 	"\ffalse_starts\x18\b \x01(\rR\vfalseStarts\x12%\n" +
-	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\x9a\x03\n" +
+	"\x05asked\x18P \x03(\v2\x0f.tutti.v1.PieceR\x05asked\"\xb6\x03\n" +
 	"\bPieceRun\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x01R\astarted\x12\x14\n" +
@@ -7108,7 +7117,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12.\n" +
 	"\tdismissed\x18\xca\x01 \x01(\x0e2\x0f.tutti.v1.StateR\tdismissed\x12\x1e\n" +
 	"\n" +
-	"last_words\x18\xcb\x01 \x01(\tR\tlastWordsB\x0f\n" +
+	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12\x1a\n" +
+	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJobB\x0f\n" +
 	"\r_node_seconds\"\xad\x01\n" +
 	"\x05Event\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x01R\x02at\x12\x12\n" +

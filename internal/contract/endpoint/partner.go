@@ -5,4 +5,6 @@ package endpoint
 const (
 	PartnerProtocols = "tutti-partner/"
 	PartnerProtocol  = PartnerProtocols + "1"
+	// PassageProtocol is that of a further connection between them, for one tunnel or visit.
+	PassageProtocol = PartnerProtocol + "/passage"
 )

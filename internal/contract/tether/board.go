@@ -8,7 +8,7 @@ import (
 )
 
 // mostCalls bounds the calls that one caller may have at a board.
-const mostCalls = 1024
+const mostCalls = 2048
 
 // A Side is one of a tether's two ends.
 type Side bool

@@ -2,11 +2,13 @@
 //
 // Both call a replica's [Board] with one token, and the board copies bytes between them. The ends
 // number what they send, so when that replica fails they meet at another, and lose nothing.
+// Between sites, replicas [Forward] both calls to one board.
 package tether
 
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -17,8 +19,8 @@ import (
 )
 
 const (
-	// window is the most that one end may have written, and the other not have read.
-	window = 2 << 20
+	// window is the most that one end may have written, and the other not have read. A tunnel's must fill a long path.
+	window, wideWindow = 2 << 20, 32 << 20
 	// largestFrame keeps a slow link from seeming silent.
 	largestFrame = 64 << 10
 	// An end speaks at least every beat, and gives up a replica through which it has heard nothing for silence.
@@ -38,10 +40,11 @@ type Conn struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 
-	out   []byte
-	taken uint64
-	in    bytes.Buffer
-	read  uint64
+	window int
+	out    []byte
+	taken  uint64
+	in     bytes.Buffer
+	read   uint64
 
 	// closed is set by Close, and ended once the other end has closed.
 	closed, ended bool
@@ -57,8 +60,8 @@ type header struct {
 	Length uint32
 }
 
-func newConn() *Conn {
-	c := &Conn{over: make(chan struct{})}
+func newConn(window int) *Conn {
+	c := &Conn{window: window, over: make(chan struct{})}
 	c.changed = sync.NewCond(&c.mu)
 	return c
 }
@@ -99,7 +102,7 @@ func (c *Conn) Write(data []byte) (written int, err error) {
 		if c.stopped() {
 			return written, net.ErrClosed
 		}
-		if n := min(len(data)-written, window-len(c.out)); n > 0 {
+		if n := min(len(data)-written, c.window-len(c.out)); n > 0 {
 			c.out, written = append(c.out, data[written:written+n]...), written+n
 			c.changed.Broadcast()
 		} else {
@@ -120,8 +123,9 @@ func (c *Conn) Close() error {
 }
 
 // carry uses one meeting, until it fails or both ends have said their last.
-func (c *Conn) carry(wire net.Conn) error {
+func (c *Conn) carry(ctx context.Context, wire net.Conn) error {
 	defer wire.Close()
+	defer context.AfterFunc(ctx, func() { wire.Close() })()
 	in := bufio.NewReaderSize(patientReader{wire}, largestFrame)
 	next, err := c.resume(wire, in)
 	if err != nil {
@@ -183,7 +187,7 @@ func (c *Conn) receive(in io.Reader) error {
 }
 
 func (c *Conn) take(read uint64, data []byte) error {
-	if read < c.taken || read > c.taken+uint64(len(c.out)) || c.in.Len()+len(data) > window {
+	if read < c.taken || read > c.taken+uint64(len(c.out)) || c.in.Len()+len(data) > c.window {
 		return errFraming
 	}
 	c.out, c.taken = c.out[read-c.taken:], read

@@ -1,6 +1,8 @@
 package tether
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +10,9 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
 )
 
 // Protocol is the ALPN name under which either end calls a board.
@@ -20,6 +25,8 @@ const (
 	Patience = 30 * time.Second
 	// turn is how long a visitor waits at one replica, and pause comes between two calls that failed.
 	turn, pause = 1500 * time.Millisecond, 50 * time.Millisecond
+	// farTurn has room for the handshakes of two ends that are each half the world away.
+	farTurn = 3 * time.Second
 	// TokenLength is that of crypto/rand's Text.
 	TokenLength = 26
 )
@@ -31,25 +38,68 @@ var ErrNoAnswer = errors.New("there was no answer")
 type Dialer func(context.Context) (net.Conn, error)
 
 // Dialers returns one for each address, which says hello and nothing more.
-func Dialers(addresses []string, config *tls.Config, hello []byte) (all []Dialer) {
+func Dialers(addresses []string, config *tls.Config, hello proto.Message) (all []Dialer) {
 	for _, address := range addresses {
-		all = append(all, func(ctx context.Context) (net.Conn, error) {
-			wire, err := (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
-			if err == nil {
-				_, _ = wire.Write(hello) // Reading fails too.
-			}
-			return wire, err
-		})
+		all = append(all, Saying(hello, func(ctx context.Context) (net.Conn, error) {
+			return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", address)
+		}))
 	}
 	return all
 }
 
+// Saying adds a hello to a dialer.
+func Saying(hello proto.Message, dial Dialer) Dialer {
+	return func(ctx context.Context) (net.Conn, error) {
+		wire, err := dial(ctx)
+		if err == nil {
+			var frame bytes.Buffer
+			_, _ = protodelim.MarshalTo(&frame, hello) // Its text came in a message.
+			_, _ = frame.WriteTo(wire)                 // Reading fails too.
+		}
+		return wire, err
+	}
+}
+
 // Visit is the visitor's end. It tries the replicas one at a time, so the choice among them is its own.
 func Visit(ctx context.Context, replicas []Dialer) (*Conn, error) {
+	return open(ctx, inTurn(replicas, turn))
+}
+
+// Host is the node's end. It waits at every replica.
+func Host(ctx context.Context, replicas []Dialer) (*Conn, error) { return open(ctx, atAll(replicas)) }
+
+// Abroad is either end of a visit between sites, for which every replica leads to one board.
+func Abroad(ctx context.Context, replicas []Dialer) (*Conn, error) {
+	return open(ctx, inTurn(replicas, farTurn))
+}
+
+// Lasting is either end of a tunnel between sites. Once the ends have met, it outlasts any outage, and fails only when ctx ends.
+func Lasting(ctx context.Context, first, later []Dialer) (*Conn, error) {
+	wire := within(FirstPatience, inTurn(first, farTurn))(ctx)
+	if wire == nil {
+		return nil, ErrNoAnswer
+	}
+	c := newConn(wideWindow)
+	go c.keep(ctx, wire, inTurn(later, farTurn))
+	return c, nil
+}
+
+// A meeting returns a connection to the other end, or nil once ctx has ended.
+type meeting func(ctx context.Context) net.Conn
+
+func within(patience time.Duration, meet meeting) meeting {
+	return func(ctx context.Context) net.Conn {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		return meet(ctx)
+	}
+}
+
+func inTurn(replicas []Dialer, each time.Duration) meeting {
 	next := 0
-	return open(ctx, func(ctx context.Context) net.Conn {
+	return func(ctx context.Context) net.Conn {
 		for ; ctx.Err() == nil; time.Sleep(pause) {
-			brief, cancel := context.WithTimeout(ctx, turn)
+			brief, cancel := context.WithTimeout(ctx, each)
 			wire := call(brief, replicas[next%len(replicas)])
 			cancel()
 			next++
@@ -58,12 +108,11 @@ func Visit(ctx context.Context, replicas []Dialer) (*Conn, error) {
 			}
 		}
 		return nil
-	})
+	}
 }
 
-// Host is the node's end. It waits at every replica.
-func Host(ctx context.Context, replicas []Dialer) (*Conn, error) {
-	return open(ctx, func(ctx context.Context) net.Conn {
+func atAll(replicas []Dialer) meeting {
+	return func(ctx context.Context) net.Conn {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		met := make(chan net.Conn)
@@ -76,7 +125,7 @@ func Host(ctx context.Context, replicas []Dialer) (*Conn, error) {
 		case <-ctx.Done():
 			return nil
 		}
-	})
+	}
 }
 
 func waitAt(ctx context.Context, dial Dialer, met chan<- net.Conn) {
@@ -108,28 +157,24 @@ func call(ctx context.Context, dial Dialer) net.Conn {
 }
 
 // open returns after the first meeting. Ctx bounds only that.
-func open(ctx context.Context, meet func(context.Context) net.Conn) (*Conn, error) {
-	within := func(ctx context.Context, patience time.Duration) net.Conn {
-		ctx, cancel := context.WithTimeout(ctx, patience)
-		defer cancel()
-		return meet(ctx)
-	}
-	wire := within(ctx, FirstPatience)
+func open(ctx context.Context, meet meeting) (*Conn, error) {
+	wire := within(FirstPatience, meet)(ctx)
 	if wire == nil {
 		return nil, ErrNoAnswer
 	}
-	c := newConn()
-	go func() {
-		defer close(c.over)
-		err := c.carry(wire)
-		for err != nil && !errors.Is(err, errFraming) {
-			if wire = within(context.Background(), Patience); wire == nil {
-				err = fmt.Errorf("%w for %s", ErrNoAnswer, Patience)
-				break
-			}
-			err = c.carry(wire)
-		}
-		c.update(func() { c.lost = err })
-	}()
+	c := newConn(window)
+	go c.keep(context.WithoutCancel(ctx), wire, within(Patience, meet))
 	return c, nil
+}
+
+// keep carries the stream from one meeting to the next.
+func (c *Conn) keep(ctx context.Context, wire net.Conn, meet meeting) {
+	defer close(c.over)
+	for ; wire != nil; wire = meet(ctx) {
+		if err := c.carry(ctx, wire); err == nil || errors.Is(err, errFraming) {
+			c.update(func() { c.lost = err })
+			return
+		}
+	}
+	c.update(func() { c.lost = cmp.Or(ctx.Err(), fmt.Errorf("%w for %s", ErrNoAnswer, Patience)) })
 }

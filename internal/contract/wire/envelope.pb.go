@@ -35,6 +35,7 @@ type Envelope struct {
 	//	*Envelope_Relayed
 	//	*Envelope_Join
 	//	*Envelope_Directory
+	//	*Envelope_CallBack
 	Body isEnvelope_Body `protobuf_oneof:"body"`
 	// Copied is set if the envelope has been sent by detours as well.
 	Copied        *Copied `protobuf:"bytes,6,opt,name=copied,proto3" json:"copied,omitempty"`
@@ -149,6 +150,15 @@ func (x *Envelope) GetDirectory() *Directory {
 	return nil
 }
 
+func (x *Envelope) GetCallBack() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_CallBack); ok {
+			return x.CallBack
+		}
+	}
+	return false
+}
+
 func (x *Envelope) GetCopied() *Copied {
 	if x != nil {
 		return x.Copied
@@ -194,6 +204,11 @@ type Envelope_Directory struct {
 	Directory *Directory `protobuf:"bytes,9,opt,name=directory,proto3,oneof"`
 }
 
+type Envelope_CallBack struct {
+	// CallBack asks a partner that cannot be dialled to dial, for a passage.
+	CallBack bool `protobuf:"varint,600,opt,name=call_back,json=callBack,proto3,oneof"`
+}
+
 func (*Envelope_Replica) isEnvelope_Body() {}
 
 func (*Envelope_Segment) isEnvelope_Body() {}
@@ -207,6 +222,8 @@ func (*Envelope_Relayed) isEnvelope_Body() {}
 func (*Envelope_Join) isEnvelope_Body() {}
 
 func (*Envelope_Directory) isEnvelope_Body() {}
+
+func (*Envelope_CallBack) isEnvelope_Body() {}
 
 // Detour passes through one replica of the sender's or the receiver's group.
 type Detour struct {
@@ -390,7 +407,7 @@ var File_tutti_wire_envelope_proto protoreflect.FileDescriptor
 const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\n" +
 	"\x19tutti/wire/envelope.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x16tutti/wire/relay.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xcb\x03\n" +
+	"tutti.wire\x1a\x16tutti/wire/clock.proto\x1a\x16tutti/wire/relay.proto\x1a\x18tutti/wire/replica.proto\x1a\x1btutti/wire/revocation.proto\x1a\x18tutti/wire/session.proto\"\xeb\x03\n" +
 	"\bEnvelope\x12'\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x11.tutti.wire.StampR\x05stamp\x126\n" +
 	"\areplica\x18\x02 \x01(\v2\x1a.tutti.wire.ReplicaMessageH\x00R\areplica\x12/\n" +
@@ -399,7 +416,8 @@ const file_tutti_wire_envelope_proto_rawDesc = "" +
 	"\x06detour\x18\x05 \x01(\v2\x12.tutti.wire.DetourH\x00R\x06detour\x12/\n" +
 	"\arelayed\x18\a \x01(\v2\x13.tutti.wire.RelayedH\x00R\arelayed\x12&\n" +
 	"\x04join\x18\b \x01(\v2\x10.tutti.wire.JoinH\x00R\x04join\x125\n" +
-	"\tdirectory\x18\t \x01(\v2\x15.tutti.wire.DirectoryH\x00R\tdirectory\x12*\n" +
+	"\tdirectory\x18\t \x01(\v2\x15.tutti.wire.DirectoryH\x00R\tdirectory\x12\x1e\n" +
+	"\tcall_back\x18\xd8\x04 \x01(\bH\x00R\bcallBack\x12*\n" +
 	"\x06copied\x18\x06 \x01(\v2\x12.tutti.wire.CopiedR\x06copiedB\x06\n" +
 	"\x04body\"\x88\x01\n" +
 	"\x06Detour\x12'\n" +
@@ -478,6 +496,7 @@ func file_tutti_wire_envelope_proto_init() {
 		(*Envelope_Relayed)(nil),
 		(*Envelope_Join)(nil),
 		(*Envelope_Directory)(nil),
+		(*Envelope_CallBack)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

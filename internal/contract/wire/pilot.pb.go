@@ -166,8 +166,8 @@ type PilotCall struct {
 	Signals  uint32    `protobuf:"varint,10,opt,name=signals,proto3" json:"signals,omitempty"`
 	Alerted  bool      `protobuf:"varint,11,opt,name=alerted,proto3" json:"alerted,omitempty"`
 	Findings *Findings `protobuf:"bytes,14,opt,name=findings,proto3" json:"findings,omitempty"`
-	// Visit, if set, stands for all the rest. It is the token of one, and the connection is then its tether's.
-	Visit string `protobuf:"bytes,240,opt,name=visit,proto3" json:"visit,omitempty"`
+	// Passage, if set, stands for all but the token. The connection is then a tether's.
+	Passage *Passage `protobuf:"bytes,240,opt,name=passage,proto3" json:"passage,omitempty"`
 	// Cued is set once it has had the order to begin.
 	Cued bool `protobuf:"varint,200,opt,name=cued,proto3" json:"cued,omitempty"`
 	// Places is the revision of those that it has had.
@@ -299,11 +299,11 @@ func (x *PilotCall) GetFindings() *Findings {
 	return nil
 }
 
-func (x *PilotCall) GetVisit() string {
+func (x *PilotCall) GetPassage() *Passage {
 	if x != nil {
-		return x.Visit
+		return x.Passage
 	}
-	return ""
+	return nil
 }
 
 func (x *PilotCall) GetCued() bool {
@@ -684,7 +684,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\x8a\x04\n" +
+	" \x01(\x05R\x04gpus\"\xa3\x04\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -699,8 +699,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\asignals\x18\n" +
 	" \x01(\rR\asignals\x12\x18\n" +
 	"\aalerted\x18\v \x01(\bR\aalerted\x120\n" +
-	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindings\x12\x15\n" +
-	"\x05visit\x18\xf0\x01 \x01(\tR\x05visit\x12\x13\n" +
+	"\bfindings\x18\x0e \x01(\v2\x14.tutti.wire.FindingsR\bfindings\x12.\n" +
+	"\apassage\x18\xf0\x01 \x01(\v2\x13.tutti.wire.PassageR\apassage\x12\x13\n" +
 	"\x04cued\x18\xc8\x01 \x01(\bR\x04cued\x12\x17\n" +
 	"\x06places\x18\xdc\x01 \x01(\rR\x06places\x12.\n" +
 	"\astaging\x18\x84\x02 \x01(\v2\x13.tutti.wire.StagingR\astagingJ\x04\b\x05\x10\x06\"7\n" +
@@ -753,31 +753,33 @@ var file_tutti_wire_pilot_proto_goTypes = []any{
 	(*PilotReceipt)(nil), // 5: tutti.wire.PilotReceipt
 	(*ShareState)(nil),   // 6: tutti.wire.ShareState
 	(Outcome)(0),         // 7: tutti.wire.Outcome
-	(Basis)(0),           // 8: tutti.wire.Basis
-	(*StartShare)(nil),   // 9: tutti.wire.StartShare
-	(*Signals)(nil),      // 10: tutti.wire.Signals
-	(*Visit)(nil),        // 11: tutti.wire.Visit
-	(*Place)(nil),        // 12: tutti.wire.Place
+	(*Passage)(nil),      // 8: tutti.wire.Passage
+	(Basis)(0),           // 9: tutti.wire.Basis
+	(*StartShare)(nil),   // 10: tutti.wire.StartShare
+	(*Signals)(nil),      // 11: tutti.wire.Signals
+	(*Visit)(nil),        // 12: tutti.wire.Visit
+	(*Place)(nil),        // 13: tutti.wire.Place
 }
 var file_tutti_wire_pilot_proto_depIdxs = []int32{
 	6,  // 0: tutti.wire.PilotCall.share:type_name -> tutti.wire.ShareState
 	7,  // 1: tutti.wire.PilotCall.kill:type_name -> tutti.wire.Outcome
 	3,  // 2: tutti.wire.PilotCall.findings:type_name -> tutti.wire.Findings
-	2,  // 3: tutti.wire.PilotCall.staging:type_name -> tutti.wire.Staging
-	8,  // 4: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
-	9,  // 5: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
-	7,  // 6: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
-	10, // 7: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
-	11, // 8: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
-	12, // 9: tutti.wire.PilotOrders.places:type_name -> tutti.wire.Place
-	9,  // 10: tutti.wire.PilotOrders.stage:type_name -> tutti.wire.StartShare
-	6,  // 11: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
-	3,  // 12: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 3: tutti.wire.PilotCall.passage:type_name -> tutti.wire.Passage
+	2,  // 4: tutti.wire.PilotCall.staging:type_name -> tutti.wire.Staging
+	9,  // 5: tutti.wire.Findings.basis:type_name -> tutti.wire.Basis
+	10, // 6: tutti.wire.PilotOrders.start:type_name -> tutti.wire.StartShare
+	7,  // 7: tutti.wire.PilotOrders.kill:type_name -> tutti.wire.Outcome
+	11, // 8: tutti.wire.PilotOrders.signals:type_name -> tutti.wire.Signals
+	12, // 9: tutti.wire.PilotOrders.visits:type_name -> tutti.wire.Visit
+	13, // 10: tutti.wire.PilotOrders.places:type_name -> tutti.wire.Place
+	10, // 11: tutti.wire.PilotOrders.stage:type_name -> tutti.wire.StartShare
+	6,  // 12: tutti.wire.PilotReceipt.share:type_name -> tutti.wire.ShareState
+	3,  // 13: tutti.wire.PilotReceipt.findings:type_name -> tutti.wire.Findings
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_pilot_proto_init() }

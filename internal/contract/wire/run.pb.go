@@ -255,6 +255,8 @@ type Task struct {
 	Abroad bool `protobuf:"varint,300,opt,name=abroad,proto3" json:"abroad,omitempty"`
 	// HomeJob is a guest's id at its home.
 	HomeJob uint64 `protobuf:"varint,301,opt,name=home_job,json=homeJob,proto3" json:"home_job,omitempty"`
+	// Home is the number of the partner that a guest is from.
+	Home int32 `protobuf:"varint,600,opt,name=home,proto3" json:"home,omitempty"`
 	// Grace is the job's, if it has asked for one.
 	Grace *int64 `protobuf:"varint,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
 	// Preemptible says that this attempt may be stopped for another job. All_nodes then counts those of all its pieces.
@@ -511,6 +513,13 @@ func (x *Task) GetHomeJob() uint64 {
 	return 0
 }
 
+func (x *Task) GetHome() int32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
+}
+
 func (x *Task) GetGrace() int64 {
 	if x != nil && x.Grace != nil {
 		return *x.Grace
@@ -662,7 +671,9 @@ type Meeting struct {
 	// hetjob's other pieces take commands at theirs. One that is missing follows from the word.
 	Ports []int32 `protobuf:"varint,3,rep,packed,name=ports,proto3" json:"ports,omitempty"`
 	// Groups holds each piece's nodes, in a hetjob. It alone may change, after a swap.
-	Groups        []*NodeList `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*NodeList `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	// Sites has, for each piece, the first piece at the same site. It is empty if the job names no partner.
+	Sites         []int32 `protobuf:"varint,600,rep,packed,name=sites,proto3" json:"sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +732,13 @@ func (x *Meeting) GetPorts() []int32 {
 func (x *Meeting) GetGroups() []*NodeList {
 	if x != nil {
 		return x.Groups
+	}
+	return nil
+}
+
+func (x *Meeting) GetSites() []int32 {
+	if x != nil {
+		return x.Sites
 	}
 	return nil
 }
@@ -955,7 +973,9 @@ type RunStatus struct {
 	// Wish is the most that any of its shares has asked for.
 	Wish Wish `protobuf:"varint,280,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
 	// Limit is set once a longer one is enforced on all of its nodes.
-	Limit         int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
+	// HostJob is the job's id at the partner that reports it.
+	HostJob       uint64 `protobuf:"varint,600,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1311,13 @@ func (x *RunStatus) GetLimit() int64 {
 	return 0
 }
 
+func (x *RunStatus) GetHostJob() uint64 {
+	if x != nil {
+		return x.HostJob
+	}
+	return 0
+}
+
 // Silence is those of a run's nodes whose agents are out of touch.
 type Silence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1510,7 +1537,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x91\b\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xa6\b\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1546,7 +1573,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"onNodeLoss\x12\x1b\n" +
 	"\brestarts\x18\xdd\x01 \x01(\rR\brestarts\x12\x17\n" +
 	"\x06abroad\x18\xac\x02 \x01(\bR\x06abroad\x12\x1a\n" +
-	"\bhome_job\x18\xad\x02 \x01(\x04R\ahomeJob\x12\x1a\n" +
+	"\bhome_job\x18\xad\x02 \x01(\x04R\ahomeJob\x12\x13\n" +
+	"\x04home\x18\xd8\x04 \x01(\x05R\x04home\x12\x1a\n" +
 	"\x05grace\x18\x98\x02 \x01(\x03H\x01R\x05grace\x88\x01\x01\x12!\n" +
 	"\vpreemptible\x18\xa4\x03 \x01(\bR\vpreemptible\x12\x1c\n" +
 	"\tall_nodes\x18\xa5\x03 \x01(\x05R\ballNodesB\x06\n" +
@@ -1561,14 +1589,15 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aearlier\x18\x03 \x03(\v2\x1a.tutti.wire.Signals.StreakR\aearlier\x1aH\n" +
 	"\x06Streak\x12(\n" +
 	"\x06signal\x18\x01 \x01(\v2\x10.tutti.v1.SignalR\x06signal\x12\x14\n" +
-	"\x05times\x18\x02 \x01(\rR\x05times\"\x83\x01\n" +
+	"\x05times\x18\x02 \x01(\rR\x05times\"\x9a\x01\n" +
 	"\aMeeting\x12\x14\n" +
 	"\x05leads\x18\x01 \x03(\tR\x05leads\x12\x1e\n" +
 	"\n" +
 	"rendezvous\x18\x02 \x01(\tR\n" +
 	"rendezvous\x12\x14\n" +
 	"\x05ports\x18\x03 \x03(\x05R\x05ports\x12,\n" +
-	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\"4\n" +
+	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\x12\x15\n" +
+	"\x05sites\x18\xd8\x04 \x03(\x05R\x05sites\"4\n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
 	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\xb0\x01\n" +
@@ -1578,7 +1607,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xa7\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xc3\n" +
 	"\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
@@ -1625,7 +1654,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12.\n" +
 	"\achanges\x18\xdc\x01 \x01(\v2\x13.tutti.wire.ChangesR\achanges\x12%\n" +
 	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +
-	"\x05limit\x18\x99\x02 \x01(\x03R\x05limitB\x0f\n" +
+	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12\x1a\n" +
+	"\bhost_job\x18\xd8\x04 \x01(\x04R\ahostJobB\x0f\n" +
 	"\r_node_secondsJ\x04\b,\x10-\"O\n" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +

@@ -35,7 +35,14 @@ type Visit struct {
 	// Files are those that may be read. Without any, the visit is for a command.
 	Files []string `protobuf:"bytes,7,rep,name=files,proto3" json:"files,omitempty"`
 	// Agent is the node's, on a cluster that has them.
-	Agent         int32 `protobuf:"varint,8,opt,name=agent,proto3" json:"agent,omitempty"`
+	Agent int32 `protobuf:"varint,8,opt,name=agent,proto3" json:"agent,omitempty"`
+	// Abroad and partner are those of the node's passage.
+	Abroad  bool  `protobuf:"varint,600,opt,name=abroad,proto3" json:"abroad,omitempty"`
+	Partner int32 `protobuf:"varint,601,opt,name=partner,proto3" json:"partner,omitempty"`
+	// HostJob is the id that a partner has given the job, by which it finds one that has finished.
+	HostJob uint64 `protobuf:"varint,602,opt,name=host_job,json=hostJob,proto3" json:"host_job,omitempty"`
+	// Hail makes it a visit by another piece, to this one's port.
+	Hail          *Hail `protobuf:"bytes,603,opt,name=hail,proto3" json:"hail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +133,186 @@ func (x *Visit) GetAgent() int32 {
 	return 0
 }
 
+func (x *Visit) GetAbroad() bool {
+	if x != nil {
+		return x.Abroad
+	}
+	return false
+}
+
+func (x *Visit) GetPartner() int32 {
+	if x != nil {
+		return x.Partner
+	}
+	return 0
+}
+
+func (x *Visit) GetHostJob() uint64 {
+	if x != nil {
+		return x.HostJob
+	}
+	return 0
+}
+
+func (x *Visit) GetHail() *Hail {
+	if x != nil {
+		return x.Hail
+	}
+	return nil
+}
+
+// Passage is the first word of either end's call, and of each replica that passes the call on.
+type Passage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// Abroad is set if the ends are at different sites. They then meet at the leader of the parent at the job's home.
+	Abroad bool `protobuf:"varint,2,opt,name=abroad,proto3" json:"abroad,omitempty"`
+	// Partner is that home's number, or zero if it is this site.
+	Partner int32 `protobuf:"varint,3,opt,name=partner,proto3" json:"partner,omitempty"`
+	// Hail comes from a piece that opens a tunnel. The home turns it into a Visit.
+	Hail          *Hail `protobuf:"bytes,4,opt,name=hail,proto3" json:"hail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Passage) Reset() {
+	*x = Passage{}
+	mi := &file_tutti_wire_visit_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Passage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Passage) ProtoMessage() {}
+
+func (x *Passage) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_visit_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Passage.ProtoReflect.Descriptor instead.
+func (*Passage) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_visit_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Passage) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Passage) GetAbroad() bool {
+	if x != nil {
+		return x.Abroad
+	}
+	return false
+}
+
+func (x *Passage) GetPartner() int32 {
+	if x != nil {
+		return x.Partner
+	}
+	return 0
+}
+
+func (x *Passage) GetHail() *Hail {
+	if x != nil {
+		return x.Hail
+	}
+	return nil
+}
+
+// Hail asks for a tunnel to the port of another piece of one attempt.
+type Hail struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Job is the home's id.
+	Job uint64 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Word is the attempt's rendezvous.
+	Word string `protobuf:"bytes,2,opt,name=word,proto3" json:"word,omitempty"`
+	From int32  `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
+	To   int32  `protobuf:"varint,4,opt,name=to,proto3" json:"to,omitempty"`
+	// Again is set once the ends have met. A node that does not know the token must then take no bytes, which it may have had before.
+	Again         bool `protobuf:"varint,5,opt,name=again,proto3" json:"again,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hail) Reset() {
+	*x = Hail{}
+	mi := &file_tutti_wire_visit_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hail) ProtoMessage() {}
+
+func (x *Hail) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_visit_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hail.ProtoReflect.Descriptor instead.
+func (*Hail) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_visit_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Hail) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Hail) GetWord() string {
+	if x != nil {
+		return x.Word
+	}
+	return ""
+}
+
+func (x *Hail) GetFrom() int32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Hail) GetTo() int32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *Hail) GetAgain() bool {
+	if x != nil {
+		return x.Again
+	}
+	return false
+}
+
 // ReadFile asks for some of one of a visit's files.
 type ReadFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -138,7 +325,7 @@ type ReadFile struct {
 
 func (x *ReadFile) Reset() {
 	*x = ReadFile{}
-	mi := &file_tutti_wire_visit_proto_msgTypes[1]
+	mi := &file_tutti_wire_visit_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +337,7 @@ func (x *ReadFile) String() string {
 func (*ReadFile) ProtoMessage() {}
 
 func (x *ReadFile) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_visit_proto_msgTypes[1]
+	mi := &file_tutti_wire_visit_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +350,7 @@ func (x *ReadFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFile.ProtoReflect.Descriptor instead.
 func (*ReadFile) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_visit_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_visit_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadFile) GetPath() string {
@@ -199,7 +386,7 @@ type FileRead struct {
 
 func (x *FileRead) Reset() {
 	*x = FileRead{}
-	mi := &file_tutti_wire_visit_proto_msgTypes[2]
+	mi := &file_tutti_wire_visit_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +398,7 @@ func (x *FileRead) String() string {
 func (*FileRead) ProtoMessage() {}
 
 func (x *FileRead) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_visit_proto_msgTypes[2]
+	mi := &file_tutti_wire_visit_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +411,7 @@ func (x *FileRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileRead.ProtoReflect.Descriptor instead.
 func (*FileRead) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_visit_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_visit_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FileRead) GetSize() int64 {
@@ -253,7 +440,7 @@ var File_tutti_wire_visit_proto protoreflect.FileDescriptor
 const file_tutti_wire_visit_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/visit.proto\x12\n" +
-	"tutti.wire\"\xb5\x01\n" +
+	"tutti.wire\"\xac\x02\n" +
 	"\x05Visit\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x05R\x05piece\x12\x18\n" +
@@ -262,7 +449,22 @@ const file_tutti_wire_visit_proto_rawDesc = "" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x14\n" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x14\n" +
 	"\x05files\x18\a \x03(\tR\x05files\x12\x14\n" +
-	"\x05agent\x18\b \x01(\x05R\x05agent\"N\n" +
+	"\x05agent\x18\b \x01(\x05R\x05agent\x12\x17\n" +
+	"\x06abroad\x18\xd8\x04 \x01(\bR\x06abroad\x12\x19\n" +
+	"\apartner\x18\xd9\x04 \x01(\x05R\apartner\x12\x1a\n" +
+	"\bhost_job\x18\xda\x04 \x01(\x04R\ahostJob\x12%\n" +
+	"\x04hail\x18\xdb\x04 \x01(\v2\x10.tutti.wire.HailR\x04hail\"w\n" +
+	"\aPassage\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x16\n" +
+	"\x06abroad\x18\x02 \x01(\bR\x06abroad\x12\x18\n" +
+	"\apartner\x18\x03 \x01(\x05R\apartner\x12$\n" +
+	"\x04hail\x18\x04 \x01(\v2\x10.tutti.wire.HailR\x04hail\"f\n" +
+	"\x04Hail\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
+	"\x04word\x18\x02 \x01(\tR\x04word\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\x05R\x04from\x12\x0e\n" +
+	"\x02to\x18\x04 \x01(\x05R\x02to\x12\x14\n" +
+	"\x05again\x18\x05 \x01(\bR\x05again\"N\n" +
 	"\bReadFile\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -284,18 +486,22 @@ func file_tutti_wire_visit_proto_rawDescGZIP() []byte {
 	return file_tutti_wire_visit_proto_rawDescData
 }
 
-var file_tutti_wire_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_tutti_wire_visit_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_tutti_wire_visit_proto_goTypes = []any{
 	(*Visit)(nil),    // 0: tutti.wire.Visit
-	(*ReadFile)(nil), // 1: tutti.wire.ReadFile
-	(*FileRead)(nil), // 2: tutti.wire.FileRead
+	(*Passage)(nil),  // 1: tutti.wire.Passage
+	(*Hail)(nil),     // 2: tutti.wire.Hail
+	(*ReadFile)(nil), // 3: tutti.wire.ReadFile
+	(*FileRead)(nil), // 4: tutti.wire.FileRead
 }
 var file_tutti_wire_visit_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: tutti.wire.Visit.hail:type_name -> tutti.wire.Hail
+	2, // 1: tutti.wire.Passage.hail:type_name -> tutti.wire.Hail
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_visit_proto_init() }
@@ -309,7 +515,7 @@ func file_tutti_wire_visit_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_visit_proto_rawDesc), len(file_tutti_wire_visit_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

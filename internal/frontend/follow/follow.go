@@ -53,7 +53,7 @@ func Print(ctx context.Context, c *client.Client, r Request) error {
 	// Questions have a goroutine of their own, so output flows while a scheduler is away.
 	rounds := make(chan news, 2) // There is room for what is under way when Print returns.
 	go ask(ctx, c, r, rounds)
-	p := &printer{Request: r, me: c.User(), byPath: map[string]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
+	p := &printer{Request: r, me: c.User(), byPath: map[location]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
 	p.read = func(f *file, buffer []byte, offset int64) ([]byte, int64, error) {
 		return f.read(ctx, c, buffer, offset)
 	}

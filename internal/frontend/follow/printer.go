@@ -31,7 +31,7 @@ type printer struct {
 	me      string
 	several bool
 	files   []*file
-	byPath  map[string]*file
+	byPath  map[location]*file
 	labels  map[string]bool
 	// restarts holds each job's count as of when it last had a file open.
 	restarts map[uint64]uint32
@@ -39,10 +39,8 @@ type printer struct {
 	latest *tuttiv1.Summary
 	// requeued is the last job whose files had to be worked out, if there is one.
 	requeued uint64
-	// abroad is the last job that had files at a partner's site.
-	abroad uint64
-	read   func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
-	buffer [step.LargestRead]byte
+	read     func(f *file, buffer []byte, offset int64) (data []byte, size int64, err error)
+	buffer   [step.LargestRead]byte
 }
 
 type file struct {
@@ -50,7 +48,7 @@ type file struct {
 	// label is the file's name, or its path if an earlier file has that name.
 	label string
 	to    io.Writer
-	// foreign marks another user's file, whose text must not command our terminal.
+	// foreign marks another user's or site's file, whose text must not command our terminal.
 	foreign bool
 	// writers are the unfinished jobs that have the file. It is read once more after the last.
 	writers map[uint64]bool
@@ -75,19 +73,16 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 		delete(p.restarts, summary.Id)
 	}
 	for i, run := range job.Runs {
-		switch {
-		case run.Output == "" || p.Piece >= 0 && p.Piece != i:
-		case i < len(pieces) && jobspec.Remote(pieces[i]):
-			// A file of that name here is another one.
-			if p.abroad != summary.Id {
-				p.abroad = summary.Id
-				p.Note(fmt.Sprintf("what job %d writes on a partner's cluster cannot be read from here yet: tutti show says where it is", summary.Id))
-			}
-		default:
-			p.restarts[summary.Id] = restarts
-			p.add(run.Output, p.Stdout, job).writtenBy(summary.Id, i, run)
-			p.add(cmp.Or(run.Error, run.Output), p.Stderr, job).writtenBy(summary.Id, i, run)
+		if run.Output == "" || p.Piece >= 0 && p.Piece != i {
+			continue
 		}
+		var partner string
+		if i < len(pieces) && jobspec.Remote(pieces[i]) {
+			partner, _, _ = strings.Cut(pieces[i].Cluster, "/")
+		}
+		p.restarts[summary.Id] = restarts
+		p.add(location{partner, run.Output}, p.Stdout, job).writtenBy(summary.Id, i, run)
+		p.add(location{partner, cmp.Or(run.Error, run.Output)}, p.Stderr, job).writtenBy(summary.Id, i, run)
 	}
 	if _, named := p.restarts[summary.Id]; !named && restarts > 0 && (!p.Follow || jobspec.Finished(summary.State)) {
 		p.addEarlier(job, restarts-1)
@@ -109,7 +104,7 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 			}
 			path := jobenv.Within(piece.Script.Dir, name)
 			if _, err := os.Stat(path); err == nil {
-				p.add(path, to, job)
+				p.add(location{path: path}, to, job)
 			}
 		}
 		output := cmp.Or(piece.Script.Output, jobenv.UsualOutput(job.Summary.Id, jobspec.PieceWord(pieces, i), len(pieces)))
@@ -119,16 +114,16 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 	p.requeued = job.Summary.Id
 }
 
-func (p *printer) add(path string, to io.Writer, whole *tuttiv1.Job) *file {
-	job, f := whole.Summary, p.byPath[path]
+func (p *printer) add(at location, to io.Writer, whole *tuttiv1.Job) *file {
+	job, f := whole.Summary, p.byPath[at]
 	if f == nil {
-		label := filepath.Base(path)
+		label := filepath.Base(at.path)
 		if p.labels[label] {
-			label = path
+			label = at.path
 		}
 		p.labels[label] = true
-		f = &file{source: source{path: path}, label: label, to: to, foreign: job.User != p.me, writers: map[uint64]bool{}}
-		p.byPath[path], p.files = f, append(p.files, f)
+		f = &file{source: source{location: at}, label: label, to: to, foreign: job.User != p.me || at.partner != "", writers: map[uint64]bool{}}
+		p.byPath[at], p.files = f, append(p.files, f)
 	}
 	f.settled, f.writers[job.Id] = false, true
 	if jobspec.Finished(job.State) && !dying(whole) {

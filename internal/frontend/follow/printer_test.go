@@ -14,7 +14,7 @@ import (
 func TestAFileThatTheNextJobHasEmptiedIsReadOnceFromItsStart(t *testing.T) {
 	for second, want := range map[string]string{"two, longer\n": "one\ntwo, longer\n", "2\n": "one\n2\n", "one\nmore\n": "one\nmore\n"} {
 		path, shown := filepath.Join(t.TempDir(), "run.log"), &strings.Builder{}
-		p := &printer{Request: Request{Stdout: shown, Piece: -1}, byPath: map[string]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
+		p := &printer{Request: Request{Stdout: shown, Piece: -1}, byPath: map[location]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
 		p.read = func(f *file, buffer []byte, offset int64) ([]byte, int64, error) {
 			return f.read(t.Context(), nil, buffer, offset)
 		}

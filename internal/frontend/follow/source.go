@@ -21,9 +21,12 @@ const (
 	clockSlack = 5 * time.Minute
 )
 
+// A location is a path at a partner, or at this site if that is empty.
+type location struct{ partner, path string }
+
 // A source is where one file is read: here if this machine has it, and otherwise on the node that wrote it.
 type source struct {
-	path string
+	location
 	// request is nil if no node is known to have it. A file here that is older than written is another with its name.
 	request *tuttiv1.VisitRequest
 	written time.Time
@@ -44,7 +47,7 @@ func (s *source) writtenBy(job uint64, piece int, run *tuttiv1.PieceRun) {
 }
 
 func (s *source) isHere() bool {
-	if s.visit != nil {
+	if s.visit != nil || s.partner != "" {
 		return false
 	}
 	if s.request == nil || s.path == os.DevNull {

@@ -17,6 +17,10 @@ import (
 // its owner's word.
 func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 	p := b.pilots[m.Token]
+	if m.Passage != nil {
+		b.env.Reply(call, &wire.PilotOrders{Dismissed: p == nil || !p.task().Abroad || p.task().Home != m.Passage.Partner}, nil)
+		return
+	}
 	if p == nil || m.Incarnation == 0 || !p.takes(m) {
 		b.env.Reply(call, &wire.PilotOrders{Dismissed: true}, nil)
 		return

@@ -76,7 +76,7 @@ func TestTheLinkChangesOnlyWithItsVersion(t *testing.T) {
 		}
 	})
 	slices.Sort(lines)
-	const version1 = "f122177e032485b8"
+	const version1 = "eed7b19cc34ed650"
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version1 {
 		t.Errorf("what crosses has changed, to %s. If the last version has been released, raise endpoint.PartnerProtocol", digest)
 	}

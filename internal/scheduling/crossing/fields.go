@@ -9,7 +9,7 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners retime cues places visit:stays rank:stays prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
+		signal partners retime cues places visit rank:stays prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
 		account:stays priority:stays submitted:stays booked:stays had:stays reservation:stays evicts:stays`,
 	"tutti.wire.Watch":        `part`,
@@ -29,7 +29,9 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Abort":        `job:job attempt revision`,
 	"tutti.wire.Doubt":        `job:job attempt until:time`,
 	"tutti.wire.Go":           `job:job attempt revision meeting`,
-	"tutti.wire.Meeting":      `leads rendezvous ports groups:stays`,
+	"tutti.wire.Meeting":      `leads rendezvous ports sites groups:stays`,
+	"tutti.wire.Visit":        `job:job piece node owner token files host_job hail cluster:stays agent:stays abroad:stays partner:stays`,
+	"tutti.wire.Hail":         `job word from to again`,
 	"tutti.wire.Extend":       `job:job attempt lease:span script_started:stays`,
 	"tutti.wire.SignalPart":   `job:job attempt signals of_pieces`,
 	"tutti.wire.Cues":         `job:job attempt begin finish cancel`,
@@ -41,7 +43,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Forget":       `job:job attempt charged_until:stays`,
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
-		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays comment:stays features:stays
+		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays home:stays comment:stays features:stays
 		prepare_limit:stays on_node_loss:stays restarts:stays preemptible:stays all_nodes:stays`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
@@ -60,7 +62,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins:stays progress emptied:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
-		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words
+		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words host_job
 		whole_pieces:stays lasted:stays cpus:stays if_alive:stays changes:stays`,
 	"tutti.wire.Silence": `nodes since:time awaited`,
 

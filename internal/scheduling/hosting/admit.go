@@ -161,7 +161,7 @@ func (g *guest) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		}
 		spec.Pieces[i].Script, last = nil, task.Piece
 		task.User, task.Account, task.NoRequeue = part.User, part.Account, part.NoRequeue
-		task.Abroad, task.HomeJob, task.Features = true, g.row.HomeJob, part.Pieces[i].Features
+		task.Abroad, task.Home, task.HomeJob, task.Features = true, int32(g.number), g.row.HomeJob, part.Pieces[i].Features
 		if task.Script != nil {
 			task.Script.Guest = true
 		}

@@ -35,6 +35,8 @@ type Parent interface {
 	NewGuestID() uint64
 	// GuestEnded is told of a guest that is no longer live. It archives the job, if keep is set.
 	GuestEnded(job *tuttiv1.Job, keep bool)
+	// Archived returns a finished job of any kind, or nil.
+	Archived(id uint64) *tuttiv1.Job
 }
 
 // A Host has a site's guests.

@@ -93,6 +93,9 @@ func (l *link) forHome(m *wire.ToParent) *wire.ToParent {
 		if report.GetReason() != "" {
 			report.Reason = whyGivenUp(report.Reason)
 		}
+		for _, run := range report.GetPieces() {
+			run.HostJob = l.localID(report.Job)
+		}
 	}
 	return m
 }

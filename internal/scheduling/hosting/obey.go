@@ -52,6 +52,9 @@ func (l *link) obey(sent *wire.ToChild) {
 	case *wire.ToChild_Hold:
 		l.hold(body.Hold)
 		return
+	case *wire.ToChild_Visit:
+		l.visit(body.Visit)
+		return
 	}
 	order := crossing.Copy(l.rules, sent, crossing.Conversion{Job: l.localID})
 	switch m := crossing.Body(order).(type) {
@@ -225,7 +228,7 @@ func (g *guest) allows(a *attempt, about aboutAttempt) bool {
 			return false
 		}
 		meeting := m.Meeting
-		sound := meeting != nil && len(meeting.Ports) <= jobspec.MaxPieces && !slices.ContainsFunc(meeting.Ports, badPort) &&
+		sound := meeting != nil && max(len(meeting.Ports), len(meeting.Sites)) <= jobspec.MaxPieces && !slices.ContainsFunc(meeting.Ports, badPort) &&
 			jobspec.CheckWords(meeting.Leads...) == nil && jobspec.CheckWords(meeting.Rendezvous) == nil
 		a.went = a.went || sound
 		return sound

@@ -27,34 +27,42 @@ func VisitOf(s *site.Site, job *tuttiv1.Job, request *tuttiv1.VisitRequest, user
 	if index >= len(job.Runs) || job.Runs[index].Nodes == "" || !request.Files && !Underway(summary.State) {
 		return nil, cannotVisit("job %d is not running: it is %s", summary.Id, Word(summary.State))
 	}
-	run, cluster := job.Runs[index], s.Cluster(pieces[index].Cluster)
-	if Remote(pieces[index]) {
-		return nil, cannotVisit("%s is a partner's cluster, whose nodes and files cannot be reached from here yet", pieces[index].Cluster)
-	} else if pieces[index].Script == nil || cluster == nil {
-		return nil, cannotVisit("job %d has no script on %s, so nothing of it runs there", summary.Id, pieces[index].Cluster)
+	piece := pieces[index]
+	cluster := s.Cluster(piece.Cluster)
+	if piece.Script == nil || cluster == nil && !Remote(piece) {
+		return nil, cannotVisit("job %d has no script on %s, so nothing of it runs there", summary.Id, piece.Cluster)
 	}
+	visit := &wire.Visit{Job: summary.Id, Piece: request.Piece, Cluster: piece.Cluster, Node: request.Node, Owner: summary.User, Abroad: Remote(piece)}
+	return visit, Direct(visit, cluster, job.Runs[index], request.Files)
+}
+
+// Direct completes a visit to a run, or to its files. Cluster is nil if it is a partner's, which does this again.
+func Direct(visit *wire.Visit, cluster *site.Cluster, run *tuttiv1.PieceRun, files bool) error {
 	nodes, err := hostlist.Expand(run.Nodes)
-	if err != nil {
-		return nil, err
+	if err != nil || len(nodes) == 0 {
+		return cannotVisit("the nodes of job %d are not known", visit.Job)
 	}
-	visit := &wire.Visit{Job: summary.Id, Piece: request.Piece, Cluster: cluster.Name, Node: cmp.Or(request.Node, nodes[0]), Owner: summary.User}
+	visit.Node, visit.HostJob = cmp.Or(visit.Node, nodes[0]), run.HostJob
 	if i := slices.IndexFunc(nodes, func(node string) bool { return hostlist.Machine(node) == visit.Node }); i >= 0 {
 		visit.Node = nodes[i]
 	}
 	switch {
-	case request.Files && run.Output == "":
-		return nil, cannotVisit("job %d has opened no output file", summary.Id)
-	case request.Files:
+	case files && run.Output == "":
+		return cannotVisit("job %d has opened no output file", visit.Job)
+	case files:
 		visit.Node, visit.Files = nodes[0], []string{run.Output, cmp.Or(run.Error, run.Output)}
 	case !slices.Contains(nodes, visit.Node):
-		return nil, connect.Errorf(connect.CodeInvalidArgument, "%.80q is not one of the piece's nodes, which are %.200s", visit.Node, run.Nodes)
-	case cluster.Slurm != nil && visit.Node != nodes[0]:
-		return nil, cannotVisit("%s keeps its own Slurm, so a command starts on %s: reach the others from there with srun", cluster.Name, nodes[0])
+		return connect.Errorf(connect.CodeInvalidArgument, "%.80q is not one of the piece's nodes, which are %.200s", visit.Node, run.Nodes)
+	case cluster != nil && cluster.Slurm != nil && visit.Node != nodes[0]:
+		return cannotVisit("%s keeps its own Slurm, so a command starts on %s: reach the others from there with srun", cluster.Name, nodes[0])
+	}
+	if cluster == nil {
+		return nil
 	}
 	if i := slices.IndexFunc(cluster.Nodes, func(n site.Node) bool { return n.Name == visit.Node }); i >= 0 {
 		visit.Agent = int32(cluster.Nodes[i].Agent)
 	}
-	return visit, nil
+	return nil
 }
 
 func cannotVisit(format string, args ...any) error {

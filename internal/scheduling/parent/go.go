@@ -33,7 +33,7 @@ func (r *runner) sendGo(w *workflow) {
 			Job:      w.id,
 			Attempt:  w.row.Attempt,
 			Revision: w.row.Revision,
-			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports, Groups: w.row.Groups},
+			Meeting:  &wire.Meeting{Leads: w.row.Leads, Rendezvous: w.row.Rendezvous, Ports: w.row.Ports, Groups: w.row.Groups, Sites: w.sites()},
 		}}})
 	}
 }

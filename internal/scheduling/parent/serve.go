@@ -29,6 +29,8 @@ func (p *Parent) Serve(call *core.Call) {
 		err = p.signal(call, request)
 	case *wire.Visit:
 		err = p.passVisit(call, request)
+	case *wire.Passage:
+		err = p.admitPassage(call, request)
 	case *tuttiv1.PlanRequest:
 		err = p.plan(call, request.Spec)
 	case *tuttiv1.GetRequest:

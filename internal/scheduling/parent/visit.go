@@ -1,22 +1,75 @@
 package parent
 
 import (
+	"crypto/sha256"
+	"slices"
+	"strings"
+
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // passVisit sends on one that the gateway has checked.
 func (g *registry) passVisit(call *core.Call, visit *wire.Visit) error {
-	l := g.link(g.clusterNamed(visit.Cluster).Group)
-	if l.remote() {
-		return connect.Errorf(connect.CodeFailedPrecondition, "%s is a partner's cluster, whose commands and output cannot be reached from here yet", visit.Cluster)
-	} else if !l.open {
+	cluster := g.clusterNamed(visit.Cluster)
+	if cluster == nil {
+		return connect.Errorf(connect.CodeFailedPrecondition, "this site no longer has a way to %s", visit.Cluster)
+	}
+	l := g.link(cluster.Group)
+	if !l.open {
 		return connect.NewError(connect.CodeUnavailable, l.outOfReach())
 	}
 	g.send(l, &wire.ToChild{Body: &wire.ToChild_Visit{Visit: visit}})
 	g.env.Reply(call, &tuttiv1.VisitResponse{}, nil)
 	return nil
 }
+
+// admitPassage lets a call wait at this leader's board. If it is a piece's, the piece that it wants is asked to come.
+func (g *registry) admitPassage(call *core.Call, passage *wire.Passage) error {
+	hail := passage.Hail
+	if hail == nil {
+		g.env.Reply(call, &tuttiv1.VisitResponse{}, nil)
+		return nil
+	}
+	// Digests are compared, so that the time it takes says nothing of the word.
+	if w := g.live[hail.Job]; w != nil && hail.Word != "" && sha256.Sum256([]byte(hail.Word)) == sha256.Sum256([]byte(w.row.Rendezvous)) {
+		for _, pt := range w.parts {
+			if !slices.Contains(pt.pieces, int(hail.To)) {
+				continue
+			}
+			visit := &wire.Visit{
+				Job: w.id, Piece: hail.To, Cluster: pt.link.cluster.Name, Owner: w.asked.User, Token: passage.Token, Abroad: true, Hail: hail,
+			}
+			if err := jobspec.Direct(visit, g.site.Cluster(visit.Cluster), jobspec.PieceRun(0, w.runs()[hail.To]), false); err != nil {
+				return err
+			}
+			return g.passVisit(call, visit)
+		}
+	}
+	return connect.NewError(connect.CodeNotFound, "no such piece is running")
+}
+
+// sites returns those of the attempt's meeting.
+func (w *workflow) sites() (firsts []int32) {
+	if !jobspec.Crosses(w.asked.Pieces) {
+		return nil
+	}
+	names := make([]string, len(w.asked.Pieces))
+	for _, pt := range w.parts {
+		for _, piece := range pt.pieces {
+			if pt.link.remote() {
+				names[piece], _, _ = strings.Cut(pt.link.cluster.Name, "/")
+			}
+		}
+	}
+	for _, name := range names {
+		firsts = append(firsts, int32(slices.Index(names, name)))
+	}
+	return firsts
+}
+
+func (p served) Archived(id uint64) *tuttiv1.Job { return p.stored(id) }

@@ -59,7 +59,8 @@ func fly(dir string) (int, error) {
 	defer folder.Close()
 	err = f.prepare(dir)
 	if f.scripts != nil {
-		f.scripts.Host.Boards = f.phone.boards
+		f.scripts.UseBoards(f.boards)
+		defer f.scripts.DrainTunnels()
 		f.pilot = pilot.New(f, ticket, node, f.scripts)
 	} else {
 		f.pilot = pilot.New(f, ticket, node, nil)

@@ -89,6 +89,11 @@ func (a *allocator) places(nodes string) []*wire.Place {
 		places = jobspec.MergePlaces(places, roster.Places...)
 	}
 	places[slices.IndexFunc(places, func(place *wire.Place) bool { return place.Piece == piece })].Port = int32(jobenv.Port(a.order, int(piece)))
+	for _, place := range places {
+		if meeting := a.order.Setting.Meeting; slices.Contains(farPieces(a.order), place.Piece) {
+			place.Lead, place.Port = meeting.Leads[place.Piece], meeting.Ports[place.Piece]
+		}
+	}
 	return places
 }
 

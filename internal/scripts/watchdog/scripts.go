@@ -24,6 +24,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/step"
+	"tutti/internal/scripts/tunnel"
 )
 
 // orphanPatience is how long a new agent waits for what dead watchdogs have left to be killed.
@@ -37,7 +38,7 @@ func Now() core.Time { return step.Now() }
 type Scripts struct {
 	// Links, if set before the first Start, is the folder for [jobenv.WithCommands].
 	Links string
-	// Host must have its boards before the first Visit.
+	// Host gets its boards from UseBoards.
 	Host Host
 	// Occupied, if set by then too, says why the machine may launch nothing. It is called on any goroutine.
 	Occupied func() error
@@ -54,10 +55,14 @@ type Scripts struct {
 	adopted    []*wire.StartShare
 	handles    map[uint64]*handle
 	reserved   map[uint64]*reservation
+	tunnels    map[uint64]*tunnel.End
 	listening  bool
 	checks     singleflight.Group
 	lookAt     core.Time // when News next looks for stalled watchdogs
 	damage     error     // names the records that cannot be read, and have no watchdog
+
+	// draining counts the tunnels of forgotten scripts that still carry their last bytes.
+	draining sync.WaitGroup
 
 	mu     sync.Mutex
 	news   []*wire.ShareState
@@ -94,7 +99,7 @@ func openReadable(dir string, background func(work, done func())) (*Scripts, err
 	}
 	s := &Scripts{
 		dir: dir, tmp: os.TempDir(), boot: string(boot), Occupied: func() error { return nil }, background: background, reserved: map[uint64]*reservation{},
-		handles: map[uint64]*handle{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
+		handles: map[uint64]*handle{}, tunnels: map[uint64]*tunnel.End{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	if err := s.adoptAll(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -198,7 +203,7 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 func (s *Scripts) Start(order *wire.StartShare) {
 	endpoint, reserved := s.takePort(order)
 	order, found := withFreePort(order)
-	spec := s.newSpec(order)
+	spec := s.newSpec(s.withTunnels(order))
 	spec.HasEndpoint = endpoint != nil
 	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint, cmp.Or(found, reserved))
 }
@@ -246,6 +251,7 @@ func (s *Scripts) Signal(order *wire.SignalShare) {
 func (s *Scripts) Forget(share uint64) {
 	f := s.handles[share].folder
 	delete(s.handles, share)
+	s.closeTunnels(share)
 	// A record that is left behind is reported, and forgotten, after the next restart.
 	s.background(func() { _ = os.RemoveAll(string(f)) }, func() {})
 }

@@ -14,6 +14,7 @@ import (
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
+	"tutti/internal/scripts/tunnel"
 )
 
 // mostVisits is how many one owner may have on a machine at once.
@@ -22,7 +23,7 @@ const mostVisits = 64
 // A Host meets visitors on behalf of a machine, outside its agent's loop. A visit ends with the host's process.
 type Host struct {
 	// Boards gives the ways to the cluster's replicas.
-	Boards func(token string) []tether.Dialer
+	Boards tunnel.Boards
 
 	mu     sync.Mutex
 	counts map[string]int
@@ -31,6 +32,8 @@ type Host struct {
 // Visit meets a visitor. Share is the job's on the visit's node, or zero.
 func (s *Scripts) Visit(visit *wire.Visit, share uint64) {
 	switch w := s.handles[share]; {
+	case visit.Hail != nil:
+		go tunnel.Answer(s.tunnels[share], visit, s.Host.Boards)
 	case len(visit.Files) > 0:
 		s.Host.ServeFiles(visit)
 	case w == nil:
@@ -47,7 +50,11 @@ func (h *Host) ServeFiles(visit *wire.Visit) {
 
 // meet starts nothing until the visitor has come, and then joins it to what open gives.
 func (h *Host) meet(visit *wire.Visit, open func() (io.ReadWriteCloser, error)) {
-	visitor, err := tether.Host(context.Background(), h.Boards(visit.Token))
+	await := tether.Host
+	if visit.Abroad {
+		await = tether.Abroad
+	}
+	visitor, err := await(context.Background(), h.Boards(tunnel.PassageOf(visit)))
 	if err != nil {
 		return
 	}

@@ -28,7 +28,7 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
-	scripts.Host.Boards = d.boards
+	scripts.UseBoards(d.boards)
 	scripts.Occupied = d.checkPredecessors
 	above := scripts.UseCgroups()
 	if above != "" {

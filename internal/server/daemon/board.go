@@ -2,28 +2,118 @@ package daemon
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
 	"tutti/internal/contract/tether"
+	"tutti/internal/contract/wire"
 )
 
-// serveBoard takes either end of a visit. Users are visitors, and this cluster's own processes are hosts.
+// largestPassage bounds a call's first word, in bytes.
+const largestPassage = 256
+
+// serveBoard takes a call from this site: a user's, one from this cluster's own processes, or one that a cluster passes on to the parent.
 func (d *daemon) serveBoard(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 	id, err := pki.Peer(new(conn.ConnectionState()))
-	if err != nil || id.Monitor || !id.IsUser() && id.Addr.Group != d.Addr.Group {
+	if err != nil || id.Monitor {
 		return
 	}
-	in, token := bufio.NewReader(guarded{conn, func() error { return d.credential.Revoked.Check(id) }, d.hooks}), make([]byte, tether.TokenLength)
-	_ = conn.SetDeadline(time.Now().Add(tether.FirstPatience)) // It fails only once reading does.
-	if _, err := io.ReadFull(in, token); err == nil {
-		d.board.Serve(&tether.Call{Token: string(token), Side: tether.Side(id.IsUser()), Caller: fmt.Sprint(id), Conn: conn, In: in})
+	call, passage := d.hearCall(conn, fmt.Sprint(id), func() error { return d.credential.Revoked.Check(id) })
+	switch atParent := d.Addr.Group == core.ParentGroup; {
+	case call == nil:
+	case id.IsUser():
+		call.Side = tether.VisitorSide
+		d.pass(call, &wire.Passage{Token: passage.Token, Abroad: atParent})
+	case atParent && id.Addr.Agent == 0 && passage.Abroad, !atParent && id.Addr.Group == d.Addr.Group:
+		d.pass(call, passage)
 	}
+}
+
+// servePartnersPassage takes a call from another site. It can go no further than this board.
+func (d *daemon) servePartnersPassage(partner int, conn net.Conn) {
+	if call, passage := d.hearCall(conn, fmt.Sprint("partner ", partner), func() error { return nil }); call != nil {
+		d.pass(call, &wire.Passage{Token: passage.Token, Abroad: true, Hail: passage.Hail})
+	}
+}
+
+// servePilotsPassage takes a call that anyone could have made. It leaves the cluster only if the bridge knows the pilot.
+func (d *daemon) servePilotsPassage(word *wire.PilotCall, conn net.Conn, in *bufio.Reader) {
+	if word.Passage.Abroad {
+		if orders, _ := d.askLeader(word).(*wire.PilotOrders); orders == nil || orders.Dismissed {
+			return
+		}
+	}
+	d.pass(&tether.Call{Token: word.Passage.Token, Side: sideOf(word.Passage), Conn: conn, In: in}, word.Passage)
+}
+
+// hearCall reads a call's first word, and returns nil if there is none.
+func (d *daemon) hearCall(conn net.Conn, caller string, check func() error) (*tether.Call, *wire.Passage) {
+	in, passage := bufio.NewReader(guarded{conn, check, d.hooks}), &wire.Passage{}
+	_ = conn.SetDeadline(time.Now().Add(tether.FirstPatience)) // It fails only once reading does.
+	if (protodelim.UnmarshalOptions{MaxSize: largestPassage}).UnmarshalFrom(in, passage) != nil || len(passage.Token) != tether.TokenLength {
+		return nil, nil
+	}
+	return &tether.Call{Token: passage.Token, Side: sideOf(passage), Caller: caller, Conn: conn, In: in}, passage
+}
+
+// sideOf is for a call that is not a user's.
+func sideOf(passage *wire.Passage) tether.Side {
+	return tether.Side(passage.Abroad && passage.Hail != nil)
+}
+
+// pass takes a call one step nearer to its board: from a cluster to its parent, and from there to the job's home.
+func (d *daemon) pass(call *tether.Call, passage *wire.Passage) {
+	switch {
+	case !passage.Abroad:
+		d.board.Serve(call)
+	case d.Addr.Group != core.ParentGroup:
+		tether.Forward(call, d.waysTo(core.ParentGroup, passage))
+	case passage.Partner != 0:
+		open := func(ctx context.Context) (net.Conn, error) { return d.border.Open(ctx, int(passage.Partner)) }
+		tether.Forward(call, []tether.Dialer{tether.Saying(&wire.Passage{Token: passage.Token, Abroad: true, Hail: passage.Hail}, open)})
+	case d.askLeader(passage) != nil:
+		d.board.Serve(call)
+	}
+}
+
+// askLeader returns the scheduler's answer, or nil if it refuses or this replica does not lead.
+func (d *daemon) askLeader(request proto.Message) proto.Message {
+	life, answers := d.life.Load(), make(chan func() proto.Message, 1)
+	if life == nil {
+		return nil
+	}
+	life.ask(request, answers)
+	select {
+	case build := <-answers:
+		if build != nil {
+			return build()
+		}
+	case <-time.After(tether.FirstPatience):
+	}
+	return nil
+}
+
+// ask hands a request to the loop. Answers, which must have room, gets what builds the reply, or nil.
+func (l *life) ask(request proto.Message, answers chan<- func() proto.Message) {
+	call := &core.Call{Request: request, Done: func(build func() proto.Message, err error) {
+		if err != nil {
+			build = nil
+		}
+		answers <- build
+	}}
+	l.post(func() { l.replica.Serve(call) })
 }
 
 // A guarded reader fails once its caller is revoked, or a test has cut this process off.
@@ -44,9 +134,15 @@ func (g guarded) Read(data []byte) (int, error) {
 	return n, err
 }
 
-// boards returns the ways to this process's own cluster's replicas, for a host.
-func (d *daemon) boards(token string) []tether.Dialer {
-	config := d.credential.ClientTLS(d.Addr.Group)
+// boards returns the ways to this process's own cluster's replicas.
+func (d *daemon) boards(passage *wire.Passage) []tether.Dialer {
+	return d.waysTo(d.Addr.Group, passage)
+}
+
+// waysTo begins with any replica, so that they share the load.
+func (d *daemon) waysTo(group int, passage *wire.Passage) []tether.Dialer {
+	config, addresses := d.credential.ClientTLS(group), d.credential.Schedulers[group].Addresses
 	config.NextProtos = []string{tether.Protocol}
-	return tether.Dialers(d.credential.Schedulers[d.Addr.Group].Addresses, config, []byte(token))
+	first := rand.IntN(len(addresses))
+	return tether.Dialers(slices.Concat(addresses[first:], addresses[:first]), config, passage)
 }

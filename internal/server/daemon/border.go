@@ -18,6 +18,7 @@ func (d *daemon) admitPartners(server *http.Server) {
 		return d.border.Admit(hello)
 	}
 	server.TLSNextProto[endpoint.PartnerProtocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.border.Accept(conn) }
+	server.TLSNextProto[endpoint.PassageProtocol] = func(_ *http.Server, conn *tls.Conn, _ http.Handler) { d.border.AcceptPassage(conn) }
 }
 
 // SetPartners implements replica.Border.

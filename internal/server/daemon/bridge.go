@@ -11,9 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
-	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/server/slurmcli"
 )
@@ -83,8 +81,8 @@ func (d *daemon) servePilot(conn *tls.Conn) {
 		if (protodelim.UnmarshalOptions{MaxSize: maxPilotCall}).UnmarshalFrom(reader, word) != nil || life == nil || len(d.hooks.faults().Islands) > 0 {
 			return
 		}
-		if word.Visit != "" {
-			d.board.Serve(&tether.Call{Token: word.Visit, Side: tether.HostSide, Conn: conn, In: reader})
+		if word.Passage != nil {
+			d.servePilotsPassage(word, conn, reader)
 			return
 		}
 		select {
@@ -92,12 +90,6 @@ func (d *daemon) servePilot(conn *tls.Conn) {
 		case <-time.After(pilotTimeout):
 			return
 		}
-		call := &core.Call{Request: word, Done: func(build func() proto.Message, err error) {
-			if err != nil {
-				build = nil
-			}
-			answers <- build
-		}}
-		life.post(func() { life.replica.Serve(call) })
+		life.ask(word, answers)
 	}
 }

@@ -160,7 +160,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	d.border = &transport.Border{Credential: d.credential, Deliver: d.inbox.deliver, Log: d.log}
+	d.border = &transport.Border{Credential: d.credential, Deliver: d.inbox.deliver, Pass: d.servePartnersPassage, Log: d.log}
 	defer d.network.Close()
 	defer d.inbox.close()
 	if d.Addr.Agent != 0 {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -42,7 +43,9 @@ type Border struct {
 	Credential *pki.Credential
 	// Deliver is as in a Config.
 	Deliver func(from core.Addr, envelope *wire.Envelope)
-	Log     *slog.Logger
+	// Pass serves a passage that a partner has opened, until it ends.
+	Pass func(partner int, conn net.Conn)
+	Log  *slog.Logger
 
 	mu       sync.Mutex
 	partners []core.Partner
@@ -55,10 +58,11 @@ type abroad struct {
 	ctx   context.Context
 	end   context.CancelFunc
 	limit *rate.Limiter
-	// heard is when a frame last came, in Unix nanoseconds.
-	heard atomic.Int64
+	// heard is when a frame last came, in Unix nanoseconds, and speaker is the replica that sent it.
+	heard, speaker atomic.Int64
 	// lines has the connections with each of its replicas: the one that it dialled, and the one that this end did.
-	lines [core.MaxReplicas][2]*line
+	lines    [core.MaxReplicas][2]*line
+	passages *passages
 }
 
 type line struct {
@@ -77,7 +81,7 @@ func (b *Border) SetPartners(partners []core.Partner) {
 		if a != nil && slices.Equal(a.Authority, p.Authority) && slices.Equal(a.Addresses, p.Addresses) {
 			delete(was, p.Number)
 		} else {
-			a = &abroad{Partner: p, limit: rate.NewLimiter(partnerBytes, partnerBytes)}
+			a = &abroad{Partner: p, passages: newPassages(), limit: rate.NewLimiter(partnerBytes, partnerBytes)}
 			a.ctx, a.end = context.WithCancel(context.Background())
 			for i, address := range p.Addresses {
 				go b.keepDialling(a, i+1, address)
@@ -117,7 +121,7 @@ func (b *Border) Admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	if !slices.ContainsFunc(hello.SupportedProtos, func(name string) bool { return strings.HasPrefix(name, endpoint.PartnerProtocols) }) {
 		return nil, nil
 	}
-	if !slices.Contains(hello.SupportedProtos, endpoint.PartnerProtocol) {
+	if !slices.Contains(hello.SupportedProtos, endpoint.PartnerProtocol) && !slices.Contains(hello.SupportedProtos, endpoint.PassageProtocol) {
 		return nil, fmt.Errorf("the site there speaks %.80q, and this one %s: upgrade tutti where it is older", hello.SupportedProtos, endpoint.PartnerProtocol)
 	}
 	b.mu.Lock()
@@ -126,23 +130,20 @@ func (b *Border) Admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		// To fail the handshake would fill the log, each time that a partner looks for the leader.
 		hello.Conn.Close()
 	}
-	return b.tls(b.partners, 0), nil
+	return b.tls(b.partners, 0, endpoint.PartnerProtocol, endpoint.PassageProtocol), nil
 }
 
 // tls offers no other protocol, so a partner's certificate can never reach the API.
-func (b *Border) tls(partners []core.Partner, dialled int) *tls.Config {
+func (b *Border) tls(partners []core.Partner, dialled int, protocols ...string) *tls.Config {
 	config := b.Credential.PartnerTLS(partners, dialled)
-	config.NextProtos = []string{endpoint.PartnerProtocol}
+	config.NextProtos = protocols
 	return config
 }
 
 // Accept serves a connection that has negotiated endpoint.PartnerProtocol, until it ends.
 func (b *Border) Accept(conn *tls.Conn) {
 	defer conn.Close()
-	b.mu.Lock()
-	from, err := pki.PartnerOf(new(conn.ConnectionState()), b.partners)
-	a := b.abroad[from.Partner()]
-	b.mu.Unlock()
+	a, from, err := b.identify(conn)
 	if err == nil {
 		_, err = conn.Write([]byte{welcome})
 	}
@@ -153,13 +154,20 @@ func (b *Border) Accept(conn *tls.Conn) {
 	b.serve(a, from, 0, conn)
 }
 
+func (b *Border) identify(conn *tls.Conn) (*abroad, core.Addr, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	from, err := pki.PartnerOf(new(conn.ConnectionState()), b.partners)
+	return b.abroad[from.Partner()], from, err
+}
+
 // keepDialling looks for the partner's leader at one address, whenever the partner is quiet.
 func (b *Border) keepDialling(a *abroad, replica int, address string) {
 	pause, complained := leastPartnerPause, false
 	for a.ctx.Err() == nil {
 		if quiet := time.Since(time.Unix(0, a.heard.Load())); quiet < partnerQuiet {
 			pause, complained = leastPartnerPause, false
-		} else if conn, err := b.dial(a, replica, address); err == nil {
+		} else if conn, err := b.dial(a, replica); err == nil {
 			b.serve(a, core.Addr{Peer: core.PartnerPeer(a.Number), Replica: replica}, 1, conn)
 		} else if pause = min(pause+pause/8, mostPartnerPause); pause == mostPartnerPause && !complained {
 			complained = true
@@ -172,19 +180,27 @@ func (b *Border) keepDialling(a *abroad, replica int, address string) {
 	}
 }
 
-func (b *Border) dial(a *abroad, replica int, address string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(a.ctx, connectTimeout)
+func (b *Border) shakeHands(ctx context.Context, a *abroad, replica int, protocol string) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	partner := []core.Partner{a.Partner}
-	raw, err := (&tls.Dialer{Config: b.tls(partner, replica)}).DialContext(ctx, "tcp", address)
+	raw, err := (&tls.Dialer{Config: b.tls(partner, replica, protocol)}).DialContext(ctx, "tcp", a.Addresses[replica-1])
 	if err != nil {
 		return nil, err
 	}
 	conn := raw.(*tls.Conn)
-	if _, err = pki.PartnerOf(new(conn.ConnectionState()), partner); err == nil {
-		err = conn.SetReadDeadline(time.Now().Add(connectTimeout))
+	if _, err = pki.PartnerOf(new(conn.ConnectionState()), partner); err != nil {
+		conn.NetConn().Close()
 	}
-	if err == nil {
+	return conn, err
+}
+
+func (b *Border) dial(a *abroad, replica int) (*tls.Conn, error) {
+	conn, err := b.shakeHands(a.ctx, a, replica, endpoint.PartnerProtocol)
+	if err != nil {
+		return nil, err
+	}
+	if err = conn.SetReadDeadline(time.Now().Add(connectTimeout)); err == nil {
 		_, err = io.ReadFull(conn, make([]byte, 1))
 	}
 	if err != nil {
@@ -238,7 +254,7 @@ func (b *Border) read(ctx context.Context, a *abroad, from core.Addr, conn *tls.
 		if err := conn.SetReadDeadline(time.Now().Add(session.Timeout + time.Second)); err != nil {
 			return err
 		}
-		segment, weight, err := readSegment(conn)
+		envelope, weight, err := readWeighed(conn)
 		if err != nil {
 			return err
 		}
@@ -246,12 +262,17 @@ func (b *Border) read(ctx context.Context, a *abroad, from core.Addr, conn *tls.
 			return err
 		}
 		a.heard.Store(time.Now().UnixNano())
-		b.Deliver(from, &wire.Envelope{Body: &wire.Envelope_Segment{Segment: segment}})
+		a.speaker.Store(int64(from.Replica))
+		if envelope.GetCallBack() {
+			b.callBack(a, from.Replica)
+		} else {
+			b.Deliver(from, &wire.Envelope{Body: &wire.Envelope_Segment{Segment: envelope.GetSegment()}})
+		}
 	}
 }
 
-// readSegment decodes a partner's frame only if it is light enough.
-func readSegment(in io.Reader) (_ *wire.Segment, weight int, _ error) {
+// readWeighed decodes a partner's frame only if it is light enough.
+func readWeighed(in io.Reader) (_ *wire.Envelope, weight int, _ error) {
 	var size uint32
 	if err := binary.Read(in, binary.BigEndian, &size); err != nil {
 		return nil, 0, err
@@ -267,5 +288,5 @@ func readSegment(in io.Reader) (_ *wire.Segment, weight int, _ error) {
 		return nil, 0, errors.New("a frame is malformed, or has too many fields")
 	}
 	err := proto.Unmarshal(frame, envelope)
-	return envelope.GetSegment(), weight, err
+	return envelope, weight, err
 }

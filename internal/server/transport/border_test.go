@@ -16,7 +16,7 @@ func TestAPartnersFrameOfEmptyFieldsIsNotDecoded(t *testing.T) {
 	} {
 		frame, _ := appendFrame(nil, &wire.Envelope{Body: &wire.Envelope_Segment{Segment: segment}})
 		var err error
-		allocations := testing.AllocsPerRun(1, func() { _, _, err = readSegment(bytes.NewReader(frame)) })
+		allocations := testing.AllocsPerRun(1, func() { _, _, err = readWeighed(bytes.NewReader(frame)) })
 		if (err == nil) != taken || allocations > 1000 {
 			t.Errorf("a frame of %d bytes took %g allocations: %v", len(frame), allocations, err)
 		}

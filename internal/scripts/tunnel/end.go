@@ -1,0 +1,100 @@
+// Package tunnel carries TCP connections between the pieces of a workflow that are at different sites.
+//
+// A script's machine has a port for each far piece. The first connection to it has the job's home ask that piece's
+// machine to meet, on a tether. Each connection is then a yamux stream, and can lead only to that piece's own port.
+package tunnel
+
+import (
+	"context"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tutti/internal/contract/tether"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
+)
+
+const (
+	// mostConnections bounds those of one piece, in and out.
+	mostConnections = 4096
+	// linger is how long a script's last bytes have to arrive.
+	linger = 20 * time.Second
+)
+
+// Boards gives the ways to a cluster's replicas.
+type Boards func(*wire.Passage) []tether.Dialer
+
+// An End has the tunnels of one script.
+type End struct {
+	boards Boards
+	// job is the home's id, and partner that home's number here.
+	job            uint64
+	partner, piece int32
+	pieces         int
+	word           string
+	// own is the one address to which far pieces are connected.
+	own string
+
+	// running ends with the script, and life once its last bytes have gone.
+	running, life  context.Context
+	stop, finish   context.CancelFunc
+	places, memory *semaphore.Weighted
+
+	mu sync.Mutex
+	// visitors has the latest tunnel from each far piece.
+	visitors map[int32]visitor
+	sessions map[*session]bool
+}
+
+// NewEnd returns one that has no ports yet.
+func NewEnd(order *wire.StartShare, boards Boards) *End {
+	task, meeting := order.Task, order.Setting.Meeting
+	e := &End{
+		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous,
+		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
+		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth),
+		visitors: map[int32]visitor{}, sessions: map[*session]bool{},
+	}
+	if e.job == 0 {
+		e.job = order.Job
+	}
+	e.life, e.finish = context.WithCancel(context.Background())
+	e.running, e.stop = context.WithCancel(e.life)
+	return e
+}
+
+// Close follows the script's end. It returns once the far pieces have all that the script wrote, or after a while.
+func (e *End) Close() {
+	defer e.finish()
+	defer time.AfterFunc(linger, e.finish).Stop()
+	e.stop()
+	if e.places.Acquire(e.life, mostConnections) != nil {
+		return
+	}
+	var answered sync.WaitGroup
+	e.mu.Lock()
+	for s := range e.sessions {
+		answered.Go(func() { _, _ = s.Ping() }) // It is answered after all that went before it, or the session is over.
+	}
+	e.mu.Unlock()
+	answered.Wait()
+}
+
+// PassageOf returns the call by which a node answers a visit.
+func PassageOf(visit *wire.Visit) *wire.Passage {
+	return &wire.Passage{Token: visit.Token, Abroad: visit.Abroad, Partner: visit.Partner}
+}
+
+// rest waits a tenth of the time since some tries began, within bounds, and reports whether ctx has lasted.
+func rest(ctx context.Context, since time.Time) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(min(max(time.Since(since)/10, 10*time.Millisecond), time.Second)):
+		return true
+	}
+}

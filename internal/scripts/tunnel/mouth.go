@@ -1,0 +1,98 @@
+package tunnel
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"tutti/internal/contract/tether"
+	"tutti/internal/contract/wire"
+)
+
+// absence is how long a connection waits for a piece whose machine says that it is not running. All start within 5 s.
+const absence = 15 * time.Second
+
+var errNotRunning = errors.New("the piece is not running")
+
+// A mouth is the port that stands for one far piece.
+type mouth struct {
+	*End
+	to int32
+	// opening guards session, and has the connections that wait for a new one share its fate.
+	opening singleflight.Group
+	session *session
+}
+
+// Lead has a listener's connections carried to a far piece, until the script ends. It then closes the listener and the claim on its port.
+func (e *End) Lead(to int32, listener *net.TCPListener, claim io.Closer) {
+	m := &mouth{End: e, to: to}
+	context.AfterFunc(e.running, func() {
+		listener.Close()
+		claim.Close()
+	})
+	go func() {
+		for e.running.Err() == nil {
+			if conn, err := listener.AcceptTCP(); err != nil {
+				rest(e.running, time.Now()) // It is closed, or out of descriptors.
+			} else if e.places.TryAcquire(1) {
+				go m.carry(conn)
+			} else {
+				reset(conn)
+			}
+		}
+	}()
+}
+
+func (m *mouth) carry(conn *net.TCPConn) {
+	defer m.places.Release(1)
+	s, err, _ := m.opening.Do("", func() (_ any, err error) {
+		if m.session == nil || m.session.IsClosed() {
+			m.session, err = m.open()
+		}
+		return m.session, err
+	})
+	if err != nil {
+		reset(conn)
+	} else if stream, err := s.(*session).OpenStream(m.life); err != nil {
+		reset(conn)
+	} else {
+		m.join(conn, stream)
+	}
+}
+
+// open waits out any outage, as a connection that was open would.
+func (m *mouth) open() (*session, error) {
+	for since := time.Now(); ; {
+		s, err := m.hail()
+		if errors.Is(err, tether.ErrNoAnswer) {
+			since = time.Now()
+		}
+		if err == nil || time.Since(since) > absence || !rest(m.life, since) {
+			return s, err
+		}
+	}
+}
+
+func (m *mouth) hail() (*session, error) {
+	token := rand.Text()
+	ways := func(again bool) []tether.Dialer {
+		hail := &wire.Hail{Job: m.job, Word: m.word, From: m.piece, To: m.to, Again: again}
+		return m.boards(&wire.Passage{Token: token, Abroad: true, Partner: m.partner, Hail: hail})
+	}
+	ctx, cut := context.WithCancel(m.life)
+	conn, err := tether.Lasting(ctx, ways(false), ways(true))
+	if err == nil {
+		if _, refused := io.ReadFull(conn, make([]byte, 1)); refused == nil {
+			return m.newSession(conn, cut, true), nil
+		}
+		conn.Close()
+		err = errNotRunning
+	}
+	cut()
+	return nil, err
+}

@@ -1,0 +1,112 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-yamux/v5"
+	"golang.org/x/sync/semaphore"
+
+	"tutti/internal/contract/tether"
+)
+
+const (
+	// A connection's window begins at 256 kB, and grows while its reader keeps up. All of a piece's may grow by mostGrowth together.
+	widestWindow, mostGrowth = 32 << 20, 256 << 20
+	// forEver stands for yamux's timeouts, since the tether waits out an outage.
+	forEver = 100 * 365 * 24 * time.Hour
+)
+
+// A session is one tunnel, which has the connections from one piece to another.
+type session = yamux.Session
+
+// newSession calls cut when the session ends.
+func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
+	config, begin := yamux.DefaultConfig(), yamux.Server
+	config.EnableKeepAlive, config.ConnectionWriteTimeout, config.LogOutput = false, forEver, io.Discard
+	config.AcceptBacklog, config.MaxIncomingStreams, config.MaxStreamWindowSize = mostConnections, 2*mostConnections, widestWindow
+	if calling {
+		begin = yamux.Client
+	}
+	s, _ := begin(line{conn}, config, func() (yamux.MemoryManager, error) { return &growth{budget: e.memory}, nil }) // The configuration is sound.
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.sessions[s] = true
+	go func() {
+		<-s.CloseChan()
+		cut()
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		delete(e.sessions, s)
+	}()
+	return s
+}
+
+// A line is a tether as a net.Conn, with no addresses and no deadlines.
+type line struct{ *tether.Conn }
+
+func (line) LocalAddr() net.Addr              { return nil }
+func (line) RemoteAddr() net.Addr             { return nil }
+func (line) SetDeadline(time.Time) error      { return nil }
+func (line) SetReadDeadline(time.Time) error  { return nil }
+func (line) SetWriteDeadline(time.Time) error { return nil }
+
+// A growth is what one stream's window has gained.
+type growth struct {
+	budget *semaphore.Weighted
+	taken  atomic.Int64
+}
+
+var errNoRoom = errors.New("the piece's windows are at their limit")
+
+func (g *growth) ReserveMemory(size int, priority uint8) error {
+	const firstWindow = 255
+	if priority == firstWindow {
+		return nil
+	} else if !g.budget.TryAcquire(int64(size)) {
+		return errNoRoom
+	}
+	g.taken.Add(int64(size))
+	return nil
+}
+
+func (*growth) ReleaseMemory(int) {}
+
+func (g *growth) Done() { g.budget.Release(g.taken.Swap(0)) }
+
+// join copies both ways. An end of one way is passed on as that, and a failure as a reset, so that no reader takes a part for the whole.
+func (e *End) join(conn *net.TCPConn, stream *yamux.Stream) {
+	_ = conn.SetLinger(0) // If this process dies, that too is a reset.
+	received, done := context.WithCancel(e.running)
+	defer done()
+	go func() {
+		defer done()
+		_, err := io.Copy(writerOnly{conn}, stream)
+		if _, deaf := errors.AsType[*net.OpError](err); err == nil {
+			_ = conn.CloseWrite() // Reading fails too.
+		} else if !deaf { // Otherwise what the script wrote before it left is still to be read.
+			reset(conn)
+		}
+	}()
+	if _, err := io.Copy(stream, conn); err != nil && !errors.Is(err, yamux.ErrStreamReset) {
+		_ = stream.Reset() // It fails only if the session has.
+	} else {
+		_ = stream.CloseWrite() // As above.
+	}
+	<-received.Done()
+	_ = stream.Reset()     // It does nothing to one that both sides have closed.
+	_ = conn.SetLinger(-1) // It fails if it has been reset.
+	conn.Close()
+}
+
+// writerOnly keeps a TCPConn from putting its own name on a reader's error.
+type writerOnly struct{ io.Writer }
+
+func reset(conn *net.TCPConn) {
+	_ = conn.SetLinger(0) // It fails only if it is closed.
+	conn.Close()
+}
