@@ -77,6 +77,19 @@ func (c *Cluster) HasSlices() bool {
 	return false
 }
 
+// Sliced returns the slices of all the site's machines.
+func (s *Site) Sliced() hostlist.Sliced {
+	sliced := hostlist.Sliced{}
+	for _, c := range s.Clusters {
+		for _, n := range c.Nodes {
+			if c.Classes[n.Class].Slices > 0 && !n.Removed {
+				sliced.Add(n.Name)
+			}
+		}
+	}
+	return sliced
+}
+
 // Sized reports whether a piece says how much of a machine it needs.
 func Sized(piece *tuttiv1.Piece) bool {
 	return piece.GetCpus() > 0 || piece.GetMemory() > 0 || piece.GetGpus() > 0

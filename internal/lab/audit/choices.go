@@ -192,7 +192,7 @@ func (h *history) ranAsOption(j *job, a *attempt, piece int) bool {
 				continue
 			}
 			unsuited := func(node string) bool {
-				return h.homes[node] != "" && !meets(h.kinds[run.Cluster][h.kindOf[node]].Piece, option)
+				return h.homes[node] != "" && !h.serves(h.kinds[run.Cluster][h.kindOf[node]], option)
 			}
 			if run.Cluster != option.Cluster || slices.ContainsFunc(expand(run.Nodes), unsuited) {
 				return false

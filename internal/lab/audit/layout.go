@@ -71,8 +71,8 @@ func (l *layout) needs(j *job) (all []need) {
 			var suits []bool
 			n.total = 0
 			for _, kind := range l.kinds[want.cluster] {
-				suits = append(suits, meets(kind.Piece, piece))
-				if meets(kind.Piece, piece) {
+				suits = append(suits, l.serves(kind, piece))
+				if l.serves(kind, piece) {
 					n.total += int(kind.Nodes)
 				}
 			}

@@ -61,6 +61,7 @@ func (h *history) checkNodes(v *Verdict) {
 		sweep.add(v, &uses[i])
 	}
 	h.checkUpkeep(v)
+	h.checkSlices(v)
 	for _, j := range h.jobs {
 		if !j.uncoupled {
 			h.checkRunsOnce(v, j)

@@ -149,7 +149,8 @@ func (r *roll) charge(users map[string]usage, j *job) {
 	}
 	u, nodes := users[j.submit.User], j.nodesOn(r.cluster)
 	shortest, longest := j.limits(nil)
-	full := nodes * math.Ceil(longest)
+	_, largest := r.portions(r.cluster, j, nil)
+	full := math.Ceil(largest*nodes*math.Ceil(longest)) + float64(len(j.submit.Pieces)-1)*math.Ceil(1-largest) // Each piece's is rounded up.
 	inFull := j.workflow || len(j.chores) > 0 && j.turn() <= r.now+lag
 	for _, a := range j.attempts {
 		if a.firstStart > r.now+lag {
@@ -159,12 +160,13 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		inFull = inFull || !ended
 		// A workflow that is stopped to run again counts for the time that it has had, and in full once more.
 		recalled := j.workflow && (j.recalledBy(a, r.now+lag) || a.preemptedAt() <= r.now+lag)
+		light, heavy := r.portions(r.cluster, j, a)
 		if a.lastEnd < r.now+lag || recalled {
-			u.most += nodes * (min(a.lastEnd, r.now+lag) - a.firstStart + lag)
+			u.most += heavy * nodes * (min(a.lastEnd, r.now+lag) - a.firstStart + lag)
 		}
-		ran := nodes
+		ran := light * nodes
 		if j.chooses() {
-			ran = float64(a.nodesOn(r.cluster))
+			ran = light * float64(a.nodesOn(r.cluster))
 		}
 		switch {
 		case a.short || a.lastStart > r.now-lag || recalled:

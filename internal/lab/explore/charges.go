@@ -74,7 +74,8 @@ func (b bill) check(played *record.Record) error {
 		for _, run := range played.Runs {
 			if run.ID == submit.ID {
 				low, high := owed(played, run, submit)
-				least, most = least+low, most+high
+				smallest, largest := portions(played, run, submit)
+				least, most = least+min(low*smallest, low*largest), most+high*largest
 			}
 		}
 		got := b.jobs[submit.Job].GetNodeSeconds()
@@ -106,8 +107,9 @@ func staged(played *record.Record, job record.Submit) (least, most float64) {
 	for _, c := range played.Stages {
 		if c.ID == job.ID {
 			names, _ := hostlist.Expand(c.Nodes) // The audit reports a bad list.
-			if most += float64(len(names)) * job.LongestStageIn(); c.OK && len(played.Faults)+len(played.Upkeep) == 0 {
-				least += float64(len(names)) * max(0, *c.End-c.Start-rounding)
+			smallest, largest := portionsIn(played, c.Cluster)
+			if most += largest * float64(len(names)) * job.LongestStageIn(); c.OK && len(played.Faults)+len(played.Upkeep) == 0 {
+				least += smallest * float64(len(names)) * max(0, *c.End-c.Start-rounding)
 			}
 		}
 	}

@@ -41,7 +41,7 @@ func (r *run) playMachines(seed uint64, log io.Writer) (*record.Record, error) {
 func (r *run) planGivingUp() {
 	stranded := map[string]bool{}
 	r.sim.Watch(func(seen sim.Sighting) bool {
-		if start := seen.Message.GetToAgent().GetStart(); start != nil && slices.Contains(r.goneForGood(seen.To.Group), r.site.Group(seen.To.Group).Nodes[seen.To.Agent-1].Name) {
+		if start := seen.Message.GetToAgent().GetStart(); start != nil && slices.Contains(r.goneForGood(seen.To.Group), r.nodesOf(seen.To.Group, seen.To.Agent)[0]) {
 			stranded[start.Task.GetName()] = true
 		}
 		return false
@@ -67,7 +67,7 @@ func (r *run) planFence() {
 	age := r.seconds(30, 200)
 	r.sim.Watch(func(seen sim.Sighting) bool {
 		if silence.NodeDown == "" && seen.Message.GetToAgent().GetStart().GetTask().GetName() == job.ID {
-			silence.NodeDown = r.site.Group(seen.To.Group).Nodes[seen.To.Agent-1].Name
+			silence.NodeDown = r.nodesOf(seen.To.Group, seen.To.Agent)[0]
 			r.sim.At(r.sim.Now()+age, func() { r.sim.Inject(silence) })
 		}
 		return false
@@ -93,7 +93,7 @@ func (r *run) drawFailures() *trace.Trace {
 		first := r.IntN(2)
 		for piece := range pick(r.dice, 1, 2, 2) {
 			cluster := r.site.Clusters[(first+piece)%2]
-			job.Pieces = append(job.Pieces, trace.Piece{Cluster: cluster.Name, Nodes: int32(r.between(1, len(cluster.Nodes)-spareNodes))})
+			job.Pieces = append(job.Pieces, trace.Piece{Cluster: cluster.Name, Nodes: int32(r.between(1, len(cluster.Nodes)-spareNodes*max(1, cluster.Classes[0].Slices)))})
 		}
 		lines = append(lines, job)
 	}
@@ -141,7 +141,7 @@ func (r *run) losesOneForGood() bool {
 func (r *run) goneForGood(group int) (nodes []string) {
 	for _, line := range r.trace.Lines {
 		if line.Forever && line.Agents(r.site)[0].Group == group && !slices.Contains(nodes, line.NodeDown) {
-			nodes = append(nodes, line.NodeDown)
+			nodes = append(nodes, r.nodesOf(group, line.Agents(r.site)[0].Agent)...)
 		}
 	}
 	return nodes

@@ -11,6 +11,7 @@ import (
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
+	"tutti/internal/text/hostlist"
 )
 
 // Seeds with this bit lose whole machines on clusters that have a power_off program.
@@ -56,7 +57,8 @@ func (r *run) drawSilences() *trace.Trace {
 		}
 	}
 	if cluster := pick(r.dice, r.site.Clusters...); r.chance(0.25) {
-		most := fmt.Sprintf("%s[1-%d]", cluster.Name, len(cluster.Nodes)/2+1)
+		most := fmt.Sprintf("%s[1-%d]", cluster.Name, len(cluster.Agents)/2+1)
+		most = r.site.Sliced().Resolve(most)
 		return inOrder(append(t.Lines, &trace.Line{At: r.seconds(0, 300), NodeDown: most, How: trace.Isolate, For: r.seconds(130, 600)}), t.Stop)
 	}
 	return t
@@ -68,15 +70,16 @@ func (r *run) checkSwitching(played *record.Record, s switching) error {
 	const lag = 5
 	silentAt := func(node string, from, until float64) bool {
 		return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
-			return f.At <= from && until <= f.At+f.For && slices.Contains(expand(f.Nodes), node)
+			return f.At <= from && until <= f.At+f.For && slices.Contains(hostlist.Machines(expand(f.Nodes)), node)
 		})
 	}
 	if !silentAt(s.node, s.at, s.at-lag) {
 		return fmt.Errorf("%s was switched off at %.1f s, though it was in reach", s.node, s.at)
 	}
-	nodes, silent := r.site.Cluster(strings.TrimRight(s.node, "0123456789")).Nodes, 0
+	cluster := r.site.Cluster(strings.TrimRight(s.node, "0123456789"))
+	nodes, silent := cluster.Agents, 0
 	for _, n := range nodes {
-		if silentAt(n.Name, s.at-lag, s.at) {
+		if silentAt(hostlist.Machine(cluster.Nodes[n.Nodes[0]].Name), s.at-lag, s.at) {
 			silent++
 		}
 	}
@@ -85,7 +88,7 @@ func (r *run) checkSwitching(played *record.Record, s switching) error {
 	}
 	for _, run := range played.Runs {
 		once := slices.ContainsFunc(played.Submits, func(job record.Submit) bool { return job.ID == run.ID && job.NoRequeue })
-		if once && slices.Contains(expand(run.Nodes), s.node) && run.Start < s.at && (run.End == nil || *run.End > s.at) {
+		if once && slices.Contains(hostlist.Machines(expand(run.Nodes)), s.node) && run.Start < s.at && (run.End == nil || *run.End > s.at) {
 			return fmt.Errorf("%s was switched off at %.1f s, under %s, which may not be requeued", s.node, s.at, run.ID)
 		}
 	}

@@ -103,9 +103,10 @@ func emptied(played *record.Record) (least, most float64) {
 			if !job.Preemptible || run.ID != job.ID {
 				continue
 			}
-			most += float64(run.Count) * (*run.End - run.Start + 60 + overtime)
+			smallest, largest := portionsIn(played, run.Cluster)
+			most += largest * float64(run.Count) * (*run.End - run.Start + 60 + overtime)
 			if run.Outcome == record.Preempted && len(job.Pieces) == 1 && len(played.Faults) == 0 {
-				least += float64(run.Count) * max(0, *run.End-run.Start-rounding)
+				least += smallest * float64(run.Count) * max(0, *run.End-run.Start-rounding)
 			}
 		}
 	}

@@ -108,6 +108,8 @@ type Cluster struct {
 type Kind struct {
 	Names string `json:"names"`
 	trace.Piece
+	// Slices is how many such nodes one machine is, unless they are whole machines.
+	Slices int `json:"slices,omitempty"`
 }
 
 // Submit is a job's submission and its answer. An unknown answer's Replied is

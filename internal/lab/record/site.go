@@ -51,7 +51,7 @@ func describeCluster(c *site.Cluster) Cluster {
 		described.Kinds = append(described.Kinds, Kind{hostlist.Compress(byClass[i]), trace.Piece{
 			Cluster: c.Name, Nodes: int32(class.Count), CPUs: int32(class.CPUs), Memory: trace.Size(class.Memory),
 			GPUs: int32(class.GPUs), GPUType: class.GPUType, Storage: trace.Size(class.Storage), Features: class.Features,
-		}})
+		}, class.Slices})
 	}
 	return described
 }
