@@ -35,6 +35,9 @@ type pool struct {
 
 func newPool(c *site.Cluster) *pool {
 	p := &pool{name: c.Name, nodes: len(c.Nodes), asks: []trace.Piece{{Cluster: c.Name}}}
+	if c.HasSlices() {
+		p.asks[0].CPUs = 1
+	}
 	for _, class := range c.Classes {
 		p.gpus = p.gpus || class.GPUs > 0
 		ask := trace.Piece{Cluster: c.Name, Storage: trace.Size(class.Storage), Features: class.Features}

@@ -74,10 +74,16 @@ func writeCluster(out *strings.Builder, name string, model *site.Cluster, nodes 
 	for _, class := range model.Classes {
 		counted += class.Count
 		last := (nodes*counted + len(model.Nodes) - 1) / len(model.Nodes)
-		if last == written {
+		if last <= written {
 			continue
 		}
-		fmt.Fprintf(out, "\n[[cluster.nodes]]\nnames = \"%s[%0*d-%0*d]\"\n", name, width, written+1, width, last)
+		each := max(1, class.Slices)
+		machines := (last - written + each - 1) / each
+		class.CPUs, class.Memory, class.GPUs, class.Storage = class.CPUs*each, class.Memory*int64(each), class.GPUs*each, class.Storage*int64(each)
+		fmt.Fprintf(out, "\n[[cluster.nodes]]\nnames = \"%s[%0*d-%0*d]\"\n", name, width, written+1, width, written+machines)
+		if each > 1 {
+			fmt.Fprintf(out, "slices = %d\n", each)
+		}
 		fmt.Fprintf(out, "cpus = %d\nmemory = %q\n", class.CPUs, units.FormatSize(class.Memory))
 		if class.GPUs > 0 {
 			fmt.Fprintf(out, "gpus = %d\n", class.GPUs)

@@ -32,7 +32,7 @@ func (s *Sim) powerSwitch(env core.SchedulerEnv, group int) fleet.PowerSwitch {
 		s.delay(how.Takes, func() {
 			words := "no answer from the machine's controller"
 			if how.Works && !s.stopped {
-				s.Strike(&trace.Line{NodeDown: nodes, How: trace.Die, For: offFor}, core.Addr{Peer: core.Peer{Group: group, Agent: agent}})
+				s.Strike(&trace.Line{NodeDown: s.site.Sliced().Resolve(nodes), How: trace.Die, For: offFor}, core.Addr{Peer: core.Peer{Group: group, Agent: agent}})
 				if how.Confirms {
 					words = ""
 				}

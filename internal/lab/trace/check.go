@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/text/hostlist"
 	"tutti/internal/text/suggest"
 )
 
@@ -21,10 +22,11 @@ type checker struct {
 	site     *site.Site
 	clusters []string
 	nodes    map[string]bool
+	sliced   hostlist.Sliced
 }
 
 func newChecker(s *site.Site) *checker {
-	c := &checker{site: s, clusters: s.ClusterNames(), nodes: map[string]bool{}}
+	c := &checker{site: s, clusters: s.ClusterNames(), nodes: map[string]bool{}, sliced: s.Sliced()}
 	for _, cluster := range s.Clusters {
 		for _, node := range cluster.Nodes {
 			c.nodes[node.Name] = true
@@ -33,7 +35,11 @@ func newChecker(s *site.Site) *checker {
 	return c
 }
 
+// line also puts its slices in the place of each machine that has any.
 func (c *checker) line(l *Line) error {
+	for _, list := range [...]*string{&l.NodeDown, &l.NodeSick, &l.Prolog, &l.Drain, &l.Resume, &l.Maintenance} {
+		*list = c.sliced.Resolve(*list)
+	}
 	kind, count := l.kinds()
 	if count != 1 {
 		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, prolog, node_down, node_sick, fault and stop")

@@ -45,7 +45,7 @@ func (c evictor) Clear(room *planner.Hold, take []int32, victims []planner.Victi
 	for _, v := range victims {
 		for _, o := range slices.Clone(c.occupancy.preemptible[v.Job()]) {
 			if o.run.Status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
-				c.occupancy.spend(c.planner.Tree.Member(part.Account, part.User), float64(o.nodes)*o.forfeit(c.env.Now()))
+				c.occupancy.spend(c.planner.Tree.Member(part.Account, part.User), o.machines()*o.forfeit(c.env.Now()))
 				h.Row.Emptied, c.state.Emptied = h.Row.Emptied+o.nodes, c.state.Emptied+int64(o.nodes)
 				c.env.Put(CounterKey, c.state)
 				c.fleet.Preempt(o.run, fmt.Sprint("for job ", part.Job))

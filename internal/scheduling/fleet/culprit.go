@@ -38,6 +38,9 @@ func (f *Fleet) tallyFailures(nodes []int32, reason string) (innocent []int32) {
 		var t *tally
 		switch node := &f.pool.nodes[n]; {
 		case ofProlog:
+			if slice, _ := f.cluster.SliceOf(int(n)); slice > 0 && node.berth != nil {
+				f.avoid(misfire{node.berth.run.Job, &f.agents[f.agentOf(n)-1]}) // The machine's other slices are likely to fail too.
+			}
 			if t = f.tallyFailure(wire.Chore_KIND_PROLOG, n); t != nil && node.berth != nil {
 				node.berth.lastWords = words
 			}

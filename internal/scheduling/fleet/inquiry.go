@@ -180,8 +180,10 @@ func (f *Fleet) closeInquiry(s *share, end *wire.ShareState) {
 	}
 }
 
-func (f *Fleet) noteMisfire(s *share) {
-	f.misfires = append(f.misfires[max(0, len(f.misfires)+1-misfiresKept):], misfire{s.row.Job, s.agent})
+func (f *Fleet) noteMisfire(s *share) { f.avoid(misfire{s.row.Job, s.agent}) }
+
+func (f *Fleet) avoid(m misfire) {
+	f.misfires = append(f.misfires[max(0, len(f.misfires)+1-misfiresKept):], m)
 }
 
 func (f *Fleet) dropInquiry(s *share) {

@@ -126,7 +126,7 @@ func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus)
 		run := known[piece]
 		if run.GetEnded() == 0 || unheard(run) {
 			run = &wire.RunStatus{
-				Piece: int32(piece), Nodes: run.GetNodes(), Started: run.GetStarted(), Ended: int64(max(pt.link.closedAt, core.Time(run.GetStarted()), 1)),
+				Piece: int32(piece), Nodes: run.GetNodes(), Portion: run.GetPortion(), Started: run.GetStarted(), Ended: int64(max(pt.link.closedAt, core.Time(run.GetStarted()), 1)),
 				Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Untold: true, Basis: wire.Basis_BASIS_TWO_READINGS,
 				Detail: "its site no longer knows of it, and may have been restored from a backup",
 			}
