@@ -17,7 +17,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/server/launch"
 )
 
@@ -390,7 +389,7 @@ func TestARestoredHomeTakesNoOtherAlternativeWhileAnOldPieceRunsAbroad(t *testin
 		}
 		return twice != nil || !old.alive()
 	})
-	knownbug.Expect(t, "A restored home", twice)
+	check(t, twice)
 }
 
 func TestGuestsHavePrologsGracesRequeuesArraysAndChoices(t *testing.T) {

@@ -19,7 +19,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy a running site's jobs into a file",
 		Long: `Backup writes the queue, history, scripts and usage of every scheduler to a new file,
 while the site goes on working. It holds every job that was acknowledged before the
-command began, or else no file is written. It holds users' environments, but no key.
+command began. A scheduler that is away for 30 s is left out, and a warning names it.
+The file holds users' environments, but no key.
 
 The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 		Args: cobra.ExactArgs(1),
@@ -52,11 +53,16 @@ The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 		if err != nil {
 			return err
 		}
-		rows, err := backup.Take(cmd.Context(), admin.Caller{Credential: credential}, s, text, args[0])
-		if err == nil {
-			fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %s of %s.\n", args[0], units.Count(rows, "row"), s.Name)
+		rows, lacks, err := backup.Take(cmd.Context(), admin.Caller{Credential: credential}, s, text, args[0])
+		if err != nil {
+			return err
 		}
-		return err
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %s of %s.\n", args[0], units.Count(rows, "row"), s.Name)
+		if lacks != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: it lacks %s, so keep your last whole backup. Only `tutti restore --group` takes this one.\n%v\n",
+				units.Count(len(lacks), "scheduler"), errors.Join(lacks...))
+		}
+		return nil
 	}
 	return cmd
 }

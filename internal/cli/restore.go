@@ -18,17 +18,21 @@ import (
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE",
-		Short: "Take a stopped site back to a backup",
+		Short: "Take a stopped site, or one scheduler, back to a backup",
 		Long: `Restore gives every replica the jobs that were in a backup. What happened since is
 forgotten: jobs that were unfinished are held until they are released, and new jobs get
 ids that are far above any that was given out. Stop the whole site first.
 
 In the site's own folder, users keep their credentials, and the old data is moved
-aside. In an empty folder, it makes a new site, which needs new credentials.`,
+aside. In an empty folder, it makes a new site, which needs new credentials.
+
+With --group, only that scheduler goes back, and the rest of the site may go on running.
+That is refused while the scheduler has a leader.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addDirFlag(cmd)
 	off := cmd.Flags().Bool("machines-are-off", false, "none of the backup's jobs is running anywhere, so none need wait for its fence")
+	group := cmd.Flags().String("group", "", "restore only this `scheduler`: \"parent\", or a cluster")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		b, err := backup.Open(args[0])
 		if err != nil {
@@ -45,6 +49,11 @@ aside. In an empty folder, it makes a new site, which needs new credentials.`,
 			return err
 		}
 		defer lock.Close()
+		if cmd.Flags().Changed("group") {
+			return restoreGroup(cmd, dir, b, *group)
+		} else if err := b.CheckWhole(); err != nil {
+			return badInput(err)
+		}
 		restore := restoreAsNew
 		if dir.Created() {
 			restore = restoreInPlace

@@ -38,6 +38,8 @@ type Scheduler struct {
 	Addresses []string `toml:"addresses" json:"addresses"`
 	// Since is the site's Restore when the cluster was added. It tells the cluster from one that a restore has dropped.
 	Since uint64 `toml:"since,omitempty" json:"since,omitempty,string"`
+	// Restore is the job number from which the group went on when it was last restored alone, or 0.
+	Restore uint64 `toml:"restore,omitempty" json:"-"`
 	// Layout is a digest of the cluster's nodes, which stored jobs refer to. Edits counts those before it.
 	Layout string `toml:"layout,omitempty" json:"-"`
 	Edits  uint32 `toml:"edits,omitempty" json:"-"`
@@ -53,6 +55,17 @@ func (d Directory) Address(a core.Addr) string {
 		return ""
 	}
 	return addresses[a.Replica-1]
+}
+
+// RestoreOf returns the mark of the last restore that took a group back, alone or with the site.
+func (d Directory) RestoreOf(group int) uint64 { return max(d.Restore, d.Schedulers[group].Restore) }
+
+// LatestRestore returns the highest of those.
+func (d Directory) LatestRestore() (mark uint64) {
+	for group := range d.Schedulers {
+		mark = max(mark, d.RestoreOf(group))
+	}
+	return mark
 }
 
 // A Credential is all that a user or process needs in order to reach its site.

@@ -1108,11 +1108,12 @@ func (x *ParentSearch) GetGroups() []int32 {
 // ParentSurvivor is a workflow of which that search has found something.
 type ParentSurvivor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Groups have attempts of it that the parent has yet to take over or release. With none, the workflow
-	// is live and was pieced together from them, and its submission is lost.
-	Groups        []int32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Groups have attempts of it that the parent has yet to take over or release.
+	Groups []int32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	// PiecedTogether marks a live workflow whose submission is lost.
+	PiecedTogether bool `protobuf:"varint,2,opt,name=pieced_together,json=piecedTogether,proto3" json:"pieced_together,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ParentSurvivor) Reset() {
@@ -1150,6 +1151,13 @@ func (x *ParentSurvivor) GetGroups() []int32 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *ParentSurvivor) GetPiecedTogether() bool {
+	if x != nil {
+		return x.PiecedTogether
+	}
+	return false
 }
 
 // Culprit is the piece whose end stopped the attempt.
@@ -1322,9 +1330,10 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\agranted\x18\x04 \x01(\bR\agranted\">\n" +
 	"\fParentSearch\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x04R\x06before\x12\x16\n" +
-	"\x06groups\x18\x02 \x03(\x05R\x06groups\"(\n" +
+	"\x06groups\x18\x02 \x03(\x05R\x06groups\"Q\n" +
 	"\x0eParentSurvivor\x12\x16\n" +
-	"\x06groups\x18\x01 \x03(\x05R\x06groupsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\x06groups\x18\x01 \x03(\x05R\x06groups\x12'\n" +
+	"\x0fpieced_together\x18\x02 \x01(\bR\x0epiecedTogetherB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_parent_proto_rawDescOnce sync.Once

@@ -898,7 +898,9 @@ type Part struct {
 	// its own names no nodes until a Commit has said evict.
 	Evicts bool `protobuf:"varint,420,opt,name=evicts,proto3" json:"evicts,omitempty"`
 	// Reservation confines the part to the room of that name. It has no reserved start and no Aim, and its turn comes when there is room.
-	Reservation   string `protobuf:"bytes,450,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Reservation string `protobuf:"bytes,450,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// AllPieces counts the workflow's, so that a restored parent can tell whether it has found them all.
+	AllPieces     int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1071,6 +1073,13 @@ func (x *Part) GetReservation() string {
 		return x.Reservation
 	}
 	return ""
+}
+
+func (x *Part) GetAllPieces() int32 {
+	if x != nil {
+		return x.AllPieces
+	}
+	return 0
 }
 
 // Watch gives a part its place in the child's queue. The child nudges when the
@@ -4670,7 +4679,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x8e\x04\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xae\x04\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4693,7 +4702,9 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x03had\x18o \x03(\x05R\x03had\x12\x15\n" +
 	"\x05grace\x18\x98\x02 \x01(\x03R\x05grace\x12\x17\n" +
 	"\x06evicts\x18\xa4\x03 \x01(\bR\x06evicts\x12!\n" +
-	"\vreservation\x18\xc2\x03 \x01(\tR\vreservation\"-\n" +
+	"\vreservation\x18\xc2\x03 \x01(\tR\vreservation\x12\x1e\n" +
+	"\n" +
+	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"x\n" +

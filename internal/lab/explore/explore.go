@@ -75,6 +75,8 @@ func Run(seed uint64, log io.Writer) Result {
 	result := Result{Seed: seed, Aimed: r.aimed}
 	play := r.playFaults
 	switch {
+	case seed&restoreSeeds != 0:
+		play = r.playRestore
 	case seed&powerSeeds != 0:
 		play = r.playPower
 	case r.hasFacilities():

@@ -13,6 +13,9 @@ import (
 func (b *Bridge) Connected(core.Peer) {
 	b.traits, b.state.LinkLost, b.changed = nil, 0, true
 	b.saveState()
+	if b.state.RestoredAlone {
+		b.link.TellOfRestore(false)
+	}
 	b.link.Connected()
 	b.sendTraits()
 }

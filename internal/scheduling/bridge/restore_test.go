@@ -17,10 +17,10 @@ func TestRestoreChargesARunningPieceUpToTheBackup(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, keep, err := Restore(h.key(), saved, at(85), 1, nil); keep || err != nil {
+	if _, keep, err := Restore(h.key(), saved, at(85), 1, nil, false); keep || err != nil {
 		t.Errorf("the hold of a workflow that is not underway is kept: %v", err)
 	}
-	value, keep, err := Restore(h.key(), saved, at(85), 1, map[uint64]bool{1000: true})
+	value, keep, err := Restore(h.key(), saved, at(85), 1, map[uint64]bool{1000: true}, false)
 	row := &rows.BridgeHold{}
 	if !keep || err != nil || proto.Unmarshal(value, row) != nil {
 		t.Fatalf("the hold is lost: %v", err)
@@ -38,7 +38,7 @@ func (f *flown) restored(jobs ...Job) *rig {
 	h := f.book.find(1000, 1)
 	hold, _ := proto.Marshal(h.row)
 	for key, saved := range map[core.Key][]byte{StateKey: nil, h.key(): hold} { //nolint:gocritic // in any order
-		value, keep, err := Restore(key, saved, at(85), 5000, map[uint64]bool{1000: true})
+		value, keep, err := Restore(key, saved, at(85), 5000, map[uint64]bool{1000: true}, false)
 		if err != nil || keep && r.Load(key, value) != nil {
 			f.Fatalf("the row %q is not restored: %v", key, err)
 		}

@@ -33,6 +33,8 @@ type Child struct {
 	clock   clockCheck
 	state   *rows.ChildState
 	loaded  loadedRows
+	// machines is pending until the next look at where the agents run.
+	machines timers.Timer
 
 	link      link
 	book      book
@@ -116,7 +118,7 @@ func (c *Child) Disconnected(peer core.Peer) {
 // Receive implements core.StateMachine.
 func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 	if peer.Agent != 0 {
-		c.fleet.Receive(peer.Agent, msg.GetFromAgent())
+		c.hearAgent(peer.Agent, msg.GetFromAgent())
 	} else {
 		c.link.Receive(msg.GetToChild())
 	}

@@ -54,6 +54,9 @@ func (l *link) connected() {
 		l.awaitParts()
 	}
 	l.saveLoss(0)
+	if l.state.RestoredAlone {
+		l.TellOfRestore(l.lobby.HasFence())
+	}
 	l.Connected()
 	l.lobby.Connected(core.ParentGroup)
 	l.planner.ParentConnected()

@@ -173,7 +173,7 @@ func (c *Child) Start() {
 	c.planner.RestoreParts(c.loaded.parts, c.state.UnsavedFrom, c.state.Unranked)
 	c.restoreHolds(savedLots)
 	c.lobby.Start()
-	c.awaitMachines()
+	c.followMachines()
 	now, c.loaded = now.Add(-c.loaded.waited), loadedRows{}
 	c.planner.Start()
 	c.forecaster.start()

@@ -7,7 +7,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
@@ -16,7 +16,7 @@ import (
 // CounterKey names the row that numbers a cluster's jobs.
 const CounterKey = core.Key(tableState)
 
-// machinesPoll is how often a restored cluster looks whether its machines are back.
+// machinesPoll is the least time between two looks at where all the agents run.
 const machinesPoll = 100 * time.Millisecond
 
 // Restore returns what a row of a backup becomes, and whether it is kept. Any unfinished job may
@@ -31,7 +31,7 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 			return nil, false, err
 		}
 		state.Restored, state.Jobs = state.Jobs, state.Jobs+r.Skip
-		state.LinkLost, state.PartsWait = 0, false
+		state.LinkLost, state.PartsWait, state.RestoredAlone = 0, false, r.Alone
 		value, err = proto.Marshal(state)
 	case key.Table() == tableJobs:
 		row := &rows.ChildJob{}
@@ -85,20 +85,39 @@ func WaitsOf(key core.Key, value []byte) (lobby.Waits, error) {
 // Checkpoint implements core.Checkpointer.
 func (c *Child) Checkpoint() {
 	c.fleet.Checkpoint()
-	if c.state.Machines = c.fleet.Machines(); c.lobby.HasFence() {
-		c.state.Machines = 0 // Those of an earlier backup may still be running its jobs.
-	}
-	c.env.Put(CounterKey, c.state)
+	c.followMachines()
 }
 
-// awaitMachines lifts a restore's fence once every agent is in touch, from where it ran when the backup was taken.
-func (c *Child) awaitMachines() {
+// followMachines saves where the agents run, whenever all have been heard. So a backup has that even from a leader
+// that is too new to know. While a restore's fence stands, it looks instead whether all are in touch from there.
+func (c *Child) followMachines() {
 	switch {
-	case !c.lobby.HasFence() || c.state.Machines == 0:
-	case c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines:
+	case !c.lobby.HasFence():
+		if machines := c.fleet.Machines(); machines != 0 && machines != c.state.Machines {
+			c.state.Machines = machines
+			c.env.Put(CounterKey, c.state)
+		}
+	case c.state.Machines != 0 && c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines:
 		c.lobby.LiftFence()
 	default:
-		c.after(&timers.Timer{}, machinesPoll, c.awaitMachines)
+		c.followMachinesSoon()
+	}
+}
+
+func (c *Child) followMachinesSoon() {
+	if !c.machines.Pending() {
+		c.after(&c.machines, machinesPoll, c.followMachines)
+	}
+}
+
+func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
+	greets := m.GetGreeting() != nil && agent <= len(c.cluster.Agents)
+	if greets && c.fleet.Relocates(agent, m.Greeting) {
+		c.followMachinesSoon()
+	}
+	c.fleet.Receive(agent, m)
+	if greets && c.state.RestoredAlone {
+		c.fleet.KillForgottenPieces(agent)
 	}
 }
 

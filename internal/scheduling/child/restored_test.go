@@ -66,3 +66,25 @@ func TestARestoredScriptStartsAtItsFenceOrOnceTheBackupsMachinesAreHeard(t *test
 		r.want(id, "completed", start)
 	}
 }
+
+func TestABackupHasTheMachinesEvenFromALeaderThatHasHeardNoneOrIsBehindAFence(t *testing.T) {
+	r := newRig(t)
+	r.agent.SetMachine(7)
+	r.lead(r.site)
+	r.until(1)
+	r.leadAlone(r.site)
+	r.Checkpoint()
+	r.host.Put(lobby.FenceKey, &rows.RestoreFence{Last: 1, Span: int64(730 * time.Second)})
+	r.host.Settle(r.Child)
+	r.leadAlone(r.site)
+	r.Checkpoint()
+	r.host.Settle(r.Child)
+	if !r.lobby.HasFence() {
+		t.Fatal("the fence has gone with no machine heard")
+	}
+	r.lead(r.site)
+	r.until(2)
+	if r.lobby.HasFence() {
+		t.Error("the fence stands, though every machine has been heard")
+	}
+}

@@ -11,7 +11,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners retime cues places visit rank:stays prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority:stays submitted:stays booked:stays had:stays reservation:stays evicts:stays`,
+		account:stays priority:stays submitted:stays booked:stays had:stays all_pieces:stays reservation:stays evicts:stays`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
 	"tutti.wire.Withdraw":     `job:job`,

@@ -3,15 +3,23 @@ package fleet
 import (
 	"encoding/binary"
 	"hash/fnv"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
 )
 
-// Machines digests where each agent that has nodes was last heard to run.
+// Machines digests where each agent that has nodes was last heard to run. It is zero until this leader has heard them all.
 func (f *Fleet) Machines() uint64 {
+	for i := range f.agents {
+		if f.agents[i].incarnation == 0 && !f.cluster.Vacant(i+1) {
+			return 0
+		}
+	}
 	digest := fnv.New64a()
 	for i := range f.agents {
 		if p := &f.agents[i]; !f.cluster.Vacant(p.number) {
@@ -19,6 +27,12 @@ func (f *Fleet) Machines() uint64 {
 		}
 	}
 	return digest.Sum64()
+}
+
+// Relocates reports whether a greeting is news to Machines.
+func (f *Fleet) Relocates(agent int, g *wire.Greeting) bool {
+	p := &f.agents[agent-1]
+	return p.incarnation == 0 || p.machine != g.Machine || p.place != g.Place
 }
 
 // AllPresent reports whether those agents are all in touch.
@@ -30,6 +44,19 @@ func (f *Fleet) AllPresent() bool {
 	}
 	return true
 }
+
+// KillForgottenPieces ends what an agent runs of workflows that the ledger lacks. The parent takes them for lost, and stops their partners.
+func (f *Fleet) KillForgottenPieces(agent int) {
+	p := &f.agents[agent-1]
+	for _, id := range slices.Sorted(maps.Keys(p.strays)) {
+		if core.GroupOf(p.strays[id].job) == core.ParentGroup && p.lost[id] == nil {
+			f.killStray(p, id)
+		}
+	}
+}
+
+// Ordered returns a run's task, and whether that had a script.
+func (r *Run) Ordered() (task *wire.Task, scripted bool) { return r.row.Task, r.row.Scripted }
 
 // RunOf returns the run that a row is, or nil.
 func RunOf(key core.Key, value []byte) (*rows.FleetRun, error) {

@@ -20,6 +20,8 @@ type Restoration struct {
 	Skip uint64
 	// Ended has the jobs and arrays that are unfinished in their own scheduler's copy, though another's shows that they had ended.
 	Ended map[uint64]bool
+	// Alone says that the other schedulers are left as they are.
+	Alone bool
 }
 
 // Ticket returns what an unfinished job's ticket, which may be nil, becomes. Begun is the attempt that was under way, or 0.

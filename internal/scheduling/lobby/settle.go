@@ -31,7 +31,7 @@ func (l *Lobby) ended(id uint64, state tuttiv1.State) {
 	if l.watches[id] == nil {
 		return
 	}
-	end := &wire.JobNews_End{Job: id, State: state, Cancelled: state == tuttiv1.State_STATE_CANCELLED}
+	end := &wire.JobNews_End{Job: id, State: state, Cancelled: state == tuttiv1.State_STATE_CANCELLED, Lost: state == 0 && l.mayHaveLostJobs()}
 	if !end.Cancelled && state != tuttiv1.State_STATE_COMPLETED {
 		a := l.find(id)
 		end.Cancelled = a != nil && a.row.Over.Counts[tuttiv1.State_STATE_CANCELLED] > 0
@@ -140,7 +140,7 @@ func (l *Lobby) cross(id uint64, after []*tuttiv1.Dependency, canceller string, 
 		switch w := l.watches[d.Job]; {
 		case w == nil || w.end == nil || d.Failed:
 			rest = append(rest, d)
-		case !meets(w.end.State, d) && keepWaiting:
+		case w.end.Lost, !meets(w.end.State, d) && keepWaiting:
 			rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true})
 		case !meets(w.end.State, d):
 			return nil, whyCancelled(d, w.end.State)

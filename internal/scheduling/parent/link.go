@@ -52,6 +52,9 @@ type link struct {
 	clockCheck timers.Timer
 	// strayedAt is since when this session has seen the clock out of step, or zero.
 	strayedAt core.Time
+	// search is the parent's, if it has one.
+	search      *search
+	restoration restoration
 }
 
 func (g *registry) link(group int) *link {
@@ -132,8 +135,11 @@ func (p *Parent) hear(l *link, m *wire.ToParent) {
 	case *wire.ToParent_Held:
 		p.agreeing.held(l, body.Held)
 	case *wire.ToParent_Report:
-		p.reported(l, body.Report)
+		if kept := p.keepBack(l, body.Report); !kept {
+			p.reported(l, body.Report)
+		}
 	case *wire.ToParent_JobNews:
+		p.hearOfRestores(l, body.JobNews)
 		p.lobby.Receive(l.cluster.Group, body.JobNews)
 	}
 }

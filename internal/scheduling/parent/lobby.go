@@ -48,7 +48,7 @@ func (p *Parent) seek(w *workflow) {
 }
 
 // eligible reports whether w may compete for nodes. If not, no child queues its parts.
-func (w *workflow) eligible() bool { return lobby.Open(w.row.Ticket) }
+func (w *workflow) eligible() bool { return w.soughtOn() == nil && lobby.Open(w.row.Ticket) }
 
 // task returns what a piece does. The spec of an array's task has no scripts of its own.
 func (g *registry) task(w *workflow, piece int) *wire.Task {

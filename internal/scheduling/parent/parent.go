@@ -57,6 +57,8 @@ type Parent struct {
 	active, unsure map[uint64]bool
 	steps          steps
 	unparking      timers.Timer
+	// search is nil unless one follows a restore.
+	search *search
 }
 
 var (
@@ -97,6 +99,8 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 		return p.partners.Load(key, value)
 	}
 	switch key.Table() {
+	case searchTable:
+		return p.loadSearch(key, value)
 	case dyingTable:
 		return p.running.loadDying(key.Number(), value)
 	case lienTable:
@@ -170,6 +174,7 @@ func (p *Parent) loadProgress(value []byte) error {
 // Start begins a term, with every link closed.
 func (p *Parent) Start() {
 	p.agreeing.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
+	p.pollSearch()
 	p.redate()
 	p.watchGuess()
 	for _, l := range p.links {

@@ -115,10 +115,10 @@ func (g *registry) guestsIn(ls *listing, ids []uint64) []*tuttiv1.Summary {
 	})
 }
 
-// forgottenRuns stands for the pieces of an attempt that had go, and that a partner no longer knows. Only a restore does
-// that, and nobody here was told of it. So they may have completed, or still be running, and no attempt follows by itself.
+// forgottenRuns stands for the pieces of an attempt that had go, and that a partner, or a cluster that was restored alone, no longer
+// knows. Only a restore does that. So they may have completed, or still be running, and no attempt follows by itself.
 func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus) {
-	if !pt.link.remote() || !w.begun() {
+	if !pt.link.remote() && pt.link.restoration == unrestored || !w.begun() {
 		return nil
 	}
 	known := w.runs()
@@ -128,7 +128,7 @@ func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus)
 			run = &wire.RunStatus{
 				Piece: int32(piece), Nodes: run.GetNodes(), Portion: run.GetPortion(), Started: run.GetStarted(), Ended: int64(max(pt.link.closedAt, core.Time(run.GetStarted()), 1)),
 				Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Untold: true, Basis: wire.Basis_BASIS_TWO_READINGS,
-				Detail: "its site no longer knows of it, and may have been restored from a backup",
+				Detail: "its scheduler no longer knows of it, and may have been restored from a backup",
 			}
 		}
 		runs = append(runs, run)

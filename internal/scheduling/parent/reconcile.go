@@ -18,6 +18,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	if slices.Contains(p.sweeping.brackets, l) {
 		p.tellMidway(true, l)
 	}
+	inventory = p.searchThrough(l, inventory)
 	current := map[uint64]*wire.Report{}
 	for _, report := range inventory.Reports {
 		switch w, _ := p.find(l, report.Job); {

@@ -22,6 +22,8 @@ type Restorer struct {
 	Now core.Time
 	// specs has what it needs of the unfinished workflows'.
 	specs map[uint64]*tuttiv1.JobSpec
+	// abroad has the groups of partners' clusters.
+	abroad []int32
 }
 
 // NewRestorer returns one that has seen no row.
@@ -35,7 +37,7 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		if err := proto.Unmarshal(value, counter); err != nil {
 			return nil, false, err
 		}
-		counter.Restored, counter.Last = counter.Last, counter.Last+r.Skip
+		counter.Restored, counter.Last, counter.RestoredAlone = counter.Last, counter.Last+r.Skip, r.Alone
 		value, err = proto.Marshal(counter)
 	case key.Table() == submissionTable:
 		row := &rows.ParentSubmission{}
@@ -57,11 +59,37 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		}
 		value, err = proto.Marshal(row)
 	case key.Table() == partners.Table:
+		groups, _ := partners.GroupsIn(value) // Restore reads it too.
+		p.abroad = append(p.abroad, groups...)
 		value, err = partners.Restore(value)
+	case key.Table() == searchTable:
+		return restoreSurvivor(key, value)
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)
 	}
 	return value, true, err
+}
+
+// restoreSurvivor keeps nothing of an earlier search but the marks of the workflows that it pieced together.
+func restoreSurvivor(key core.Key, value []byte) (_ []byte, keep bool, err error) {
+	row := &rows.ParentSurvivor{}
+	if key != SearchKey {
+		err = proto.Unmarshal(value, row)
+	}
+	if !row.PiecedTogether {
+		return nil, false, err
+	}
+	value, err = proto.Marshal(&rows.ParentSurvivor{PiecedTogether: true})
+	return value, true, err
+}
+
+// Search follows the last row. It returns the one under SearchKey, given the number from which the parent goes on and the site's
+// own clusters that are left as they are.
+func (p *Restorer) Search(next uint64, own []int32, abroad bool) *rows.ParentSearch {
+	if abroad {
+		own = append(own, p.abroad...)
+	}
+	return &rows.ParentSearch{Before: core.JobID(core.ParentGroup, next+1), Groups: own}
 }
 
 // restoreProgress holds a workflow. One that had not had go loses any promise, and may have run since, so an attempt is counted for that.

@@ -113,6 +113,9 @@ func (p *Parent) obstacle(w *workflow) string {
 		}
 		return w.describeWait(w.runs())
 	}
+	if l := w.soughtOn(); l != nil && !jobspec.Held(w.summary.Cause) {
+		return l.unsearched()
+	}
 	if w.row.State != tuttiv1.State_STATE_WAITING || !w.eligible() {
 		return ""
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 )
@@ -98,6 +99,8 @@ func (p *Parent) step(w *workflow) {
 	case rows.ParentProgress_STAGE_OPEN:
 		if why := p.agreeing.lapsed(w); why != "" {
 			p.running.failBooking(w, why)
+		} else if p.cannotStart(w) {
+			p.running.finish(w, tuttiv1.State_STATE_FAILED, w.row.Reason+"; it cannot run again, since "+submissionLost, 0)
 		} else {
 			p.agreeing.stepOpen(w)
 		}

@@ -133,6 +133,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 				Priority:   int64(spec.Priority),
 				Submitted:  int64(submitted),
 				Begin:      int64(core.TimeOf(spec.Begin)),
+				AllPieces:  int32(len(pieces)),
 				AtOnce:     len(pieces) == 1 && !spec.Book && !spec.Urgent,
 				Evicts:     spec.Urgent,
 				Booked:     spec.Book,

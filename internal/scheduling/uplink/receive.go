@@ -39,6 +39,8 @@ type Book interface {
 	Cues(m *wire.Cues)
 	Prolong(m *wire.Prolong)
 	Visit(m *wire.Visit)
+	// Describe fills in a remnant that has only its job and attempt.
+	Describe(remnant *wire.Remnant)
 	// Inventory describes every hold, in a fixed order.
 	Inventory() []*wire.Report
 }
@@ -61,7 +63,7 @@ func (l *Link) Receive(m *wire.ToChild) {
 	case *wire.ToChild_Decline:
 		l.queue.Decline(body.Decline)
 	case *wire.ToChild_JobNews:
-		l.queue.JobNews(body.JobNews)
+		l.jobNews(body.JobNews)
 	case *wire.ToChild_Hold:
 		l.book.Hold(body.Hold)
 	case *wire.ToChild_Commit:

@@ -56,43 +56,52 @@ type manifest struct {
 	SiteFile    string
 	Roster      site.Roster
 	Revocations json.RawMessage
+	// Lacks has the groups that were away.
+	Lacks []int `json:",omitempty"`
 }
 
 func rowsName(group int) string { return fmt.Sprintf("rows/%d", group) }
 
-// Take backs up a numbered site, whose file has the given text, and returns how many
-// rows it copied. The file appears only once it is whole and on disk.
-func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, path string) (count int, err error) {
+// Take backs up a numbered site, whose file has the given text, and returns how many rows it copied,
+// and why any scheduler was left out. The file appears only once it is all on disk.
+func Take(ctx context.Context, caller admin.Caller, s *site.Site, text []byte, path string) (count int, lacks []error, err error) {
 	// The manifest can hold only UTF-8, and an editor may have saved the file otherwise.
 	if text, err = textfile.Clean(text); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	m := manifest{
 		Format: store.Format, Authority: caller.Revoked.Fingerprint(), Begun: time.Now(), SiteFile: string(text), Roster: s.Roster(),
 	}
 	if m.Uptime, err = readUptime(); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
 	copies := make([]copied, len(s.Clusters)+1)
 	for group := range copies {
 		c := &copies[group]
 		if c.file, err = os.CreateTemp(filepath.Dir(path), ".backup"); err != nil {
-			return 0, err
+			return 0, nil, err
 		}
 		defer c.file.Close()
 		os.Remove(c.file.Name())
 	}
 	if m.AtOnce, err = fetchAll(ctx, caller, s, copies); err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	for _, c := range copies {
-		count += c.rows
+	for group, c := range copies {
+		if c.away == nil {
+			count += c.rows
+		} else {
+			m.Lacks, lacks = append(m.Lacks, group), append(lacks, c.away)
+		}
+	}
+	if len(lacks) == len(copies) {
+		return 0, nil, lacks[0]
 	}
 	if inForce := copies[core.ParentGroup].siteFile; suits(inForce, s) {
 		m.SiteFile = string(inForce)
 	}
 	m.Revocations = caller.Revoked.Encode()
-	return count, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
+	return count, lacks, folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })
 }
 
 // fetchAll copies the schedulers side by side, and reports whether that was at one moment.
@@ -114,6 +123,8 @@ type copied struct {
 	leader int
 	// siteFile is the one that the parent's leader runs on.
 	siteFile []byte
+	// away, if it is set, says why there is no copy.
+	away error
 }
 
 func (c *copied) reader() io.Reader { return io.NewSectionReader(c.file, 0, 1<<62) }
@@ -153,9 +164,12 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 		if try == 0 {
 			failing = time.Now()
 		}
-		if errors.Is(err, admin.ErrDenied) || errors.Is(err, errGrown) || errors.Is(err, errOlder) ||
-			errors.Is(err, errApart) || ctx.Err() != nil || time.Since(failing) > patience {
-			return fmt.Errorf("cannot back up %s: %w", s.GroupName(group), err)
+		err = fmt.Errorf("cannot back up %s: %w", s.GroupName(group), err)
+		if errors.Is(err, admin.ErrDenied) || errors.Is(err, errGrown) || errors.Is(err, errOlder) || errors.Is(err, errApart) || ctx.Err() != nil {
+			return err
+		} else if time.Since(failing) > patience {
+			c.away = err
+			return nil
 		}
 		if c.leader = (c.leader + 1) % len(replicas); (try+1)%len(replicas) == 0 {
 			time.Sleep(retryGap)
@@ -203,6 +217,9 @@ func pack(w io.Writer, m manifest, copies []copied) error {
 		err = json.NewEncoder(member).Encode(m)
 	}
 	for group := 0; group < len(copies) && err == nil; group++ {
+		if copies[group].away != nil {
+			continue
+		}
 		if member, err = archive.Create(rowsName(group)); err == nil {
 			_, err = io.Copy(member, copies[group].reader())
 		}

@@ -76,7 +76,7 @@ func (b *Backup) JumpPast(dir folder.Folder, s *site.Site, authority *pki.Author
 	if err := b.passMark(mark(earlier), now); err != nil {
 		return fmt.Errorf("%s %w", dir.RestoredFile(), err)
 	}
-	if err := b.passMark(mark{At: now, Last: max(earlier.Last, authority.Restore, dir.HighestNumber(s)) + 1}, now); err != nil {
+	if err := b.passMark(mark{At: now, Last: max(earlier.Last, authority.LatestRestore(), dir.HighestNumber(s)) + 1}, now); err != nil {
 		return fmt.Errorf("the site in %s %w", dir, err)
 	}
 	return b.checkClock(dir, s, now)

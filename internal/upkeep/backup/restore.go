@@ -31,6 +31,9 @@ import (
 type Backup struct {
 	manifest
 	archive *zip.ReadCloser
+	// read gives take a scheduler's rows, in order.
+	read func(group int, take func([]*wire.RowChange) error) error
+	now  time.Time
 	// last is each scheduler's highest job number, and next the one from which all go on.
 	last map[int]uint64
 	next uint64
@@ -42,6 +45,8 @@ type Backup struct {
 	nodeTimeout time.Duration
 	// MachinesAreOff is an admin's word that none of the backup's jobs is running.
 	MachinesAreOff bool
+	// Alone says that one scheduler is restored, and the others are left as they are.
+	Alone bool
 }
 
 // Open checks a backup that is to be restored now.
@@ -50,7 +55,8 @@ func Open(path string) (*Backup, error) {
 	if _, unreadable := errors.AsType[*fs.PathError](err); unreadable {
 		return nil, err
 	}
-	b := &Backup{archive: archive, last: map[int]uint64{core.ParentGroup: 0}, underway: map[uint64]bool{}}
+	b := &Backup{archive: archive, last: map[int]uint64{core.ParentGroup: 0}, underway: map[uint64]bool{}, now: time.Now()}
+	b.read = b.readMember
 	if err == nil {
 		if err = b.verify(); err != nil {
 			archive.Close()
@@ -104,8 +110,8 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 
 func (b *Backup) parentRestorer() *parent.Restorer {
 	r := parent.NewRestorer()
-	r.Now = core.Time(time.Now().UnixNano())
-	if !b.ofOneMoment() {
+	r.Now = core.Time(b.now.UnixNano())
+	if !b.ofOneMoment() && !b.Alone {
 		r.ChargedUntil = core.Time(b.Begun.UnixNano())
 	}
 	return r
@@ -124,10 +130,13 @@ func (b *Backup) restoreChild(key core.Key, value []byte, r lobby.Restoration) (
 }
 
 func (b *Backup) restoreBridge(key core.Key, value []byte, _ lobby.Restoration) (_ []byte, keep bool, _ error) {
-	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), b.next, b.underway)
+	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), b.next, b.underway, b.Alone)
 }
 
-func (b *Backup) read(group int, take func([]*wire.RowChange) error) error {
+func (b *Backup) readMember(group int, take func([]*wire.RowChange) error) error {
+	if slices.Contains(b.Lacks, group) {
+		return nil
+	}
 	member, err := b.archive.Open(rowsName(group))
 	if err != nil {
 		return err
@@ -171,8 +180,9 @@ func (b *Backup) Admit(s *site.Site, authority *pki.Authority) error {
 // Seed writes a replica's first state. A cluster that is newer than the backup is empty.
 func (b *Backup) Seed(config replica.Config) error {
 	group, counter, restore := config.Addr.Group, child.CounterKey, b.restoreChild
+	workflows := b.parentRestorer()
 	if group == core.ParentGroup {
-		counter, restore = parent.CounterKey, b.parentRestorer().Restore
+		counter, restore = parent.CounterKey, workflows.Restore
 	} else if config.Site.Group(group).Slurm != nil {
 		counter, restore = bridge.StateKey, b.restoreBridge
 	}
@@ -184,7 +194,7 @@ func (b *Backup) Seed(config replica.Config) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
 			for _, row := range batch {
-				value, keep, err := restore(core.Key(row.Key), row.Value, lobby.Restoration{Skip: b.next - b.last[group], Ended: b.ended})
+				value, keep, err := restore(core.Key(row.Key), row.Value, lobby.Restoration{Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone})
 				if err != nil {
 					return fmt.Errorf("row %q: %w", row.Key, err)
 				} else if keep {
@@ -201,7 +211,7 @@ func (b *Backup) Seed(config replica.Config) error {
 			return err
 		}
 		owed, err := arrears.Rest()
-		return cmp.Or(err, save(owed), b.fence(config.Site, group, save))
+		return cmp.Or(err, save(owed), b.fence(config.Site, group, save), b.search(config.Site, group, workflows, save))
 	})
 }
 
@@ -221,7 +231,7 @@ func charging(arrears *child.Arrears, restore restorer) restorer {
 
 // fence saves the row by which a scheduler's scripts wait for machines that may be running them.
 func (b *Backup) fence(s *site.Site, group int, save func([]*wire.RowChange) error) error {
-	if b.MachinesAreOff || group != core.ParentGroup && s.Group(group).Slurm != nil {
+	if b.MachinesAreOff || group == core.ParentGroup && b.Alone || group != core.ParentGroup && s.Group(group).Slurm != nil {
 		return nil
 	}
 	span := fleet.LongestUnheard(max(s.Policy.NodeTimeout, b.nodeTimeout))

@@ -86,7 +86,7 @@ func createProcesses(dir string, s *site.Site, authority *pki.Authority, addrs [
 			if addr.Replica != 0 {
 				config := replica.Config{
 					Site: s, Addr: addr, Authority: authority.Revoked.Fingerprint(), FS: vfs.Default, Dir: p.Data(),
-					Least: &wire.Descent{Restore: authority.Restore},
+					Least: &wire.Descent{Restore: authority.RestoreOf(addr.Group)},
 				}
 				// A replica's folder may be all that its machine is given.
 				if err := errors.Join(seed(config), p.SaveRevoked(authority.Revoked)); err != nil {

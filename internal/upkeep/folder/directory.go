@@ -67,7 +67,7 @@ func Reconcile(issued pki.Directory, s *site.Site) (pki.Directory, error) {
 					"put back the files as they were; %s", was.Name, growHint)
 			}
 			copy(now.Addresses, issued.Schedulers[group].Addresses)
-			now.Since = issued.Schedulers[group].Since
+			now.Since, now.Restore = issued.Schedulers[group].Since, issued.Schedulers[group].Restore
 		}
 		for i, r := range replicas {
 			now.Addresses[i] = cmp.Or(r.Address, now.Addresses[i])

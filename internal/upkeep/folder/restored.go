@@ -89,7 +89,7 @@ func Counter(s *site.Site, group int) replica.Counter {
 // That counts only if the restore got as far as revoking the replica's credential, and not for
 // a cluster that may have been added since.
 func (f Folder) LeastDescent(s *site.Site, credential *pki.Credential) *wire.Descent {
-	least, group := &wire.Descent{Restore: credential.Restore}, credential.Addr.Group
+	least, group := &wire.Descent{Restore: credential.RestoreOf(credential.Addr.Group)}, credential.Addr.Group
 	last, err := f.LastRestore()
 	if cluster := s.Group(group); err == nil && credential.RevokedAt() >= last.At.Unix() && (cluster == nil || !cluster.Added) {
 		least.Committed = last.least()

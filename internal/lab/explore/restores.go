@@ -1,0 +1,195 @@
+package explore
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/lab/record"
+	"tutti/internal/lab/sim"
+	"tutti/internal/lab/trace"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// In seeds with this bit one scheduler loses all its disks, and is restored alone.
+const restoreSeeds = 1 << 54
+
+// A setback is such a loss. The backup was asked for at taken, and the scheduler is started again at back.
+type setback struct {
+	group             int
+	taken, lost, back float64
+}
+
+const setbackSite = "[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 2\n[[cluster.nodes]]\nnames = '%[1]s[1-8]'\ncpus = 1\nmemory = '1G'\n"
+
+func (r *run) playRestore(seed uint64, log io.Writer) (*record.Record, error) {
+	siteFile := "name = 'restored'\n" + fmt.Sprintf(setbackSite, "a") + fmt.Sprintf(setbackSite, "b") + fmt.Sprintf(setbackSite, "c")
+	err := r.prepare(siteFile, r.drawAroundALoss, log)
+	if err == nil {
+		r.sim, err = sim.New(r.site, r.trace, sim.Options{Seed: seed, Full: true, Log: log})
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer r.sim.Close()
+	s := r.planSetback()
+	r.sim.Start()
+	r.sim.RunUntil(r.trace.Stop)
+	r.sim.Heal()
+	r.healedAt = r.sim.Now()
+	jobs, err := r.readFates()
+	played, finishErr := r.sim.Finish()
+	if err := errors.Join(err, finishErr); err != nil {
+		return nil, err
+	}
+	for _, submit := range played.Submits {
+		if problem := s.judge(played, submit, jobs[submit.ID]); problem != "" {
+			err = errors.Join(err, fmt.Errorf("%s %s, after %+v: %v", submit.ID, problem, *s, jobs[submit.ID].GetSummary()))
+		}
+	}
+	s.explain(played, jobs)
+	return played, err
+}
+
+// drawAroundALoss leaves time for every job to run after the restore.
+func (r *run) drawAroundALoss() *trace.Trace {
+	var lines []*trace.Line
+	for i := range r.between(15, 35) {
+		runtime := r.scale(1, 150)
+		line := &trace.Line{At: r.seconds(0, 90), ID: fmt.Sprint("j", i), User: pick(r.dice, users...), Runtime: &runtime, Limit: runtime + r.seconds(1, 20)}
+		clusters := r.Perm(len(r.site.Clusters))
+		for _, c := range clusters[:pick(r.dice, 1, 2, 2, 3)] {
+			line.Pieces = append(line.Pieces, trace.Piece{Cluster: r.site.Clusters[c].Name, Nodes: int32(r.between(1, 2))})
+		}
+		if r.chance(0.3) {
+			line.Pieces[0].Or = []trace.Piece{{Cluster: r.site.Clusters[clusters[2]].Name, Nodes: int32(r.between(1, 3))}}
+		}
+		if r.chance(0.3) {
+			line.Begin = new(line.At + r.seconds(1, 60))
+		}
+		line.NoRequeue, lines = r.chance(0.2), append(lines, line)
+	}
+	return inOrder(lines, 900)
+}
+
+// planSetback also takes leaders and links away while the restored scheduler finds its feet.
+func (r *run) planSetback() *setback {
+	s := &setback{group: pick(r.dice, core.ParentGroup, core.ParentGroup, 1), taken: r.seconds(1, 60)}
+	gap, outage := r.scale(0.01, 60), r.scale(1, 120)
+	r.sim.At(s.taken, func() {
+		r.sim.BackUp(s.group, func(b *sim.Backup) {
+			s.lost = r.sim.Now() + gap
+			s.back = s.lost + outage
+			r.sim.At(s.lost, func() { r.sim.Restore(b, outage) })
+			for range r.between(0, 3) {
+				upset := &trace.Line{Fault: trace.Kill, Target: r.site.GroupName(r.IntN(r.site.Groups())), Who: trace.Leader, For: r.seconds(1, 30)}
+				if r.chance(0.5) {
+					upset.Fault, upset.Who = sim.Unlink, trace.AllReplicas
+				}
+				r.sim.At(s.back+r.seconds(-1, 5), func() { r.sim.Inject(upset) })
+			}
+		})
+	})
+	return s
+}
+
+// readFates returns the jobs that are known, by their ids in the trace. It fails if two have one number.
+func (r *run) readFates() (map[string]*tuttiv1.Job, error) {
+	jobs, owners := map[string]*tuttiv1.Job{}, map[uint64]string{}
+	for _, line := range r.trace.Lines {
+		number := r.sim.Number(line.ID)
+		if number == 0 {
+			continue
+		} else if other, taken := owners[number]; taken {
+			return nil, fmt.Errorf("%s and %s were both given the id %d", other, line.ID, number)
+		}
+		response, err := sim.Ask[*tuttiv1.GetResponse](r.sim, core.GroupOf(number), &tuttiv1.GetRequest{Id: number})
+		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+			return nil, fmt.Errorf("%s: %w", line.ID, err)
+		}
+		jobs[line.ID], owners[number] = response.GetJob(), line.ID
+	}
+	return jobs, nil
+}
+
+// lacks reports whether the backup may lack a job.
+func (s *setback) lacks(submit record.Submit) bool {
+	return core.GroupOf(submit.Job) == s.group && submit.Replied >= s.taken && submit.Due <= s.lost
+}
+
+// judge says what is wrong with a job's fate, if anything. The job is nil if it is not known.
+func (s *setback) judge(played *record.Record, submit record.Submit, job *tuttiv1.Job) string {
+	var completed []uint32
+	var used float64
+	var outlasted bool
+	pieces := map[[2]int]bool{}
+	for _, run := range played.Runs {
+		if run.ID != submit.ID {
+			continue
+		} else if run.End == nil {
+			return "is still running"
+		}
+		used, outlasted = used+float64(len(expand(run.Nodes)))*(*run.End-run.Start), outlasted || *run.End > s.lost
+		if key := [2]int{int(run.Attempt), *run.Piece}; run.Outcome == record.Completed && !pieces[key] {
+			pieces[key], completed = true, append(completed, run.Attempt)
+		}
+	}
+	completions := wholeAttempts(completed, len(submit.Pieces))
+	// A run that outlasts the parent's loss is known to its cluster.
+	known := submit.Job != 0 && (core.GroupOf(submit.Job) != s.group || s.group == core.ParentGroup && outlasted)
+	switch summary := job.GetSummary(); {
+	case completions > 1:
+		return "completed twice"
+	case job == nil && submit.Job != 0 && (known || !s.lacks(submit)):
+		return "is lost"
+	case job == nil:
+	case !jobspec.Finished(summary.State) && !jobspec.Held(summary.Cause):
+		return "has neither finished nor been held"
+	case summary.State == tuttiv1.State_STATE_COMPLETED && completions == 0:
+		return "is said to have completed"
+	case known && s.group == core.ParentGroup && completions == 1 && summary.State != tuttiv1.State_STATE_COMPLETED:
+		return "completed, as its clusters knew"
+	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < used-1 || summary.NodeSeconds > used+1):
+		return fmt.Sprintf("used %.1f node-seconds", used)
+	}
+	return ""
+}
+
+// wholeAttempts counts those that are listed once for each piece.
+func wholeAttempts(attempts []uint32, pieces int) (whole int) {
+	slices.Sort(attempts)
+	for i := pieces - 1; i < len(attempts); i++ {
+		if attempts[i] == attempts[i+1-pieces] {
+			whole++
+		}
+	}
+	return whole
+}
+
+// explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget.
+// It held others, of which it says that it does not know whether they have run. A cluster's holds went with its disks.
+func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
+	for i, submit := range played.Submits {
+		job, final := jobs[submit.ID], slices.IndexFunc(played.Finals, func(f record.Final) bool { return f.ID == submit.ID })
+		if job == nil && s.lacks(submit) {
+			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
+			played.Finals = slices.Delete(played.Finals, final, final+1)
+		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
+			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.back, Reason: job.Summary.Reason})
+			played.Finals[final].State = record.Unknown
+		} else if job != nil && job.Summary.Name == "" { // The record knows jobs by name, and no cluster keeps that of one which never started.
+			played.Finals[final].State = record.StateWord(job.Summary.State)
+		}
+	}
+	for i, hold := range played.Holds {
+		if s.group != core.ParentGroup && hold.Cluster == played.Site.Clusters[s.group-1].Name && hold.Placed <= s.lost && hold.Released == nil {
+			played.Holds[i].Released = &s.back
+		}
+	}
+}

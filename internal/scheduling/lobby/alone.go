@@ -1,0 +1,55 @@
+package lobby
+
+import (
+	"maps"
+	"slices"
+
+	"tutti/internal/contract/rows"
+)
+
+// When one scheduler is restored alone, the others' jobs may wait for ids that it has lost. They go on waiting, for their owners to decide.
+
+// A Seeker is a Host that can be restored alone.
+type Seeker interface {
+	// RestoredAlone reports whether the latest restore was of this scheduler only.
+	RestoredAlone() bool
+	// Seeks reports whether a job that the backup lacks may yet be found.
+	Seeks(id uint64) bool
+}
+
+func (l *Lobby) sought(id uint64) bool {
+	seeker, ok := l.host.(Seeker)
+	return ok && seeker.Seeks(id)
+}
+
+func (l *Lobby) mayHaveLostJobs() bool {
+	seeker, ok := l.host.(Seeker)
+	return ok && seeker.RestoredAlone()
+}
+
+// Recheck passes on the ends of the jobs that are sought no longer.
+func (l *Lobby) Recheck() {
+	for _, id := range slices.Sorted(maps.Keys(l.watches)) {
+		if state, over := l.outcome(id); over {
+			l.ended(id, state)
+		}
+	}
+}
+
+// Unborn reports whether an id is that of a task which is yet to be made.
+func (l *Lobby) Unborn(id uint64) bool { return l.isUnborn(id) }
+
+// Overtaken returns the ticket that a live job must be given, now that an attempt of it is found to have begun after the backup.
+// Whatever kept it out then had passed. A restore's hold that stands is left for any next attempt.
+func (l *Lobby) Overtaken(id uint64, attempt uint32) *rows.Ticket {
+	job, _ := l.host.Live(id)
+	t := revised(job.Ticket)
+	if a := l.arrays[t.Array]; a != nil && !seated(t) {
+		a.inside++
+	}
+	t.Hold, t.After, t.Outside = 0, nil, 0
+	if t.Restored != 0 {
+		return Restoration{}.Ticket(id, t, attempt, job.NoRequeue)
+	}
+	return t
+}

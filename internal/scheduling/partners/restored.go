@@ -1,0 +1,28 @@
+package partners
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/rows"
+)
+
+// GroupsIn returns those of the clusters in a partnership's row.
+func GroupsIn(value []byte) (groups []int32, _ error) {
+	row := &rows.Partnership{}
+	err := proto.Unmarshal(value, row)
+	for _, saved := range row.Remotes {
+		groups = append(groups, saved.Group)
+	}
+	return groups, err
+}
+
+// Withdrawn reports whether a partner has said, in the present session, that it no longer offers a cluster. It has then cancelled its
+// guests there, and may never open the link again.
+func (d *Desk) Withdrawn(group int) bool {
+	r := d.remotes[group]
+	return r != nil && r.clock.measured != 0 &&
+		!slices.ContainsFunc(r.row.Terms.GetClusters(), func(c *tuttiv1.Terms_Cluster) bool { return c.Name == r.name })
+}

@@ -1,0 +1,21 @@
+package uplink
+
+import "tutti/internal/contract/wire"
+
+// TellOfRestore must precede Connected in a cluster that has been restored alone.
+func (l *Link) TellOfRestore(fenced bool) { l.tell(&wire.JobNews{Restored: &fenced}) }
+
+// jobNews answers a restored parent's question about an attempt, and leaves any other news to the queue.
+func (l *Link) jobNews(news *wire.JobNews) {
+	if news.Remnant == nil {
+		l.queue.JobNews(news)
+		return
+	}
+	remnant := &wire.Remnant{Job: news.Remnant.Job, Attempt: news.Remnant.Attempt}
+	l.book.Describe(remnant)
+	l.tell(&wire.JobNews{Remnant: remnant})
+}
+
+func (l *Link) tell(news *wire.JobNews) {
+	l.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: news}})
+}
