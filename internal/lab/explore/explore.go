@@ -112,6 +112,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.hasPrologs() {
 		siteFile = strings.ReplaceAll(siteFile, "[[cluster]]\n", prologLimits)
 	}
+	if r.isSliced() {
+		siteFile = sliceMachines(siteFile, dice{rand.New(rand.NewPCG(r.seed, 55))})
+	}
 	r.site, err = site.Parse("site.toml", []byte(siteFile))
 	if err != nil {
 		return err
@@ -145,6 +148,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	}
 	if r.hasUrgency() {
 		r.trace = addUrgency(r.trace, dice{rand.New(rand.NewPCG(r.seed, 50))})
+	}
+	if r.isSliced() {
+		r.addSizes(dice{rand.New(rand.NewPCG(r.seed, 56))})
 	}
 	if r.hardStop {
 		r.trace.Stop += timeInTurn(r.trace.Lines) - drawn + timeAdded(r.trace.Lines)

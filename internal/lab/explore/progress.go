@@ -84,7 +84,7 @@ func (r *run) checkIdle(idleRows [][]core.Key) error {
 			return fmt.Errorf("%s does not answer: %w", name, err)
 		}
 		gone := r.goneForGood(group)
-		inUse := slices.ContainsFunc(status.Classes, func(c *tuttiv1.NodeClass) bool { return c.Busy != 0 || int(c.Down) != len(gone) })
+		inUse := slices.ContainsFunc(status.Classes, func(c *tuttiv1.NodeClass) bool { return c.Busy != 0 || int(c.Down) != r.countIn(group, c, gone) })
 		warned := slices.ContainsFunc(status.Warnings, func(warning string) bool {
 			return !r.expected(group, warning) && (gone == nil || !strings.Contains(warning, "agent"))
 		})

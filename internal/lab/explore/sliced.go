@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/lab/record"
 	"tutti/internal/lab/trace"
 )
@@ -64,6 +65,17 @@ func (r *run) nodesOf(group, agent int) (names []string) {
 		names = append(names, name)
 	}
 	return names
+}
+
+// countIn counts those of some nodes that are of one of a group's classes.
+func (r *run) countIn(group int, class *tuttiv1.NodeClass, nodes []string) (count int) {
+	cluster := r.site.Group(group)
+	for _, node := range cluster.Nodes {
+		if slices.Contains(nodes, node.Name) && cluster.Classes[node.Class].String() == class.Description {
+			count++
+		}
+	}
+	return count
 }
 
 // portions bounds how much of a machine each of a run's nodes is charged as. That is the mean of those that its

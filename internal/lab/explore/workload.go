@@ -105,6 +105,9 @@ func (r *run) drawJob(id string, stop float64) *trace.Line {
 // drawPiece returns a piece that takes at most one of so many parts of a cluster.
 func (r *run) drawPiece(cluster *site.Cluster, parts int) trace.Piece {
 	piece, most := trace.Piece{Cluster: cluster.Name}, len(cluster.Nodes)/parts
+	if cluster.HasSlices() {
+		piece.CPUs = 1
+	}
 	if scarce := cluster.Classes[len(cluster.Classes)-1]; scarce.GPUs > 0 && scarce.Count >= parts && r.chance(0.25) {
 		piece.GPUs, most = 1, scarce.Count/parts
 	}
