@@ -56,7 +56,7 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 		}
 	}
 	for _, a := range j.attempts {
-		waitsAgain := j.workflow && a.lastEnd <= r.now && a.preemptedAt() != never
+		waitsAgain := j.workflow && a.lastEnd <= r.now && (a.preemptedAt() != never || j.recalledBy(a, r.now))
 		if a.firstStart <= r.now+lag && a.lastEnd >= r.now-lag && !waitsAgain {
 			if a.lastStart < r.now && a.firstEnd > r.now+lag {
 				least = nodes * (a.firstStart + shortest - r.now)
