@@ -13,19 +13,22 @@ import (
 // A Plan breaks a site for some seconds, and leaves it whole.
 type Plan func(ctx context.Context, s *Site, seed uint64, seconds float64)
 
+func single(ctx context.Context, s *Site, seed uint64, seconds float64) {
+	s.lanes(ctx, seed, seconds-5, (*lane).breakReplica)
+}
+
 // Plans has the plans by name.
 var Plans = map[string]Plan{
 	"none": func(context.Context, *Site, uint64, float64) {},
 
 	// One scheduler process fails at a time, so no start may be lost.
-	"single": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
-		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica)
-	},
+	"single": single,
 
 	// Meanwhile finished jobs expire. It needs a site with a keep.
-	"keep": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
-		s.lanes(ctx, seed, seconds-5, (*lane).breakReplica)
-	},
+	"keep": single,
+
+	// Meanwhile urgent workflows preempt others.
+	"urgent": single,
 
 	// Anything goes, and in the end the power fails.
 	"any": func(ctx context.Context, s *Site, seed uint64, seconds float64) {

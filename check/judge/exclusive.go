@@ -93,10 +93,10 @@ func (t *trial) judgeRequeues(j *job) {
 		t.check(requeueOnly, j.late.touch(j.end.Submitted, j.attempts[0].from) || t.notesLost(j, j.end.Submitted), "%v lost %d attempts unseen", j, unseen)
 	}
 	for i, a := range j.attempts {
-		last := i == len(j.attempts)-1
-		t.check(requeueOnly, last || t.spoilt(j, a) || a.asking(), "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
+		last, preempted := i == len(j.attempts)-1, t.preemptedAt(j, a) != never
+		t.check(requeueOnly, last || t.spoilt(j, a) || a.asking() || preempted, "%v attempt %d, from %.2f to %.2f, was run again", j, a.number, a.from, a.to)
 		if j.completed(a) {
-			t.check(notAgain, last || a.asking() || t.unheard(j, a, j.attempts[i+1].from), "%v completed at %.2f, and ran again", j, a.to)
+			t.check(notAgain, last || a.asking() || preempted || t.unheard(j, a, j.attempts[i+1].from), "%v completed at %.2f, and ran again", j, a.to)
 		}
 	}
 }

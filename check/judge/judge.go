@@ -109,6 +109,9 @@ func Judge(r *record.Record) *Verdict {
 	if r.Keep {
 		t.promises = append(slices.Clone(t.promises), expiring)
 	}
+	if r.Urgent {
+		t.promises = append(slices.Clone(t.promises), preempting)
+	}
 	if r.Survivors {
 		t.promises = append(slices.Clone(t.promises), outliving)
 	}
@@ -121,7 +124,7 @@ func Judge(r *record.Record) *Verdict {
 			continue
 		}
 		for _, apply := range []func(*job){
-			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown,
+			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown, t.judgePreemptions,
 			t.judgeScripts, t.judgeRestarts, t.judgeChain, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence, t.judgeServices,
 		} {
 			apply(j)

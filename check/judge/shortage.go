@@ -83,7 +83,7 @@ func (t *trial) waitedForRoom(j *job, wait span) bool {
 	behind := func(other *job, script *record.Note) bool {
 		promised := slices.ContainsFunc(other.end.History, func(event record.Event) bool { return event.T != 0 && event.At <= wait.from+slack })
 		return script.Start > wait.from+slack && !promised &&
-			other.end.Submitted > j.end.Submitted && other.Priority <= j.Priority && other.firstSent(record.Priority) == never
+			other.end.Submitted > j.end.Submitted && other.Priority <= j.Priority && !other.Urgent && other.firstSent(record.Priority) == never
 	}
 	for from := wait.from; from+cleanup <= wait.to; from++ {
 		if !slices.ContainsFunc(j.Pieces, func(piece record.Piece) bool {

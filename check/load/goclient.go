@@ -114,7 +114,7 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
 		Key: ask.Name, Name: ask.Name, Account: ask.Account, Priority: int32(ask.Priority), Limit: ask.Limit,
-		FixedStart: ask.Fixed, Held: ask.Held, NoRequeue: ask.NoRequeue, Book: ask.Book,
+		FixedStart: ask.Fixed, Held: ask.Held, NoRequeue: ask.NoRequeue, Book: ask.Book, Urgent: ask.Urgent, Preemptible: ask.Preemptible,
 	}
 	if ask.Grace != 0 {
 		spec.Grace = &ask.Grace

@@ -96,6 +96,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Survivors {
 		roles = append(roles, p.survivors)
 	}
+	if p.Urgent {
+		roles = append(roles, p.emergencies)
+	}
 	if p.Programs != "" {
 		roles = append(roles, p.stagings)
 	}

@@ -145,7 +145,9 @@ type Ask struct {
 	Round int `json:"round,omitempty"`
 	Place int `json:"place,omitempty"`
 	// Grace is the usual one if it is zero.
-	Grace float64 `json:"grace,omitempty"`
+	Grace       float64 `json:"grace,omitempty"`
+	Urgent      bool    `json:"urgent,omitempty"`
+	Preemptible bool    `json:"preemptible,omitempty"`
 }
 
 // A Piece is nodes on one cluster, and what its script does there.

@@ -23,6 +23,8 @@ const (
 	MaxJobs = 12
 	MaxRate = 20
 
+	// OnShift is the account that may submit urgent jobs.
+	OnShift = "shift"
 	// BallastName is a held array of BallastTasks on Rank, which makes listings long.
 	BallastName  = "ballast"
 	BallastTasks = 2500
@@ -63,6 +65,8 @@ type Layout struct {
 	Keep bool `json:"keep,omitempty"`
 	// Survivors adds jobs that outlive a node.
 	Survivors bool `json:"survivors,omitempty"`
+	// Urgent adds urgent and preemptible jobs.
+	Urgent bool `json:"urgent,omitempty"`
 }
 
 // shape gives a cluster's number of nodes, and of nodes for each agent.
@@ -164,6 +168,7 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 	for _, account := range Accounts {
 		add("\n[[account]]\nname = %q\nopen = true", account)
 	}
+	add("\n[[account]]\nname = %q\nopen = true\nurgent_node_hours = 1", OnShift)
 	if l.Mixed {
 		add("\n[[account]]\nname = %q\nopen = true\nbooking_node_hours = 100", Booker)
 	}

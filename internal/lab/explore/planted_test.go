@@ -35,6 +35,11 @@ var bugs = []bug{
 	{"prologs: a dismissed node has no epilog", "scheduling/agent/steps.go", "if job == nil || !a.has(alike[0], epilog) {", "if job == nil || end == nil || !a.has(alike[0], epilog) {"},
 	{"prologs: a node whose prolog failed stays in service", "scheduling/agent/steps.go", "a.blame(indices(nodes), PrologFailed, trouble)", ""},
 	{"prologs: a new leader forgets a hold's berths", "scheduling/child/book.go", "if row.Berth != 0 && !h.over() {", "if false {"},
+	{"urgent: victims are told before all have committed", "scheduling/parent/urgent.go", "w.every(committed)", "committed(pt)"},
+	{"urgent: a victim's partners have no grace", "scheduling/parent/urgent.go", "return wire.Outcome_OUTCOME_PREEMPTED", "return outcomeFor(tuttiv1.State_STATE_FAILED)"},
+	{"urgent: a job is preempted without end", "scheduling/lobby/preemption.go", " && t.GetForfeited() < wholeLimit", ""},
+	{"urgent: any job is preempted", "scheduling/lobby/preemption.go", "spec.Preemptible && ", "!spec.Urgent && "},
+	{"urgent: the right counts each job alone", "scheduling/jobspec/urgency.go", "case inUse+more >", "case more >"},
 	{"a sick node stays in service", "scheduling/fleet/blame.go", "f.drainUnfit(s.agent, answer)", ""},
 	{"a sick node returns unmended", "scheduling/fleet/unfit.go", "{ return fails(answer, n) }", "{ return false }"},
 	{"power: a failure lifts the fence", "scheduling/fleet/power.go", `if words != "" {`, "if false {"},
@@ -134,6 +139,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "keep: ") {
 				first, seeds = keepSeeds|gatedSeeds, 128
+			}
+			if strings.HasPrefix(b.name, "urgent: ") {
+				first, seeds = urgentSeeds, 1000
 			}
 			if strings.HasPrefix(b.name, "power: ") {
 				first, seeds = powerSeeds, 1000

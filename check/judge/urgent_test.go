@@ -1,0 +1,25 @@
+package judge
+
+import "testing"
+
+// preempt has "next" told to stop at 105 for "flow", with a grace of 1 s, and run again.
+func (f *forge) preempt() {
+	f.ask("flow").Urgent, f.ask("next").Preemptible, f.ask("next").Grace = true, true, 1
+	f.ask("next").Pieces[0].Act.Seconds = 50
+	f.note(next).Term, f.note(next).Exit, f.end(next).Attempts = 105, nil, 2
+	f.run(next, 2, 130, "a01")
+}
+
+var urgentForgeries = []forgery{
+	{forCause, func(f *forge) { f.preempt(); f.ask("flow").Urgent = false }},
+	{forCause, func(f *forge) { f.preempt(); f.end(flow).History[0].At = 106 }},
+	{wholeGrace, func(f *forge) { f.preempt(); f.ask("next").Grace = 7 }},
+	{comesBack, func(f *forge) { f.preempt(); f.Notes = f.Notes[:len(f.Notes)-1] }},
+	{requeueOnly, func(f *forge) { f.preempt(); f.ask("next").Preemptible = false }},
+}
+
+func TestAJobThatAgreedMayBePreempted(t *testing.T) {
+	for _, r := range []*rule{forCause, wholeGrace, comesBack, requeueOnly} {
+		onlyIf(t, r, (*forge).preempt, nil)
+	}
+}
