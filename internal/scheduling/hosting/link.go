@@ -153,6 +153,7 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 		if traits := l.child.traits; traits != nil {
 			l.tell(&wire.ToParent{Body: &wire.ToParent_Traits{Traits: traits}})
 		}
+		l.nudgeAll(own.Reports)
 	} else {
 		l.doubtAll()
 	}
@@ -163,6 +164,15 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 			g.evict()
 		}
 		g.closeIfOver()
+	}
+}
+
+// nudgeAll makes up for the nudges that were lost with the last opening. The child repeats them only when its own session begins.
+func (l *link) nudgeAll(reports []*wire.Report) {
+	for _, report := range reports {
+		if report.Phase == wire.Phase_PHASE_COMMITTED && !l.guestOf(report.Job).row.Part.FixedStart {
+			l.tell(&wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: &wire.Nudge{Job: report.Job, Revision: report.Revision}}})
+		}
 	}
 }
 
