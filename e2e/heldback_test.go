@@ -106,7 +106,7 @@ func TestReleasingAllThatARestoreHoldsFailsNoBookingThatMayHaveCompleted(t *test
 	sh, s := newOperatedSite(t, smallSite+"\n[[account]]\nname = 'beam'\nbooking_node_hours = 9\n")
 	book := func(notice time.Duration) uint64 {
 		spec := s.spec(1, time.Hour, "until [ -e done ]; do sleep 0.1; done")
-		spec.Account, spec.Book, spec.Begin = "beam", true, float64(time.Now().Add(notice).Unix())
+		spec.Account, spec.Book, spec.NoRequeue, spec.Begin = "beam", true, true, float64(time.Now().Add(notice).Unix())
 		return s.submit(spec).Id
 	}
 	running, distant := book(3*time.Second), book(time.Hour)

@@ -19,7 +19,7 @@ func (t Try) recall(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 		return nil, nil
 	}
 	request, asked := &tuttiv1.SubmitRequest{Spec: t.Spec, Origin: t.Origin}, slices.Clone(t.Trail.Schedulers)
-	if len(t.Spec.Pieces) > 1 || t.Spec.Book || t.Spec.Urgent {
+	if len(t.Spec.Pieces) > 1 || t.Spec.Book || t.Spec.Reservation != "" || t.Spec.Urgent {
 		asked = nil
 	}
 	if t.Misfit == nil {

@@ -80,7 +80,7 @@ func Read(request Request) (*Job, error) {
 		return nil, r.err
 	}
 	whole := r.whole(parts)
-	r.parents = len(parts) > 1 || whole.has("book") || whole.has("urgent")
+	r.parents = len(parts) > 1 || whole.has("book") || whole["reservation"].value != "" || whole.has("urgent")
 	spec := r.spec(whole, parts, filepath.Base(name))
 	r.addPieces(spec, whole, parts, script)
 	spec.Limit = r.limit(parts, spec.Pieces).Seconds()

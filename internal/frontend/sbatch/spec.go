@@ -3,6 +3,7 @@ package sbatch
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,8 @@ func (r *reader) whole(parts []part) part {
 				}
 			case !repeated:
 				whole[s.name] = s
+			case s.name == "reservation" && s.value != first.value:
+				r.reject(s, "all parts run in one reservation, and an earlier part names %.40q", first.value)
 			case s.name == "account" && s.value != first.value:
 				r.reject(s, "all parts are charged to one account, and an earlier part names %.40q", first.value)
 			}
@@ -50,7 +53,7 @@ func (r *reader) whole(parts []part) part {
 // spec returns the job without its pieces and its limit.
 func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
-		Name: cmp.Or(whole["job-name"].value, name), Account: whole["account"].value, Comment: whole["comment"].value,
+		Name: cmp.Or(whole["job-name"].value, name), Account: whole["account"].value, Comment: whole["comment"].value, Reservation: whole["reservation"].value,
 		Held: whole.has("hold"), Book: whole.has("book"), Array: value(r, whole, "array", parseArray),
 	}
 	spec.Urgent, spec.Preemptible = whole.has("urgent"), whole.has("preemptible")
@@ -75,6 +78,9 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 		}
 		begin := value(r, p, "begin", func(text string) (time.Time, error) { return ParseTime(text, r.Now) })
 		spec.Begin = max(spec.Begin, float64(begin.UnixMilli())/1000)
+		if end := value(r, p, "deadline", func(text string) (time.Time, error) { return ParseTime(text, r.Now) }); !end.IsZero() {
+			spec.Deadline = min(cmp.Or(spec.Deadline, math.Inf(1)), float64(end.UnixMilli())/1000)
+		}
 	}
 	return spec
 }

@@ -75,14 +75,23 @@ func (h *history) takesNodes(u record.Upkeep, from, until float64) bool {
 func (h *history) checkBooking(v *Verdict, j *job) {
 	start := *j.submit.Begin
 	for _, p := range j.promises {
-		if math.Abs(p.Start-start) > blur {
+		if math.Abs(p.Start-start) > blur && !j.triesAgain(p) {
 			v.blame(j, "was booked for %v, but promised %v", moment(start), moment(p.Start))
 		}
 	}
-	started := slices.ContainsFunc(j.attempts, j.together)
+	started := j.startedBy(-never, start+cleanUp)
 	if h.granted(j) && !started && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
 		v.blame(j, "was booked for %v, and did not start then", moment(start))
 	}
+}
+
+// triesAgain reports whether a promise is in a booking's booked time, and follows an attempt that was armed for its start.
+func (j *job) triesAgain(p *record.Promise) bool {
+	return j.mayTryAgain() && *j.submit.Begin-lag < p.At && p.Start <= j.lastStart()+blur
+}
+
+func (j *job) mayTryAgain() bool {
+	return j.isBooking() && !j.submit.NoRequeue && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool { return hold.Armed != nil })
 }
 
 func (h *history) bookingsOn(cluster string) (bookings []*job) {

@@ -228,7 +228,8 @@ func (h *history) checkChoicesTaken(v *Verdict) (judged int) {
 		for _, from := range moments {
 			hasRoom := func(c []trace.Piece) bool {
 				needs := h.needs(&job{submit: &record.Submit{Pieces: fixed(c)}})
-				return needs != nil && !slices.ContainsFunc(needs, func(n need) bool { return !h.hasRoom(j, n, from, from+notice) })
+				late := func(p trace.Piece) bool { return from+notice+p.Limit > or(j.submit.Deadline, never) }
+				return needs != nil && !slices.ContainsFunc(c, late) && !slices.ContainsFunc(needs, func(n need) bool { return !h.hasRoom(j, n, from, from+notice) })
 			}
 			if from+notice < until && !h.faults.during(from-cleanUp, from+notice, down|cut, j.groups()) && slices.ContainsFunc(j.combinations(), hasRoom) {
 				v.blame(j, "waited past %v, though one of its alternatives had had room since %v", moment(from+notice), moment(from))

@@ -129,7 +129,7 @@ func newHistory(r *record.Record) *history {
 		for _, a := range j.attempts {
 			h.findOutlived(j, a)
 		}
-		j.mayFail = h.firstLoss(j)
+		j.mayFail = min(h.firstLoss(j), h.mayBeLate(j))
 	}
 	h.linkGates()
 	return h

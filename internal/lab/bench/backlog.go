@@ -33,7 +33,7 @@ func (p *player) loadBacklog(ctx context.Context, lines []*trace.Line) error {
 	for done := 0; done < len(lines) && ctx.Err() == nil; {
 		batch := nextBatch(lines, done)
 		// A begin time counts from zero, which must then be chosen in advance.
-		if p.zero == 0 && slices.ContainsFunc(batch, func(l *trace.Line) bool { return l.Begin != nil }) {
+		if p.zero == 0 && slices.ContainsFunc(batch, func(l *trace.Line) bool { return l.Begin != nil || l.Deadline != nil }) {
 			p.zero = p.now().Add(loadSlack + time.Duration(len(lines)-done)*time.Second/slowestLoad)
 		}
 		switch batch[0].Kind() {

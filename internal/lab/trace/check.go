@@ -47,7 +47,7 @@ func (c *checker) line(l *Line) error {
 	if math.IsNaN(l.At) {
 		return errors.New(`the line has no "at"`)
 	}
-	for _, seconds := range []*float64{&l.At, &l.Limit, &l.For, &l.By, l.Begin, l.Runtime} {
+	for _, seconds := range []*float64{&l.At, &l.Limit, &l.For, &l.By, l.Begin, l.Deadline, l.Runtime} {
 		if seconds != nil && math.Abs(*seconds) > MaxSeconds {
 			return fmt.Errorf("%.0f s is too long: times count from the trace's zero, up to %.0f s", *seconds, MaxSeconds)
 		}

@@ -84,7 +84,7 @@ func NodeSeconds(spec *tuttiv1.JobSpec) (seconds float64) {
 func AsBooked(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 	if spec.Book {
 		spec = proto.CloneOf(spec)
-		spec.Priority, spec.FixedStart, spec.NoRequeue = max(spec.Priority, core.BookingPriority), true, true
+		spec.Priority, spec.FixedStart = max(spec.Priority, core.BookingPriority), true
 	}
 	return spec
 }

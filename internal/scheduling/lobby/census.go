@@ -9,8 +9,6 @@ type census struct {
 	dependents map[uint64]bool
 	// inside counts each array's tasks that have been let in.
 	inside map[uint64]int32
-
-	deadlines deadlines
 }
 
 // Loaded is called, before Start, with the ticket of each live job. That may be nil.
@@ -24,7 +22,7 @@ func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
 // Unloaded undoes Loaded.
 func (l *Lobby) Unloaded(id uint64, t *rows.Ticket) {
 	delete(l.census.dependents, id)
-	l.census.deadlines.forget(id)
+	l.deadlines.forget(id)
 	delete(l.names, id)
 	l.census.count(t, -1)
 }

@@ -29,7 +29,7 @@ func (l *Lobby) MindDeadline(id uint64, spec *tuttiv1.JobSpec) {
 	if spec.Deadline == 0 {
 		return
 	}
-	d := &l.census.deadlines
+	d := &l.deadlines
 	if d.byJob == nil {
 		d.byJob = map[uint64]*timers.Timer{}
 	}
@@ -38,11 +38,16 @@ func (l *Lobby) MindDeadline(id uint64, spec *tuttiv1.JobSpec) {
 	}
 	d.line.Set(d.byJob[id], jobspec.LastStart(spec)+1, func() {
 		delete(d.byJob, id)
-		if job, ok := l.changeable(id); ok && !job.Placed && !job.Fenced && !untold(job.Ticket) {
-			l.host.Settle(id, tuttiv1.State_STATE_FAILED, jobspec.WhyLate(spec))
-		}
+		l.FailUnlessInDoubt(id, jobspec.WhyLate(spec))
 	})
 	l.timers.Set(&d.next, d.line.Next(), l.failOverdue)
+}
+
+// FailUnlessInDoubt fails a job that has no start, unless an earlier attempt may still run or may have completed.
+func (l *Lobby) FailUnlessInDoubt(id uint64, why string) {
+	if job, ok := l.changeable(id); ok && !job.Placed && !job.Fenced && !untold(job.Ticket) {
+		l.host.Settle(id, tuttiv1.State_STATE_FAILED, why)
+	}
 }
 
 func (d *deadlines) forget(id uint64) {
@@ -53,7 +58,7 @@ func (d *deadlines) forget(id uint64) {
 }
 
 func (l *Lobby) failOverdue() {
-	d, now := &l.census.deadlines, l.env.Now()
+	d, now := &l.deadlines, l.env.Now()
 	pause := guessPoll
 	if d.behind = false; !l.env.Guessing() {
 		d.line.RunSome(now, tasksPerSlice)

@@ -145,8 +145,10 @@ type Lobby struct {
 
 	fence  restoreFence
 	barred barredKeys
-	census census
-	arrays map[uint64]*array
+
+	deadlines deadlines
+	census    census
+	arrays    map[uint64]*array
 	// arrayWeights adds up those of each user's arrays, without their tasks.
 	arrayWeights map[string]int
 	chores       chores
@@ -249,6 +251,7 @@ func (l *Lobby) changeable(id uint64) (Job, bool) {
 // Ended is called once for each job, when it is no longer live.
 func (l *Lobby) Ended(id uint64, job Job) {
 	delete(l.names, id)
+	l.deadlines.forget(id)
 	l.ended(id, job.State)
 	if array := job.Ticket.GetArray(); array != 0 {
 		l.taskEnded(l.arrays[array], job)

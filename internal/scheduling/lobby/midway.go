@@ -13,7 +13,7 @@ const MidwayLife = 1500 * time.Millisecond
 // end lets in, or of one at the parent.
 func (l *Lobby) Midway() bool {
 	ss := &l.sweeps
-	return ss.slicing || slices.ContainsFunc(ss.line, (*sweep).hasChanged) || ss.parent.Pending() || l.lettingIn() || l.census.deadlines.behind
+	return ss.slicing || slices.ContainsFunc(ss.line, (*sweep).hasChanged) || ss.parent.Pending() || l.lettingIn() || l.deadlines.behind
 }
 
 func (s *sweep) hasChanged() bool { return s.done > len(s.refused) }

@@ -82,6 +82,8 @@ func (n *negotiator) lapsed(w *workflow) string {
 func (r *runner) failBooking(w *workflow, why string) {
 	if loss := r.lossOf(w.id, w.row.Ticket.GetDoubted()); loss != nil && w.spec.NoRequeue {
 		r.finishAs(w, loss, tuttiv1.State_STATE_FAILED, r.attemptOf(w, loss).Loss+jobspec.NotRequeued, 0)
+	} else if loss != nil {
+		r.finishAs(w, loss, tuttiv1.State_STATE_FAILED, why, 0)
 	} else {
 		r.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
 	}

@@ -8,10 +8,10 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// bookingGoing brings a booking with scripts to its go.
+// bookingGoing brings a booking with scripts, which may not be requeued, to its go.
 func bookingGoing(t *testing.T) *rig {
 	r, s := newRig(t), spec("a", "b")
-	s.Book, s.Begin, s.Account = true, core.Time(at(100)).Seconds(), "beam"
+	s.Book, s.NoRequeue, s.Begin, s.Account = true, true, core.Time(at(100)).Seconds(), "beam"
 	for _, piece := range s.Pieces {
 		piece.Script = &tuttiv1.Script{Text: "true"}
 	}

@@ -67,7 +67,7 @@ func (r *runner) restart(w *workflow, why string) {
 	}
 	falseStarts, uncounted := jobspec.Recount(w.row.Attempt+1, falseStarts, w.row.Uncounted)
 	w.row = &rows.ParentProgress{
-		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback,
+		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
 	}

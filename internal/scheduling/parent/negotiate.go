@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 
 	"tutti/api/tuttiv1"
@@ -115,7 +116,7 @@ func (n *negotiator) weighSoon(w *workflow, r *round) {
 
 func (n *negotiator) weighQuotes(w *workflow, r *round) {
 	now := n.env.Now()
-	if why := r.refusal(); why != "" && !w.decided() {
+	if why := cmp.Or(r.refusal(), n.tooLong(w, r.poll)); why != "" && !w.decided() {
 		n.endRound(w, false)
 		if n.hasOthers(w, r, why) {
 			n.wake(w)
@@ -143,7 +144,7 @@ func (n *negotiator) weighQuotes(w *workflow, r *round) {
 		w.phase = due
 		return
 	}
-	o = n.crowd.avoid(w, r, o)
+	o = n.inTime(w, r.poll, n.crowd.avoid(w, r, o))
 	apart := o.turn && !o.firm && !w.ordinary()
 	if passOver := n.noteQuotes(w, r, o); passOver {
 		o.firm = false

@@ -196,10 +196,11 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 		s.Start = 0 // it would soon be out of date: see estimate.go
 	}
 	lobby.Explain(s, w.row.Ticket)
-	if w.bookedInDoubt() && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && !jobspec.Finished(s.State) {
+	if w.bookedInDoubt() && w.spec.NoRequeue && s.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE && !jobspec.Finished(s.State) {
 		s.Reason = heldBooking + w.row.Ticket.LastTry
 	}
 	g.lobby.Changed(w.row.Ticket)
+	g.lobby.MindDeadline(w.id, w.asked)
 	w.summary = s
 	if g.live[w.id] == w {
 		g.roll.set(w.id, s)
