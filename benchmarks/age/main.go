@@ -38,6 +38,7 @@ func main() {
 	finished := flag.Int("finished", 0, "how many jobs to put through one cluster")
 	scripted := flag.Float64("scripted", 0.9, "the share of the jobs that have a 4 KB script and a 4 KB environment for each piece")
 	waiting := flag.Int("waiting", 0, "how many workflows to leave waiting")
+	copies := flag.Bool("copies", false, "then time refilling a replica, a backup and a restore; it needs -replicas 3")
 	flag.Parse()
 	if *dir == "" {
 		*dir = must(os.MkdirTemp("", "age"))
@@ -50,6 +51,9 @@ func main() {
 	s.up(*replicas)
 	if *finished > 0 {
 		s.age(*finished, *scripted)
+	}
+	if *copies {
+		s.copies()
 	}
 	if *waiting > 0 {
 		s.crowd(*waiting, *scripted)

@@ -53,6 +53,7 @@ func asUserVerb(cmd *cobra.Command, timeout time.Duration, run func(context.Cont
 			return err
 		}
 		defer v.Close()
+		defer v.WarnOfExpiry(func(warning string) { fmt.Fprintf(v.stderr, "Warning: %s.\n", warning) })()
 		err = run(cmd.Context(), v, args)
 		if home := folder.Folder(filepath.Dir(path)); errors.Is(err, client.ErrUnavailable) && home.Stopped() {
 			err = fmt.Errorf("%w\nNothing is running in %s: `tutti up` starts the site", err, home)

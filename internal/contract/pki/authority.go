@@ -21,6 +21,9 @@ import (
 // UserLife is how long a user's credential lasts unless the issuer says otherwise.
 const UserLife = 365 * 24 * time.Hour
 
+// ExpiryNotice is how long before its end the holder is warned.
+const ExpiryNotice = 14 * 24 * time.Hour
+
 // The authority's and processes' certificates are valid whatever a machine's
 // wall clock says, because nothing else in a site depends on that clock.
 var (

@@ -18,7 +18,7 @@ const (
 )
 
 func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
-	t.Allow(append([]string{"name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agents_per_relay", "agent", "slurm"}, programKeys...)...)
+	t.Allow(append([]string{"name", "replicas", "nodes", "nodes_per_agent", "agent_host", "agents_per_relay", "agent", "slurm", "retired"}, programKeys...)...)
 	t.Require("name")
 	c := &Cluster{Name: readName(t, "name"), Group: group, Replicas: r.replicas(t), Programs: readPrograms(t)}
 	// Names end up in paths and certificates, where case may not count.
@@ -31,6 +31,9 @@ func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
 	}
 	r.clusters[folded] = true
 	if t.Has("slurm") {
+		if t.Bool("retired") {
+			t.Fail("retired", "a cluster that keeps its own Slurm cannot be retired yet")
+		}
 		c.Slurm = readSlurm(t)
 		return c
 	}
@@ -50,7 +53,20 @@ func (r *reader) cluster(t tomlfile.Table, group int) *Cluster {
 		c.blockAgents(t)
 	}
 	c.readRelays(t)
+	if t.Bool("retired") {
+		c.retire()
+	}
 	return c
+}
+
+func (c *Cluster) retire() {
+	c.Retired, c.division.listed, c.division.host = true, false, cmp.Or(c.division.host, loopback)
+	for i := range c.Nodes {
+		c.Nodes[i].Removed = true
+	}
+	for i := range c.Classes {
+		c.Classes[i].Count = 0
+	}
 }
 
 func readClass(t tomlfile.Table) Class {

@@ -127,7 +127,7 @@ func (c *Cluster) followNodes(was ClusterRoster) (old []Node, _ error) {
 	nodes := make([]Node, 0, len(c.Nodes))
 	for _, name := range names {
 		n, stays := inFile[name]
-		n.Name, n.Removed = name, !stays
+		n.Name, n.Removed = name, !stays || c.Retired
 		nodes, old = append(nodes, n), append(old, Node{Name: name})
 		delete(inFile, name)
 	}

@@ -8,6 +8,8 @@ const (
 	defaultMaxJobs = 1_000_000
 	defaultMaxRate = 20_000
 	memoryPerJob   = 2000
+	// One user may have this share of a small machine, which leaves room for garbage and for other schedulers' replicas.
+	usersPerMachine = 8
 )
 
 // A limit has one value for the site, and others for some users.
@@ -25,9 +27,12 @@ func (p *Policy) MaxJobs(user string) int {
 }
 
 // MaxMemory returns how many bytes of each scheduler's memory a user's unfinished jobs may count for.
-// A lower max_jobs leaves it as it is, so that a few large jobs still fit.
+// A lower max_jobs leaves it as it is, so that a few large jobs still fit. A higher one is the admin's word that there is room.
 func (p *Policy) MaxMemory(user string) int {
-	return max(p.MaxJobs(user), defaultMaxJobs) * memoryPerJob
+	if jobs := p.MaxJobs(user); jobs > defaultMaxJobs || p.MachineMemory == 0 {
+		return max(jobs, defaultMaxJobs) * memoryPerJob
+	}
+	return min(defaultMaxJobs*memoryPerJob, p.MachineMemory/usersPerMachine)
 }
 
 // MaxRate returns how many requests a user may make of each scheduler in a second,

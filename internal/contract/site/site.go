@@ -36,6 +36,8 @@ type Site struct {
 
 // Policy holds the scheduling settings.
 type Policy struct {
+	// MachineMemory is not in the file. It is what this process may use, in bytes, or zero if that is not known.
+	MachineMemory int
 	// Horizon is how near a workflow's start must be for it to be promised.
 	Horizon time.Duration
 	// HalfLife is the time in which past usage loses half its weight.
@@ -92,6 +94,8 @@ type Cluster struct {
 	// site was created without the cluster. [Site.Follow] sets them.
 	Layouts []string
 	Added   bool
+	// Retired says that all its nodes count as removed. Its scheduler stays, for the sake of its history.
+	Retired bool
 	// Drains are those that nodes have brought from other clusters. They come from the roster.
 	Drains []Drain
 	// Slurm is set if the cluster keeps its own Slurm. It then has no classes, nodes or agents here.

@@ -112,6 +112,8 @@ func (c *command) flush() error {
 func (c *command) open() (err error) {
 	if c.Client, err = client.Open(""); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w; this %s is Tutti's, so set TUTTI_CREDENTIAL or TUTTI_DIR", err, c.name)
+	} else if err == nil {
+		c.WarnOfExpiry(func(warning string) { fmt.Fprintf(c.stderr, "%s: warning: %s\n", c.name, warning) })
 	}
 	return err
 }

@@ -172,19 +172,17 @@ func wholeAttempts(attempts []uint32, pieces int) (whole int) {
 	return whole
 }
 
-// explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget.
+// explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget, or fail as lost.
 // It held others, of which it says that it does not know whether they have run. A cluster's holds went with its disks.
 func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 	for i, submit := range played.Submits {
 		job, final := jobs[submit.ID], slices.IndexFunc(played.Finals, func(f record.Final) bool { return f.ID == submit.ID })
-		if job == nil && s.lacks(submit) {
+		if s.lacks(submit) && (job == nil || strings.HasPrefix(job.Summary.Reason, "its submission was lost")) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.back, Reason: job.Summary.Reason})
 			played.Finals[final].State = record.Unknown
-		} else if job != nil && job.Summary.Name == "" { // The record knows jobs by name, and no cluster keeps that of one which never started.
-			played.Finals[final].State = record.StateWord(job.Summary.State)
 		}
 	}
 	for i, hold := range played.Holds {

@@ -67,7 +67,9 @@ func (b *Builder) numbers() []uint64 {
 	}
 	last, lost := map[int]uint64{}, map[int]uint64{}
 	for _, number := range numbers {
-		last[core.GroupOf(number)] = max(last[core.GroupOf(number)], number/core.MaxGroups)
+		if number/core.MaxGroups < core.RestoredNumbers { // The gap that a restore leaves is too wide to ask about.
+			last[core.GroupOf(number)] = max(last[core.GroupOf(number)], number/core.MaxGroups)
+		}
 	}
 	for _, j := range b.submitted {
 		if j.number == 0 && !IsRefusal(j.Err) {

@@ -44,6 +44,9 @@ func checkShared(s *site.Site, pieces []*tuttiv1.Piece) error {
 // Fits refuses a piece that could not run even on an idle cluster. Of the cluster,
 // it reads only the name and the classes.
 func Fits(c *site.Cluster, piece *tuttiv1.Piece) error {
+	if c.Retired {
+		return fmt.Errorf("%s has been retired", c.Name)
+	}
 	if need := c.Need(piece); countMeeting(c, &need) < int(piece.Nodes) {
 		return shortfall(c, need, int(piece.Nodes))
 	}

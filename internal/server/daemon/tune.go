@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"golang.org/x/sys/unix"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 )
@@ -37,8 +39,11 @@ func Tune(agent bool) {
 	}
 }
 
-// Pace follows Tune, once it is known what the process is.
+// Pace follows Tune, once it is known what the process is. It also tells the site how much memory there is.
 func Pace(s *site.Site, addr core.Addr) {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // It fails only for a bad pointer.
+	s.Policy.MachineMemory = int(min(int64(machine.Totalram)*int64(machine.Unit), debug.SetMemoryLimit(-1)))
 	cluster := s.Group(addr.Group)
 	if os.Getenv("GOMAXPROCS") == "" && cluster == nil {
 		runtime.SetDefaultGOMAXPROCS()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect/v2"
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,7 @@ type metrics struct {
 	// byPath has the latency of each of the API's methods.
 	byPath   map[string]prometheus.Observer
 	refusals *prometheus.CounterVec
+	expiry   prometheus.Gauge
 }
 
 func newMetrics() metrics {
@@ -32,6 +34,9 @@ func newMetrics() metrics {
 			Name: "tutti_request_seconds", Help: "The time from a request's headers to the end of its answer, on the leader.",
 			Buckets: []float64{0.001, 0.0025, 0.005, 0.01, 0.025, 0.1, 0.25, 1, 5},
 		}, []string{"method"}),
+		expiry: prometheus.NewGauge(prometheus.GaugeOpts{
+			Name: "tutti_credential_seconds_left", Help: "How long the credential that reads these figures has before it expires.",
+		}),
 		byPath: map[string]prometheus.Observer{},
 		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "tutti_refusals_total", Help: "Requests, and jobs of a batch, that were answered with an error.",
@@ -58,12 +63,15 @@ func (m metrics) countFailure(err error) {
 
 // Metrics returns the gateway's collectors.
 func (g *Gateway) Metrics() []prometheus.Collector {
-	return []prometheus.Collector{g.metrics.latency, g.metrics.refusals}
+	return []prometheus.Collector{g.metrics.latency, g.metrics.refusals, g.metrics.expiry}
 }
 
 // Monitor serves a path to every credential, including those that may do nothing else.
 // It must be called before the gateway serves.
 func (g *Gateway) Monitor(path string, handler http.Handler) {
 	g.monitored[path] = true
-	g.mux.Handle("GET "+path, handler)
+	g.mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
+		g.metrics.expiry.Set(time.Until(r.TLS.PeerCertificates[0].NotAfter).Seconds())
+		handler.ServeHTTP(w, r)
+	})
 }
