@@ -169,7 +169,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 			ran = light * float64(a.nodesOn(r.cluster))
 		}
 		switch {
-		case a.short || a.lastStart > r.now-lag || recalled:
+		case a.short || a.lastStart > r.now-lag || recalled || r.forgot(r.cluster, a, r.now):
 		case r.faults.during(a.firstStart, r.now, silent, []string{r.cluster}) && r.mayBeGivenUp(j, a, r.now+lag):
 		case a.firstEnd > r.now+lag && !j.uncoupled:
 			u.least += ran * math.Ceil(shortest)

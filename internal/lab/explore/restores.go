@@ -185,6 +185,7 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 			played.Finals[final].State = record.Unknown
 		}
 	}
+	played.Faults[0].Backup = &s.taken
 	for i, hold := range played.Holds {
 		if s.group != core.ParentGroup && hold.Cluster == played.Site.Clusters[s.group-1].Name && hold.Placed <= s.lost && hold.Released == nil {
 			played.Holds[i].Released = &s.back

@@ -318,6 +318,8 @@ type Fault struct {
 	// Optional.
 	How     string `json:"how,omitempty"`
 	Forever bool   `json:"forever,omitempty"`
+	// Backup is set if the group lost all its disks, and was restored from a backup of that time.
+	Backup *float64 `json:"backup,omitempty"`
 	// Nodes is the host list of all the nodes of the agents that it struck.
 	Nodes string `json:"nodes,omitempty"`
 }
