@@ -152,6 +152,8 @@ func TestNoPieceStartsUnlessItsPrepareCommandSucceeds(t *testing.T) {
 		if !strings.Contains(reason, why) || s.read(file) != "no such dataset" {
 			t.Errorf("the reason is %q", reason)
 		}
+		s.wantFrom(s.visitor("output", id), 0, "no such dataset")
+		s.wantFrom(s.apart(s.visitor("output", id)), 0, "no such dataset")
 		s.deathOf(pids{s.read(fmt.Sprint("pid.", id))})
 	}
 	left := pids{s.read(fmt.Sprint("pid.", cancelled))}

@@ -12,7 +12,7 @@ a whole group's first folders copied again. In all three the folder is sound in 
 | --- | --- |
 | Scan the log's last block for sound records after the damage | Misses damage in the last record, a log that is cut or gone, and old copies. It also needs Pebble's format. Not built |
 | Pad each write to a block, or flush at a clean stop | 32 KiB a write, or nothing after a crash. Not built |
-| Other schedulers remember how far this one had come | A cluster must work without its parent, so it would hear only after it had served, and a wrong memory would stop a sound group. Not built |
+| Other schedulers remember how far this one had come | A cluster must work without its parent, so it would hear only after it had served, and a wrong memory would stop a sound group. Built later, only to warn |
 | A tally: a file beside the folder with the number of the last synced write | Chosen |
 
 Data that is behind its tally is treated as an empty disk is: it neither votes nor stands until it has heard a leader. So one such replica catches up as before, and a majority stays down until `--trust-disk`.
@@ -35,7 +35,10 @@ A write of 300 bytes took, in microseconds, in three runs on a machine that othe
 ## What nothing can see
 
 If the tally goes back too, as with a snapshot of the machine or a process's whole folder, a group's disks are exactly those of one that was switched off at that moment. With its parent out of reach, which it must survive,
-all that it can observe is the same. No default can then refuse the one and serve the other. With the parent in reach it could be noticed late, which is the third option.
+all that it can observe is the same. No default can then refuse the one and serve the other. With the parent in reach it is now noticed late, which is the third option.
+
+Each scheduler tells its neighbours its latest id, as a session opens and 10 s after a new one. One that is told of a higher id of its own warns for a day, and jumps past all that the clock allowed. We use ids and not the log's index,
+which a restore begins afresh. It goes on serving, since stopping brings no job back. A cancel or an end that was lost with no later submission is not noticed, and jobs that had run since then run again.
 
 ## Beside it
 

@@ -17,7 +17,7 @@ a site with another authority, which may still be giving out more, so even a rig
 **An edit of `half_life` in place, with an upgrade from formats 1 to 4.** Those rows have an amount and a date. The old value is on no disk, so the folder equals that of a site which always had the new one. Only the order of waiting jobs is touched, and the error decays.
 
 **All of a group's folders going back whole.** The disks equal those of a group that was switched off at that moment, which must serve without its parent. No rule can bring the later jobs back, since no copy is left.
-With the parent in reach the loss could be reported late. [That is possible](data-that-has-gone-back.md#what-nothing-can-see), and is not built.
+With a neighbour in reach the loss is [reported late](data-that-has-gone-back.md#what-nothing-can-see).
 
 **A backup of formats 1 to 4, or of a very slow site.** Its running workflows now wait behind [the restore's fence](holding-after-a-restore.md#one-fence-for-all-of-a-backups-scripts), and their bills come from the parent's row.
 That their clusters' fair-share lacked the attempt had no argument, so the restore now adds it. It goes by each cluster's own rows, and not the parent's, which would count twice a piece that had ended between the copies. A bridge's fair-share is Slurm's.

@@ -231,7 +231,7 @@ func TestBeginTimeIsKeptHoweverLongTheLead(t *testing.T) {
 	}
 }
 
-func TestStageInCountsInFairShareAndPrologsDoNot(t *testing.T) {
+func TestStageInIsChargedAndPrologsAreNot(t *testing.T) {
 	for name, pieces := range map[string][]trace.Piece{"workflow": {staging(on("a", 4), hour), on("b", 2)}, "ordinary": {staging(on("a", 4), hour)}} {
 		t.Run(name, func(t *testing.T) {
 			s := withPrologs(t, 8, 100, true)
@@ -248,6 +248,8 @@ func TestStageInCountsInFairShareAndPrologsDoNot(t *testing.T) {
 			if want := 4 * (hour/2 + 10.0); used > want || used < want-4*75 {
 				t.Errorf("ann has used %.0f node-seconds of about %.0f", used, want)
 			}
+			s.RunUntil(2100)
+			s.wantCharge("w", used, used/100)
 		})
 	}
 }
@@ -344,4 +346,17 @@ func TestJobThatIsHeldOrCancelledInItsPrologDoesNotStart(t *testing.T) {
 	r := s.finish(hour)
 	r.wantStart("held", 130, 131)
 	r.wantStart("next", 61, 62)
+}
+
+func TestAStageInThatIsCancelledIsChargedOnce(t *testing.T) {
+	for _, after := range []float64{0.002, 0.005, 0.01, 0.02, 1} {
+		t.Run(fmt.Sprint(after), func(t *testing.T) {
+			s := withPrologs(t, 8, 1, true)
+			s.send(4, job("w", "ann", 10, staging(on("a", 4), hour), on("b", 2)))
+			s.send(45, &trace.Line{Cancel: "w"})
+			s.send(45+after, fault(trace.Kill, parent, trace.Leader, 5))
+			s.RunUntil(minute)
+			s.wantCharge("w", 4*40, 8)
+		})
+	}
 }

@@ -37,6 +37,12 @@ func (t *trial) judgeCharge(j *job) {
 			most += t.mayHaveUsed(j, a, i, piece.Nodes) + t.keptWaiting(a, i)
 		}
 	}
+	// A stage-in counts until the start, up to its limit. A leader that dies has not charged for its last minute.
+	for _, c := range t.stageIns[j.end.ID] {
+		if most += record.StageLimit; c.OK() && !t.troubled(c) {
+			least += max(0, c.Last-c.Start-leeway)
+		}
+	}
 	// An attempt that left no note was stopped at once, unless a fault hid it.
 	if unseen := float64(max(j.end.Attempts, 1) - len(j.attempts)); unseen > 0 {
 		most += unseen * nodes * 2 * leeway

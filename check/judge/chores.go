@@ -130,3 +130,18 @@ func lastOf(chores []record.Chore) record.Chore {
 	}
 	return chores[len(chores)-1]
 }
+
+func stageInsOf(r *record.Record) map[uint64][]record.Chore {
+	byJob := map[uint64][]record.Chore{}
+	for _, c := range r.Chores {
+		if c.Kind == record.Stage {
+			byJob[c.Job] = append(byJob[c.Job], c)
+		}
+	}
+	return byJob
+}
+
+// troubled reports whether some fault came near a chore.
+func (t *trial) troubled(c record.Chore) bool {
+	return slices.ContainsFunc(t.faults, func(f record.Fault) bool { return f.From <= c.Last+recovery && c.Start <= f.To+recovery })
+}

@@ -85,6 +85,7 @@ type trial struct {
 	jobs   []*job
 
 	drainedBySlurm []string
+	stageIns       map[uint64][]record.Chore
 	// firstChore has when each job first had a node prepared.
 	firstChore    map[uint64]float64
 	sicknesses    []record.Sickness
@@ -118,6 +119,7 @@ func Judge(r *record.Record) *Verdict {
 	t.drainedBySlurm, t.sicknesses = r.DrainedBySlurm, r.Sicknesses
 	t.arrange(r)
 	t.judgeChores(r)
+	t.stageIns = stageInsOf(r)
 	for _, j := range t.jobs {
 		if j.survivor() {
 			t.judgeSurvivor(j)

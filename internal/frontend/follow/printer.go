@@ -84,13 +84,18 @@ func (p *printer) learn(job *tuttiv1.Job) error {
 		p.add(location{partner, run.Output}, p.Stdout, job).writtenBy(summary.Id, i, run)
 		p.add(location{partner, cmp.Or(run.Error, run.Output)}, p.Stderr, job).writtenBy(summary.Id, i, run)
 	}
-	if _, named := p.restarts[summary.Id]; !named && restarts > 0 && (!p.Follow || jobspec.Finished(summary.State)) {
+	switch _, named := p.restarts[summary.Id]; {
+	case named:
+	case summary.State == tuttiv1.State_STATE_FAILED && strings.Contains(summary.Reason, jobspec.StageFailed):
+		p.addEarlier(job, restarts) // A bridge does not name them.
+	case restarts > 0 && (!p.Follow || jobspec.Finished(summary.State)):
 		p.addEarlier(job, restarts-1)
+		p.requeued = summary.Id
 	}
 	return nil
 }
 
-// addEarlier works out the files of a run that was requeued, which the scheduler no longer names.
+// addEarlier works out the files of a run or a stage-in, which the scheduler does not name.
 // It passes over those that are not there, such as one that is named after a node.
 func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 	pieces := job.Spec.GetPieces()
@@ -111,7 +116,6 @@ func (p *printer) addEarlier(job *tuttiv1.Job, restarts uint32) {
 		add(output, p.Stdout)
 		add(cmp.Or(piece.Script.Error, output), p.Stderr)
 	}
-	p.requeued = job.Summary.Id
 }
 
 func (p *printer) add(at location, to io.Writer, whole *tuttiv1.Job) *file {

@@ -68,9 +68,9 @@ func (r *run) readBill() (bill, error) {
 // charges. Every run must have ended.
 func (b bill) check(played *record.Record) error {
 	b.addExpired(played)
-	charged, leastStaged, mostStaged := map[string]float64{}, map[string]float64{}, map[string]float64{}
+	charged, leastMore, mostMore := map[string]float64{}, map[string]float64{}, map[string]float64{}
 	for _, submit := range played.Submits {
-		var least, most float64
+		least, most := staged(played, submit)
 		for _, run := range played.Runs {
 			if run.ID == submit.ID {
 				low, high := owed(played, run, submit)
@@ -83,26 +83,24 @@ func (b bill) check(played *record.Record) error {
 			return fmt.Errorf("%s is charged %.1f node-seconds, but used from %.1f to %.1f", submit.ID, got, least, most)
 		}
 		charged[submit.User] += got
-		least, most = staged(played, submit)
-		if submit.Preemptible {
-			least, most = least-got*(1-played.Site.PreemptibleRate), most-leastRebate(played, submit, got)
+		if _, mostStaged := staged(played, submit); submit.Preemptible {
+			leastMore[submit.User] -= got * (1 - played.Site.PreemptibleRate)
+			mostMore[submit.User] -= leastRebate(played, submit, max(0, got-mostStaged))
 		}
-		leastStaged[submit.User] += least
-		mostStaged[submit.User] += most
 	}
 	least, most := emptied(played)
-	leastStaged[hurrier], mostStaged[hurrier] = leastStaged[hurrier]+least, mostStaged[hurrier]+most
+	leastMore[hurrier], mostMore[hurrier] = leastMore[hurrier]+least, mostMore[hurrier]+most
 	// Most seeds last for minutes, of a half-life of days.
 	left := min(0.99, 0.999*math.Exp2(-played.Stop.Closed/played.Site.HalfLife))
 	for _, user := range everyone {
-		if least, most := charged[user]+leastStaged[user], charged[user]+mostStaged[user]; b.users[user] < left*least || b.users[user] > 1.01*most {
-			return fmt.Errorf("%s is charged from %.1f to %.1f node-seconds with stage-ins and preemption, but fair-share counts %.1f", user, least, most, b.users[user])
+		if least, most := charged[user]+leastMore[user], charged[user]+mostMore[user]; b.users[user] < left*least || b.users[user] > 1.01*most {
+			return fmt.Errorf("%s is charged from %.1f to %.1f node-seconds with preemption, but fair-share counts %.1f", user, least, most, b.users[user])
 		}
 	}
 	return b.checkTotals(charged)
 }
 
-// staged bounds what fair-share alone counts for a job's stage-ins. A leader that dies may not have charged for its last minute.
+// staged bounds the charge for a job's stage-ins. A leader that dies may not have charged for its last minute.
 func staged(played *record.Record, job record.Submit) (least, most float64) {
 	for _, c := range played.Stages {
 		if c.ID == job.ID {

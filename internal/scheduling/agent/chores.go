@@ -21,7 +21,7 @@ type Chores interface {
 	// Has reports whether the nodes have a prolog, or an epilog.
 	Has(kind wire.Chore_Kind) bool
 	// Run enforces the chore's limit. Once nothing of it is left it calls done, as part of a later
-	// batch. The trouble is empty if all went well, and otherwise has its last words.
+	// batch. The trouble is empty if all went well, and otherwise has its last words. A stage-in then has its End.
 	Run(chore *wire.Chore, done func(trouble string))
 	// Stop kills a stage-in, whose done still follows.
 	Stop(chore *wire.Chore)
@@ -91,7 +91,9 @@ func (a *Agent) endTask(t *task, nodes []*node, trouble string) {
 		return
 	}
 	for _, n := range nodes {
-		n.task = nil
+		if n.task = nil; t.Kind == stage && trouble != "" {
+			n.failure = t.End
+		}
 	}
 	a.witnessChore(t, wire.Witness_KIND_CHORE_ENDED, nodes, trouble)
 	if trouble == "" && t.Kind != stage {

@@ -6,6 +6,7 @@ import (
 
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A node's steps around a job. It may leave for tidying from any, and a share that takes it changes none until it has run.
@@ -47,6 +48,8 @@ type readiness struct {
 	owed *wire.StartShare
 	// trouble says why its stage-in failed.
 	trouble string
+	// failure is the end of that stage-in, if it was a real one.
+	failure *wire.ShareState
 	// A simulated node has the times of each kind of chore, and may be sick.
 	takes    [epilog + 1]*Takes
 	ailments []Ailment
@@ -131,7 +134,7 @@ func (a *Agent) endProlog(nodes []*node, trouble string) {
 }
 
 // StageFailed begins the reason of a job whose stage-in has.
-const StageFailed = "its prepare command failed"
+const StageFailed = jobspec.StageFailed
 
 func (a *Agent) endStage(nodes []*node, trouble string) {
 	if trouble == "" {
@@ -179,7 +182,7 @@ func (a *Agent) tidy(nodes []*node, end *wire.ShareState) {
 	for _, alike := range groupBy(nodes, func(n *node) *wire.StartShare { return n.owed }) {
 		job := alike[0].owed
 		for _, n := range alike {
-			n.owed, n.trouble, n.script = nil, "", nil
+			n.owed, n.trouble, n.failure, n.script = nil, "", nil, nil
 		}
 		if job == nil || !a.has(alike[0], epilog) {
 			a.resume(alike, idle)
@@ -291,10 +294,16 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		berth   uint64
 		trouble string
 		script  int
+		failure *wire.ShareState
 	}
-	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.step, n.order.GetBerth(), n.trouble, len(n.script)} }) {
+	for _, alike := range groupBy(nodes, func(n *node) likeness {
+		return likeness{n.step, n.order.GetBerth(), n.trouble, len(n.script), n.failure}
+	}) {
 		n := alike[0]
-		steps = append(steps, &wire.NodeSteps{Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, ScriptBytes: int64(len(n.script))})
+		steps = append(steps, &wire.NodeSteps{
+			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, ScriptBytes: int64(len(n.script)),
+			Output: n.failure.GetOutput(), Error: n.failure.GetError(),
+		})
 	}
 	return steps
 }

@@ -114,7 +114,7 @@ func (h *hold) describe() *wire.Report {
 	}
 	switch {
 	case row.Phase == ended:
-		r.Phase = wire.Phase_PHASE_ENDED
+		r.Phase, r.StageIns = wire.Phase_PHASE_ENDED, row.StageIns
 	case row.Phase == going || row.Phase == spent:
 		r.Phase = wire.Phase_PHASE_GOING
 	case row.Phase == armed && !slices.ContainsFunc(h.runs, func(run *fleet.Run) bool { return !run.Ready }):

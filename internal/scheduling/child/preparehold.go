@@ -75,6 +75,11 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 				p.spares = planner.SparesFor(p.want)
 			}
 		}
+		p.charged = func(more float64) {
+			stageIn := h.stageInOf(task.Piece)
+			stageIn.NodeSeconds = new(stageIn.GetNodeSeconds() + more)
+			b.save(h)
+		}
 		var take []int32
 		if takes != nil {
 			take = takes[i]
@@ -84,6 +89,14 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 			p.berth.SendAhead()
 		}
 	}
+}
+
+func (h *hold) stageInOf(piece int32) *wire.RunStatus {
+	i := slices.IndexFunc(h.Row.StageIns, func(s *wire.RunStatus) bool { return s.Piece == piece })
+	if i < 0 {
+		i, h.Row.StageIns = len(h.Row.StageIns), append(h.Row.StageIns, &wire.RunStatus{Piece: piece})
+	}
+	return h.Row.StageIns[i]
 }
 
 // limitOf returns the limit of the part's piece at some place.
@@ -119,6 +132,7 @@ func (b *book) reviewHold(h *hold) {
 	}
 	if i := slices.IndexFunc(h.preparations, func(p *preparation) bool { return p.berth.Trouble != "" }); i >= 0 {
 		h.Row.Fatal = true
+		proto.Merge(h.stageInOf(h.preparations[i].run.Piece), h.preparations[i].berth.Failure)
 		b.giveUp(h, agent.StageFailed+" "+h.preparations[i].berth.Trouble)
 		return
 	}

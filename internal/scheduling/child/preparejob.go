@@ -36,6 +36,11 @@ func (c *Child) followPreparation(j *job, take []int32) {
 		start: until - core.Time(c.lengthOfRun(j)), until: until,
 	}
 	p.reviewed = func() { c.reviewJob(c.jobs.get(p.run.Job), p) }
+	p.charged = func(more float64) {
+		if j.row.NodeSeconds += more; j.row.Preparation != nil {
+			c.saveJob(j)
+		}
+	}
 	task, _ := c.taskOf(j)
 	c.preparer.begin(p, task, take)
 }
@@ -56,6 +61,7 @@ func (c *Child) reviewJob(j *job, p *preparation) {
 	switch end := int64(now) + c.lengthOfRun(j); {
 	case p.berth.Trouble != "":
 		c.finish(j.row, tuttiv1.State_STATE_FAILED, int64(now), agent.StageFailed+" "+p.berth.Trouble)
+		j.row.Run = p.berth.Failure
 		c.archive(j)
 	case !c.fleet.Settled() || c.lobby.Stays(j.ID) || p.isStirred:
 		c.after(&p.telling, dispatchPause, p.reviewed)

@@ -51,6 +51,8 @@ type preparation struct {
 	inherited bool
 	// reviewed is told of each new census.
 	reviewed func()
+	// charged is told of the node-seconds of its stage-in, a few at a time.
+	charged func(more float64)
 
 	census fleet.Census
 	// home marks the classes that it began with.
@@ -160,6 +162,7 @@ func (r *preparer) charge(p *preparation) {
 	now := r.env.Now()
 	if took := min(now.Sub(p.chargedUntil), p.stageLeft); took > 0 && p.census.Staging > 0 && (!p.inherited || !p.ready()) {
 		p.stageLeft -= took
+		p.charged(float64(p.census.Staging) * took.Seconds())
 		r.occupancy.spend(p.owner, float64(p.census.Staging)*r.cluster.Portion(p.piece)*took.Seconds())
 	}
 	p.chargedUntil = now

@@ -151,7 +151,7 @@ func (c *Child) serveGet(call *core.Call, request *tuttiv1.GetRequest) {
 
 func (c *Child) status() *tuttiv1.StatusResponse {
 	status := &tuttiv1.StatusResponse{
-		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: c.fleet.Warnings(), NoCgroup: c.fleet.NoCgroup(), Unconfined: c.fleet.Unconfined(),
+		Name: c.cluster.Name, Now: c.env.Now().Seconds(), Warnings: append(c.fleet.Warnings(), c.lobby.Warnings()...), NoCgroup: c.fleet.NoCgroup(), Unconfined: c.fleet.Unconfined(),
 		Queued:   int32(c.jobs.count - c.occupancy.jobs + c.planner.Waiting()),
 		Running:  int32(len(c.occupancy.runs) - c.occupancy.remains),
 		Held:     int32(len(c.planner.Placed())),

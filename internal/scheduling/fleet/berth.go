@@ -29,6 +29,8 @@ const (
 type Berth struct {
 	// Trouble says why its stage-in failed, if it has.
 	Trouble string
+	// Failure then has the node on which it did, and its files.
+	Failure *wire.RunStatus
 
 	id   uint64
 	run  RunID

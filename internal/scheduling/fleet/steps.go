@@ -108,22 +108,22 @@ func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
 		f.setStep(n, steps.Step)
 	case node.step == tidying && node.share == nil: // It is from before its dismissal.
 	case b != nil && node.berth == b:
-		node.step, b.Trouble = max(node.step, steps.Step), cmp.Or(b.Trouble, f.troubleOf(n, steps))
+		node.step = max(node.step, steps.Step)
+		f.hearFailure(b, n, steps)
 		b.changed()
 	default:
 		if f.setStep(n, steps.Step); b != nil && f.mayJoin(n) {
-			b.Trouble = cmp.Or(b.Trouble, f.troubleOf(n, steps))
+			f.hearFailure(b, n, steps)
 			f.berthNode(b, n)
 		}
 	}
 	node.scriptBytes = int(steps.ScriptBytes)
 }
 
-func (f *Fleet) troubleOf(n int32, steps *wire.NodeSteps) string {
-	if steps.Step != unstaged {
-		return ""
+func (f *Fleet) hearFailure(b *Berth, n int32, steps *wire.NodeSteps) {
+	if name := f.cluster.Nodes[n].Name; steps.Step == unstaged && b.Trouble == "" {
+		b.Trouble, b.Failure = "on "+name+": "+steps.Trouble, &wire.RunStatus{Nodes: name, Output: steps.Output, Error: steps.Error}
 	}
-	return "on " + f.cluster.Nodes[n].Name + ": " + steps.Trouble
 }
 
 // setStep takes a node out of any berth.

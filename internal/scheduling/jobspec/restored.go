@@ -23,3 +23,6 @@ func AsRemnant(task *wire.Task, script *tuttiv1.Script) *wire.Task {
 	}
 	return told
 }
+
+// WentBack begins the warning of a scheduler whose folders were all put back with no restore. It works all the same.
+const WentBack = "its data has gone back"

@@ -17,6 +17,9 @@ const (
 	MaxPrepareLimit   = 6 * time.Hour
 )
 
+// StageFailed begins the reason of a job whose stage-in has.
+const StageFailed = "its prepare command failed"
+
 // checkStageIn checks an option of a piece. Without a script, a time alone stands for a stage-in that takes so long.
 func checkStageIn(option, piece *tuttiv1.Piece) error {
 	script := option.Script

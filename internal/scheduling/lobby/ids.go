@@ -10,16 +10,12 @@ import (
 
 // longIDs is the state of a lobby that gives out no id which a real Slurm could have.
 type longIDs struct {
-	// skipTo makes a number the host's latest. It is saved with the next id.
-	skipTo func(number uint64)
 	// exist has other schedulers' ids that are like Slurm's, and are known to have been given out before that was so.
 	exist map[uint64]bool
 }
 
 // ShunSlurmsIDs has all further ids be unlike a real Slurm's.
-func (l *Lobby) ShunSlurmsIDs(skipTo func(number uint64)) {
-	l.long = &longIDs{skipTo, map[uint64]bool{}}
-}
+func (l *Lobby) ShunSlurmsIDs() { l.long = &longIDs{map[uint64]bool{}} }
 
 // numbersFor returns the first and last job numbers that a checked spec would take.
 func (l *Lobby) numbersFor(spec *tuttiv1.JobSpec) (first, last uint64) {
@@ -44,8 +40,9 @@ func (l *Lobby) numberWait(spec *tuttiv1.JobSpec) time.Duration {
 func (l *Lobby) newID(spec *tuttiv1.JobSpec) uint64 {
 	if l.long != nil {
 		first, _ := l.numbersFor(spec)
-		l.long.skipTo(first - 1)
+		l.host.SkipTo(first - 1)
 	}
+	l.tellLastSoon()
 	return l.host.NewID()
 }
 

@@ -44,6 +44,8 @@ type Host interface {
 	// NewID gives out the next id, and LastID returns the latest.
 	NewID() uint64
 	LastID() uint64
+	// SkipTo saves a number as the latest.
+	SkipTo(number uint64)
 	// Create saves a job, which joins the queue if the ticket is open.
 	Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time)
 	// Live describes a job that has not ended for good. A cancelled job is live for
@@ -142,6 +144,8 @@ type Lobby struct {
 
 	// long is nil where ids count from 1.
 	long *longIDs
+	// marking is pending while the neighbours have yet to be told of the latest id.
+	marking timers.Timer
 
 	fence  restoreFence
 	barred barredKeys

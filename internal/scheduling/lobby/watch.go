@@ -91,10 +91,12 @@ func (l *Lobby) Connected(neighbour int) {
 		l.host.Tell(neighbour, &wire.JobNews{Awaits: awaits})
 	}
 	l.askOfFence(neighbour)
+	l.compareMarks(neighbour)
 }
 
 // Receive takes a neighbour's news.
 func (l *Lobby) Receive(neighbour int, news *wire.JobNews) {
+	l.hearMarks(neighbour, news)
 	for _, id := range news.Awaits {
 		if w := l.watchFor(id); !slices.Contains(w.groups, neighbour) {
 			w.groups = append(w.groups, neighbour)

@@ -68,6 +68,7 @@ func chargedRun(nodes int32, status *wire.RunStatus, until core.Time) *tuttiv1.P
 
 // chargeLastAttempt sets the node-seconds of the runs with which a workflow is archived.
 func (r *runner) chargeLastAttempt(w *workflow, job *tuttiv1.Job, until core.Time) {
+	w.nameFailedStageIns(job)
 	runs := w.runs()
 	for _, pt := range w.parts {
 		heard := r.env.Now()

@@ -153,6 +153,7 @@ func (g *registry) find(l *link, job uint64) (*workflow, *part) {
 }
 
 func (p *Parent) reported(l *link, report *wire.Report) {
+	p.running.chargeStageIns(l, report)
 	w, pt := p.find(l, report.Job)
 	if w == nil || w.row.Attempt != report.Attempt {
 		if report.Phase == wire.Phase_PHASE_ENDED {

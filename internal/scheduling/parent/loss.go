@@ -205,17 +205,22 @@ func (r *runner) chargeMore(was, loss *rows.ParentLoss, piece int) {
 		return usedUntil(nodes, loss.Runs[piece], core.Time(loss.ChargedUntil)) - usedUntil(nodes, was.Runs[piece], core.Time(was.ChargedUntil))
 	}
 	if w := r.live[id]; w != nil {
-		w.row.PieceSeconds = append(w.row.PieceSeconds, make([]float64, len(w.spec.Pieces)-len(w.row.PieceSeconds))...)
-		w.row.PieceSeconds[piece] += more(w.spec)
-		w.row.NodeSeconds += more(w.spec)
-		if w.menu != nil {
-			w.row.Earlier = noteEarlier(w.row.Earlier, piece, cluster, more(w.spec))
-		}
-		r.save(w)
+		r.chargeLive(w, piece, cluster, more(w.spec))
 	} else if job := r.stored(id); job != nil && job.Attempt != loss.Attempt && more(job.Spec) != 0 {
 		addUse(job, piece, cluster, more(job.Spec))
 		r.correct(job)
 	}
+}
+
+// chargeLive is addUse for a workflow that has not finished.
+func (r *runner) chargeLive(w *workflow, piece int, cluster string, nodeSeconds float64) {
+	w.row.PieceSeconds = append(w.row.PieceSeconds, make([]float64, len(w.spec.Pieces)-len(w.row.PieceSeconds))...)
+	w.row.PieceSeconds[piece] += nodeSeconds
+	w.row.NodeSeconds += nodeSeconds
+	if w.menu != nil {
+		w.row.Earlier = noteEarlier(w.row.Earlier, piece, cluster, nodeSeconds)
+	}
+	r.save(w)
 }
 
 func nodesIn(loss *rows.ParentLoss, spec *tuttiv1.JobSpec, piece int) int32 {

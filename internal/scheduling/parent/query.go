@@ -170,6 +170,7 @@ func (p *Parent) status() *tuttiv1.StatusResponse {
 		Held:    p.counts[tuttiv1.State_STATE_PROMISED],
 		Running: p.counts[tuttiv1.State_STATE_RUNNING],
 	}
+	status.Warnings = p.lobby.Warnings()
 	for _, l := range p.links {
 		if l.unneeded() {
 			continue

@@ -21,6 +21,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 	inventory = p.searchThrough(l, inventory)
 	current := map[uint64]*wire.Report{}
 	for _, report := range inventory.Reports {
+		p.running.chargeStageIns(l, report)
 		switch w, _ := p.find(l, report.Job); {
 		case w != nil && w.row.Attempt == report.Attempt:
 			current[report.Job] = report

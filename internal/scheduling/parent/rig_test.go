@@ -172,10 +172,11 @@ func (r *rig) expect(want string) {
 	}
 }
 
-// drain returns what has been sent, less the messages that bear only on reserved starts.
+// drain returns what has been sent, less the messages that bear only on reserved starts, or on how far ids have come.
 func (r *rig) drain() []coretest.Sent {
 	return slices.DeleteFunc(r.env.Drain(), func(sent coretest.Sent) bool {
-		return sent.Message.GetToChild().GetAims() != nil || sent.Message.GetToChild().GetWatched() != nil
+		m := sent.Message.GetToChild()
+		return m.GetAims() != nil || m.GetWatched() != nil || m.GetJobNews().GetLast() != 0
 	})
 }
 

@@ -56,6 +56,7 @@ func (s *Scripts) StageIn(ctx context.Context, dir string, chore *wire.Chore, ba
 		}
 		for _, state := range own.takeNews() {
 			if state.Phase == wire.ShareState_PHASE_ENDED {
+				chore.End = state
 				return stageTrouble(chore, state)
 			}
 			if state.Ran && overdue == nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/endpoint"
 	"tutti/internal/contract/pki"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/upkeep/folder"
 )
 
@@ -110,7 +112,7 @@ func (s *Site) Leader(ctx context.Context, group int) (core.Addr, error) {
 // has crashed.
 func (s *Site) AwaitReady(ctx context.Context) error {
 	return s.awaitAll(ctx, func(status *tuttiv1.StatusResponse) error {
-		if len(status.Warnings) > 0 {
+		if slices.ContainsFunc(status.Warnings, func(w string) bool { return !strings.HasPrefix(w, jobspec.WentBack) }) {
 			return errors.New(strings.Join(status.Warnings, "; "))
 		}
 		return nodesUp(status)
