@@ -28,6 +28,11 @@ func (g *registry) stored(id uint64) *tuttiv1.Job {
 	return job
 }
 
+// wasArchived reports whether a workflow has such a row, or had one that has expired.
+func (g *registry) wasArchived(id uint64) bool {
+	return g.stored(id) != nil || g.lobby.History.Expired(id) != nil
+}
+
 // finished returns a finished workflow as clients see it, or nil.
 func (g *registry) finished(id uint64) *tuttiv1.Job {
 	job := g.stored(id)

@@ -262,7 +262,7 @@ func (l *link) unsearched() string {
 // Seeks implements lobby.Seeker.
 func (p host) Seeks(id uint64) bool {
 	s := p.search
-	return s != nil && p.live[id] == nil && (s.survivors[id].pending() || p.lacks(id) && s.awaitsOwnClusters() && p.stored(id) == nil)
+	return s != nil && p.live[id] == nil && (s.survivors[id].pending() || p.lacks(id) && s.awaitsOwnClusters() && !p.wasArchived(id))
 }
 
 // checkSearch refuses to say that an id is unknown while it may yet be found.

@@ -22,7 +22,7 @@ import (
 func (p *Parent) settleSurvivor(id uint64) {
 	s, w := p.search.survivors[id], p.live[id]
 	if s.pending() {
-		lacked := w == nil && id/core.MaxGroups > p.counter.Restored && p.stored(id) == nil
+		lacked := w == nil && id/core.MaxGroups > p.counter.Restored && !p.wasArchived(id)
 		latest := s.latest(lacked)
 		if p.lobby.Unborn(id) || (w != nil || lacked) && !p.seenEnough(w, s, latest) {
 			return
