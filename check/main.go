@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"syscall"
 
@@ -95,12 +96,27 @@ func judgeCommand() *cobra.Command {
 	return command
 }
 
-func judgeRun(dir string, most int) error {
+func verdictOn(dir string) (*judge.Verdict, error) {
+	if _, err := os.Stat(filepath.Join(dir, record.Sites[0], record.HeadFile)); err == nil {
+		run, err := record.ReadPartnership(dir)
+		if err != nil {
+			return nil, err
+		}
+		return judge.JudgePartners(run), nil
+	}
 	run, err := record.Read(dir)
+	if err != nil {
+		return nil, err
+	}
+	return judge.Judge(run), nil
+}
+
+func judgeRun(dir string, most int) error {
+	verdict, err := verdictOn(dir)
 	if err != nil {
 		return err
 	}
-	if !judge.Judge(run).Report(os.Stdout, most) {
+	if !verdict.Report(os.Stdout, most) {
 		return errors.New("a promise was broken, or not checked")
 	}
 	return nil

@@ -75,11 +75,11 @@ func loadCommand() *cobra.Command {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
-	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, programs, keep, survivors or urgent")
+	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, partners, programs, keep, survivors or urgent")
 	port := command.Flags().Int("port", 17400, "the first of 33 loopback ports for the replicas and Slurm")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, ok := faults.Plans[*name]
-		if !ok {
+		if !ok && *name != "partners" {
 			return fmt.Errorf("there is no plan %q", *name)
 		}
 		if usual := slowPlans[*name]; usual != 0 && !command.Flags().Changed("for") {
@@ -87,6 +87,9 @@ func runCommand() *cobra.Command {
 		}
 		if err := complete(config); err != nil {
 			return err
+		}
+		if *name == "partners" {
+			return playPartners(command.Context(), *config, *port)
 		}
 		config.Mixed = config.Mixed || *name == "mixed"
 		config.Survivors, config.Keep, config.Urgent = *name == "survivors", *name == "keep", *name == "urgent"

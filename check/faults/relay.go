@@ -16,6 +16,8 @@ import (
 type network struct {
 	mu   sync.RWMutex
 	cuts []*record.Fault
+	// delay comes before each write, so bytes take up to twice as long.
+	delay time.Duration
 }
 
 // cut puts a cut in force, and returns the function that heals it.
@@ -76,7 +78,7 @@ func (n *network) join(near net.Conn, from, to, target string) {
 }
 
 func (n *network) carry(source, sink net.Conn, from, to string) {
-	_, _ = io.Copy(gate{sink, func() { n.await(from, to) }}, source) // Either way, the connection is over.
+	_, _ = io.Copy(gate{sink, func() { time.Sleep(n.delay); n.await(from, to) }}, source) // Either way, the connection is over.
 	n.await(from, to)
 	sink.Close()
 }

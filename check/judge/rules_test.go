@@ -357,6 +357,9 @@ func TestEachRuleCatchesItsForgeries(t *testing.T) {
 			t.Errorf("forgery %d got past %q", i, forgery.rule.text)
 		}
 	}
+	for _, forgery := range tallTales {
+		forged[forgery.rule] = true
+	}
 	for _, r := range rules {
 		if !forged[r] {
 			t.Errorf("nothing is forged for %q", r.text)

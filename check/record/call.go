@@ -40,6 +40,8 @@ type Call struct {
 	Held        int      `json:"held,omitempty"`
 	Unfree      int      `json:"unfree,omitempty"`
 	NodeSeconds float64  `json:"node_seconds,omitempty"`
+	// Said is what was read, in a call to a site with partners.
+	Said string `json:"said,omitempty"`
 	// Printed is set if a command that failed wrote to standard output.
 	Printed bool `json:"printed,omitempty"`
 }
