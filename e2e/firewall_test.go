@@ -160,7 +160,7 @@ func TestBehindFirewallsTheModelRunsAcrossSitesThatShareNothing(t *testing.T) {
 			}
 		}
 		far := way.host.name + "/ash"
-		user("umask 077; echo '" + credential + "' >own.pem")
+		user("umask 077; cat >own.pem <<'END'\n" + credential + "\nEND")
 		await("tutti partner list", far)
 		for ocean, clusters := range map[string][]any{way.guest: {"ash", far}, way.user: {far, "ash"}} {
 			id := user("cat >model.toml <<'END'\n" + fmt.Sprintf(coupledAbroad, clusters...) + "END\ntutti submit --quiet model.toml")

@@ -260,7 +260,7 @@ func (h home) finish() {
 		for _, job := range jobs {
 			if strings.Contains(job.GetName(), distantName) {
 				h.ask(record.Call{Op: record.Cancel, Name: job.GetName(), ID: job.GetId()})
-			} else if job.GetCause() == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+			} else if job.GetCause() == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || job.GetCause() == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE {
 				h.ask(record.Call{Op: record.Release, Name: fmt.Sprint(job.GetId(), "-", record.Now()), ID: job.GetId(), Said: job.GetReason()})
 			}
 		}
