@@ -140,6 +140,7 @@ func (p *Partners) restore(l *lane, fault record.Fault) {
 	p.command(site, "backup", file)
 	l.rest(2, 6)
 	fault.From = record.Now()
+	p.begin(&record.Fault{Kind: record.Pause, Procs: p.members[site]}) // None may answer while another is slow to die.
 	for _, name := range p.members[site] {
 		p.fail(p.processes[name].end(syscall.SIGKILL))
 	}

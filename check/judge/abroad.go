@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 
 	"tutti/check/record"
@@ -76,6 +77,16 @@ func (h *hearing) parted(sites ...string) (all spans) {
 		}
 	}
 	return union(all)
+}
+
+// leaderless gives the times at which any of some sites had just lost a replica.
+func (h *hearing) leaderless(sites []string) (all spans) {
+	for _, fault := range h.Faults {
+		if slices.Contains(sites, path.Dir(fault.Note)) {
+			all = append(all, span{fault.From, fault.To})
+		}
+	}
+	return all
 }
 
 // restored reports whether any of some sites was being restored at some time.

@@ -16,7 +16,7 @@ var (
 	noStrangers = newRule(hosted, "a user who is in no offer is refused")
 	private     = newRule(hosted, "no site can read of a partner's job that does not name it")
 	isolated    = newRule(hosted, "a site that has been cut off for 30 s holds nothing")
-	onlyAway    = newRule(hosted, "a job is unknown only while one of its sites is away")
+	onlyAway    = newRule(hosted, "a job is unknown only while one of its sites is away, or has lost a leader")
 	visited     = newRule(hosted, "exec and output reach the right job from home, and never as root")
 )
 

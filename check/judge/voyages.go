@@ -170,7 +170,7 @@ func (h *hearing) judgeSeen(call *record.Call, seen record.Seen, v *voyage) {
 		says(reallyRuns, some(func(a *attempt) bool { return a.launch-slack <= call.Back && call.Sent <= a.to+window }) ||
 			math.Abs(v.firstSent(record.Cancel)-call.Back) < 1 || v.cut.onsets(window).touch(call.Sent, call.Back+1))
 	case record.Unsure:
-		says(onlyAway, v.cut.touch(call.Sent-window, call.Back))
+		says(onlyAway, union(v.cut, h.leaderless(v.sites)).touch(call.Sent-window, call.Back))
 	case record.Promised:
 		says(realT, call.Sent <= seen.T+doubt+slack && (v.end.Detail == nil || v.forgot(call.Back, never) ||
 			slices.ContainsFunc(v.end.History, func(e record.Event) bool { return sameT(e.T, seen.T) })))
