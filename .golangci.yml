@@ -3,7 +3,7 @@ run:
   # The language is that of go.mod's go line, whatever its toolchain line says.
   go: "1.26"
   tests: true
-  build-tags: [mpi, browser, slurm, redis]
+  build-tags: [mpi, browser, slurm, netns, redis]
   allow-parallel-runners: true
 linters:
   default: standard

@@ -102,7 +102,7 @@ func verdictOn(dir string) (*judge.Verdict, error) {
 		if err != nil {
 			return nil, err
 		}
-		return judge.JudgePartners(run), nil
+		return judge.Partnership(run), nil
 	}
 	run, err := record.Read(dir)
 	if err != nil {

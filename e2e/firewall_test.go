@@ -114,12 +114,10 @@ const coupledAbroad = `limit = "2m"
 [[piece]]
 cluster = "%s"
 nodes = 2
-dir = "~"
 command = '../tutti climate atmosphere'
 [[piece]]
 cluster = "%s"
 nodes = 2
-dir = "~"
 command = '../tutti climate ocean && until rm end 2>/dev/null; do sleep 0.1; done'
 `
 
@@ -155,7 +153,7 @@ func TestBehindFirewallsTheModelRunsAcrossSitesThatShareNothing(t *testing.T) {
 			t.Helper()
 			for began := time.Now(); !strings.Contains(user(line+"; true"), text); time.Sleep(200 * time.Millisecond) {
 				if time.Since(began) > time.Minute {
-					t.Fatalf("%s never showed %q:\n%s", line, text, user(line))
+					t.Fatalf("%s never showed %q:\n%s", line, text, user(line+"; tutti queue; tutti history; tail *.out; true"))
 				}
 			}
 		}
@@ -171,7 +169,7 @@ func TestBehindFirewallsTheModelRunsAcrossSitesThatShareNothing(t *testing.T) {
 		}
 
 		// A guest has nothing of its home's, and no more of its host's than any user.
-		id := user("echo >mine; SECRET=1 tutti submit --quiet -M " + far + " -t 1m --command 'echo ${SECRET-unset}; ls ../*/mine; cat ../service/site/authority.pem; ../tutti queue'")
+		id := user("echo >" + way.user + ".own; SECRET=1 tutti submit --quiet -M " + far + " -t 1m --command 'echo ${SECRET-unset}; ls ../*/" + way.user + ".own; cat ../service/site/authority.pem; ../tutti queue'")
 		sh.shows(user("tutti wait --timeout 1m "+id+"; tutti output "+id), `(?m)^unset\n.*No such file.*\n.*Permission denied\n.*credential`)
 		sh.shows(way.home.admin("! tutti submit --wait -M "+far+" -t 1m --command 'touch "+root+"/rooted'"), "root")
 		if _, err := os.Stat(filepath.Join(root, way.host.name, "rooted")); err == nil {

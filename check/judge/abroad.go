@@ -31,8 +31,8 @@ type voyage struct {
 	restores []record.Fault
 }
 
-// JudgePartners applies the rules that hold across sites.
-func JudgePartners(p *record.Partnership) *Verdict {
+// Partnership applies the rules that hold across sites.
+func Partnership(p *record.Partnership) *Verdict {
 	h := &hearing{Partnership: p, byID: map[homeID]*voyage{}, byName: map[string]*order{}, Verdict: &Verdict{
 		checks: map[*rule]int{}, failures: map[*rule][]string{}, promises: []string{together, exclusive, durable, ranked, truthful, appointments, hosted},
 	}}

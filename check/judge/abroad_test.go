@@ -113,13 +113,13 @@ var tallTales = []struct {
 }
 
 func TestTheRulesAcrossSitesPassAnHonestRecordAndCatchEachForgery(t *testing.T) {
-	for r, failures := range JudgePartners(honestTale().Partnership).failures {
+	for r, failures := range Partnership(honestTale().Partnership).failures {
 		t.Errorf("%s: %v", r.text, failures)
 	}
 	for i, forgery := range tallTales {
 		f := honestTale()
 		forgery.forge(f)
-		if len(JudgePartners(f.Partnership).failures[forgery.rule]) == 0 {
+		if len(Partnership(f.Partnership).failures[forgery.rule]) == 0 {
 			t.Errorf("forgery %d got past %q", i, forgery.rule.text)
 		}
 	}
