@@ -127,10 +127,11 @@ func join(dials, listens *facility, roundTrip time.Duration) *road {
 }
 
 // offer lets the admin of a home use the host's cluster.
-func (f *facility) offer(home *facility) {
+func (f *facility) offer(home *facility, grants ...string) {
 	f.Helper()
 	cluster := f.Config.Clusters[0].Name
-	f.run(0, "partner", "offer", home.name, "--cluster", cluster, "--user", home.client.User()+"="+guestAccount(f.T).Username, "--account", "guests", "--node-hours", "10")
+	users := home.client.User() + "=" + guestAccount(f.T).Username
+	f.run(0, append([]string{"partner", "offer", home.name, "--cluster", cluster, "--user", users, "--account", "guests", "--node-hours", "10"}, grants...)...)
 	f.eventually("the offer to arrive", func() bool { return strings.Contains(home.run(0, "partner", "list"), f.name+"/"+cluster) })
 }
 
@@ -300,7 +301,6 @@ func TestAServiceRunsAtAPartnersSite(t *testing.T) {
 	home.sh.shows(home.read("seen"), guestAccount(t).Username)
 	coast.eventually("the guest to end", func() bool { return len(coast.guests()) == 0 })
 
-	home.sh.shows(home.run(2, "submit", writeFile(t, "batch.sh", "#!/bin/sh\n#SBATCH -M coast/petrel -t 1\ntrue\n")), "use a workflow file")
 	home.run(0, "submit", "--wait", "-M", "coast/petrel", "-t", "1m", "--chdir", coast.work, writeFile(t, "plain.sh", "#!/bin/sh\necho $HOME > plain\n"))
 	home.sh.shows(coast.read("plain"), "^"+guestAccount(t).HomeDir+"$")
 }

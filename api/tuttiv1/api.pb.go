@@ -1330,6 +1330,8 @@ type Script struct {
 	// Guest is set by a site on the scripts of its partners' workflows. Such a one never runs as root, and implies login.
 	// A leading ~, $NAME and ${NAME} are expanded in its dir and env, on its node.
 	Guest bool `protobuf:"varint,300,opt,name=guest,proto3" json:"guest,omitempty"`
+	// Inputs are in the folder TUTTI_INPUTS on the script's node, for as long as it runs.
+	Inputs []*Script_File `protobuf:"bytes,480,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	// Prepare is a script that must succeed before any piece starts. It runs as the text would.
 	Prepare string `protobuf:"bytes,240,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	// Ready is a script that runs beside the text, again and again, until it exits with 0. The piece is
@@ -1486,6 +1488,13 @@ func (x *Script) GetGuest() bool {
 		return x.Guest
 	}
 	return false
+}
+
+func (x *Script) GetInputs() []*Script_File {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
 }
 
 func (x *Script) GetPrepare() string {
@@ -5697,7 +5706,13 @@ type Offer struct {
 	// Account pays. Without one, each user's own does.
 	Account string `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	// NodeHours is the quota: nodes times limit, over the partner's unfinished guests. A limit counts as an hour at least.
-	NodeHours     float64 `protobuf:"fixed64,4,opt,name=node_hours,json=nodeHours,proto3" json:"node_hours,omitempty"`
+	NodeHours float64 `protobuf:"fixed64,4,opt,name=node_hours,json=nodeHours,proto3" json:"node_hours,omitempty"`
+	// Priority is the most that a guest keeps of what it has at home.
+	Priority int32 `protobuf:"varint,480,opt,name=priority,proto3" json:"priority,omitempty"`
+	// UrgentNodeHours bounds the urgent guests, as node_hours does all.
+	UrgentNodeHours float64 `protobuf:"fixed64,481,opt,name=urgent_node_hours,json=urgentNodeHours,proto3" json:"urgent_node_hours,omitempty"`
+	// Parts bounds the unfinished guests and their alternatives. Zero means 10,000.
+	Parts         int32 `protobuf:"varint,482,opt,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5760,13 +5775,38 @@ func (x *Offer) GetNodeHours() float64 {
 	return 0
 }
 
+func (x *Offer) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Offer) GetUrgentNodeHours() float64 {
+	if x != nil {
+		return x.UrgentNodeHours
+	}
+	return 0
+}
+
+func (x *Offer) GetParts() int32 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
 // Terms is what a partner is told of an Offer.
 type Terms struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Clusters []*Terms_Cluster       `protobuf:"bytes,1,rep,name=clusters,proto3" json:"clusters,omitempty"`
 	// Users has the names that they have at home.
-	Users         []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
-	NodeHours     float64  `protobuf:"fixed64,3,opt,name=node_hours,json=nodeHours,proto3" json:"node_hours,omitempty"`
+	Users           []string `protobuf:"bytes,2,rep,name=users,proto3" json:"users,omitempty"`
+	NodeHours       float64  `protobuf:"fixed64,3,opt,name=node_hours,json=nodeHours,proto3" json:"node_hours,omitempty"`
+	Priority        int32    `protobuf:"varint,480,opt,name=priority,proto3" json:"priority,omitempty"`
+	UrgentNodeHours float64  `protobuf:"fixed64,481,opt,name=urgent_node_hours,json=urgentNodeHours,proto3" json:"urgent_node_hours,omitempty"`
+	// MaxLimit is the longest time limit that the site takes.
+	MaxLimit      float64 `protobuf:"fixed64,482,opt,name=max_limit,json=maxLimit,proto3" json:"max_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5818,6 +5858,27 @@ func (x *Terms) GetUsers() []string {
 func (x *Terms) GetNodeHours() float64 {
 	if x != nil {
 		return x.NodeHours
+	}
+	return 0
+}
+
+func (x *Terms) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Terms) GetUrgentNodeHours() float64 {
+	if x != nil {
+		return x.UrgentNodeHours
+	}
+	return 0
+}
+
+func (x *Terms) GetMaxLimit() float64 {
+	if x != nil {
+		return x.MaxLimit
 	}
 	return 0
 }
@@ -6537,6 +6598,67 @@ func (x *VisitResponse) GetToken() string {
 	return ""
 }
 
+// File is a small file that travels with the script.
+type Script_File struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Executable    bool                   `protobuf:"varint,3,opt,name=executable,proto3" json:"executable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Script_File) Reset() {
+	*x = Script_File{}
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Script_File) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Script_File) ProtoMessage() {}
+
+func (x *Script_File) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Script_File.ProtoReflect.Descriptor instead.
+func (*Script_File) Descriptor() ([]byte, []int) {
+	return file_tutti_v1_api_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Script_File) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Script_File) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Script_File) GetExecutable() bool {
+	if x != nil {
+		return x.Executable
+	}
+	return false
+}
+
 // Result holds the job, or a Connect code and the cause of the refusal.
 type SubmitBatchResponse_Result struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -6550,7 +6672,7 @@ type SubmitBatchResponse_Result struct {
 
 func (x *SubmitBatchResponse_Result) Reset() {
 	*x = SubmitBatchResponse_Result{}
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6562,7 +6684,7 @@ func (x *SubmitBatchResponse_Result) String() string {
 func (*SubmitBatchResponse_Result) ProtoMessage() {}
 
 func (x *SubmitBatchResponse_Result) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[72]
+	mi := &file_tutti_v1_api_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6618,7 +6740,7 @@ type ChangeResponse_Refusal struct {
 
 func (x *ChangeResponse_Refusal) Reset() {
 	*x = ChangeResponse_Refusal{}
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6630,7 +6752,7 @@ func (x *ChangeResponse_Refusal) String() string {
 func (*ChangeResponse_Refusal) ProtoMessage() {}
 
 func (x *ChangeResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[73]
+	mi := &file_tutti_v1_api_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6678,7 +6800,7 @@ type Reservation_Shift struct {
 
 func (x *Reservation_Shift) Reset() {
 	*x = Reservation_Shift{}
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6690,7 +6812,7 @@ func (x *Reservation_Shift) String() string {
 func (*Reservation_Shift) ProtoMessage() {}
 
 func (x *Reservation_Shift) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[75]
+	mi := &file_tutti_v1_api_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6732,7 +6854,7 @@ type Reservation_Slot struct {
 
 func (x *Reservation_Slot) Reset() {
 	*x = Reservation_Slot{}
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6744,7 +6866,7 @@ func (x *Reservation_Slot) String() string {
 func (*Reservation_Slot) ProtoMessage() {}
 
 func (x *Reservation_Slot) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[76]
+	mi := &file_tutti_v1_api_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6794,7 +6916,7 @@ type Offer_User struct {
 
 func (x *Offer_User) Reset() {
 	*x = Offer_User{}
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6806,7 +6928,7 @@ func (x *Offer_User) String() string {
 func (*Offer_User) ProtoMessage() {}
 
 func (x *Offer_User) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[77]
+	mi := &file_tutti_v1_api_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6856,7 +6978,7 @@ type Terms_Cluster struct {
 
 func (x *Terms_Cluster) Reset() {
 	*x = Terms_Cluster{}
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6868,7 +6990,7 @@ func (x *Terms_Cluster) String() string {
 func (*Terms_Cluster) ProtoMessage() {}
 
 func (x *Terms_Cluster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_v1_api_proto_msgTypes[78]
+	mi := &file_tutti_v1_api_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6996,7 +7118,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\tpartition\x18\x85\x02 \x01(\tR\tpartition\x12\x11\n" +
 	"\x03qos\x18\x86\x02 \x01(\tR\x03qos\x12\x1d\n" +
 	"\texclusive\x18\xba\x04 \x01(\bR\texclusive\x12\x17\n" +
-	"\x06slices\x18\xbb\x04 \x01(\x05R\x06slices\"\xf9\x03\n" +
+	"\x06slices\x18\xbb\x04 \x01(\x05R\x06slices\"\xf9\x04\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +
@@ -7015,9 +7137,16 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x05login\x18\x17 \x01(\bR\x05login\x12\x12\n" +
 	"\x04file\x18\x18 \x01(\tR\x04file\x12+\n" +
 	"\awarning\x18F \x01(\v2\x11.tutti.v1.WarningR\awarning\x12\x15\n" +
-	"\x05guest\x18\xac\x02 \x01(\bR\x05guest\x12\x19\n" +
+	"\x05guest\x18\xac\x02 \x01(\bR\x05guest\x12.\n" +
+	"\x06inputs\x18\xe0\x03 \x03(\v2\x15.tutti.v1.Script.FileR\x06inputs\x12\x19\n" +
 	"\aprepare\x18\xf0\x01 \x01(\tR\aprepare\x12\x15\n" +
-	"\x05ready\x18\xc8\x01 \x01(\tR\x05readyB\b\n" +
+	"\x05ready\x18\xc8\x01 \x01(\tR\x05ready\x1aN\n" +
+	"\x04File\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1e\n" +
+	"\n" +
+	"executable\x18\x03 \x01(\bR\n" +
+	"executableB\b\n" +
 	"\x06_umaskB\x06\n" +
 	"\x04_gid\"\xab\x01\n" +
 	"\x06Signal\x12\x16\n" +
@@ -7384,22 +7513,28 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\bpartners\x18\x01 \x03(\v2\x11.tutti.v1.PartnerR\bpartners\"I\n" +
 	"\vPartnerCard\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\fR\tauthority\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xd6\x01\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"\xb7\x02\n" +
 	"\x05Offer\x12\x1a\n" +
 	"\bclusters\x18\x01 \x03(\tR\bclusters\x12*\n" +
 	"\x05users\x18\x02 \x03(\v2\x14.tutti.v1.Offer.UserR\x05users\x12\x18\n" +
 	"\aaccount\x18\x03 \x01(\tR\aaccount\x12\x1d\n" +
 	"\n" +
-	"node_hours\x18\x04 \x01(\x01R\tnodeHours\x1aL\n" +
+	"node_hours\x18\x04 \x01(\x01R\tnodeHours\x12\x1b\n" +
+	"\bpriority\x18\xe0\x03 \x01(\x05R\bpriority\x12+\n" +
+	"\x11urgent_node_hours\x18\xe1\x03 \x01(\x01R\x0furgentNodeHours\x12\x15\n" +
+	"\x05parts\x18\xe2\x03 \x01(\x05R\x05parts\x1aL\n" +
 	"\x04User\x12\x16\n" +
 	"\x06theirs\x18\x01 \x01(\tR\x06theirs\x12\x12\n" +
 	"\x04ours\x18\x02 \x01(\tR\x04ours\x12\x18\n" +
-	"\aaccount\x18\x03 \x01(\tR\aaccount\"\xd8\x01\n" +
+	"\aaccount\x18\x03 \x01(\tR\aaccount\"\xc0\x02\n" +
 	"\x05Terms\x123\n" +
 	"\bclusters\x18\x01 \x03(\v2\x17.tutti.v1.Terms.ClusterR\bclusters\x12\x14\n" +
 	"\x05users\x18\x02 \x03(\tR\x05users\x12\x1d\n" +
 	"\n" +
-	"node_hours\x18\x03 \x01(\x01R\tnodeHours\x1ae\n" +
+	"node_hours\x18\x03 \x01(\x01R\tnodeHours\x12\x1b\n" +
+	"\bpriority\x18\xe0\x03 \x01(\x05R\bpriority\x12+\n" +
+	"\x11urgent_node_hours\x18\xe1\x03 \x01(\x01R\x0furgentNodeHours\x12\x1c\n" +
+	"\tmax_limit\x18\xe2\x03 \x01(\x01R\bmaxLimit\x1ae\n" +
 	"\aCluster\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x05kinds\x18\x02 \x03(\v2\x0f.tutti.v1.PieceR\x05kinds\x12\x1f\n" +
@@ -7538,7 +7673,7 @@ func file_tutti_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 8)
-var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_tutti_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_tutti_v1_api_proto_goTypes = []any{
 	(NodeLoss)(0),                      // 0: tutti.v1.NodeLoss
 	(State)(0),                         // 1: tutti.v1.State
@@ -7620,13 +7755,14 @@ var file_tutti_v1_api_proto_goTypes = []any{
 	(*Standing)(nil),                   // 77: tutti.v1.Standing
 	(*VisitRequest)(nil),               // 78: tutti.v1.VisitRequest
 	(*VisitResponse)(nil),              // 79: tutti.v1.VisitResponse
-	(*SubmitBatchResponse_Result)(nil), // 80: tutti.v1.SubmitBatchResponse.Result
-	(*ChangeResponse_Refusal)(nil),     // 81: tutti.v1.ChangeResponse.Refusal
-	nil,                                // 82: tutti.v1.NodesResponse.MovedFromEntry
-	(*Reservation_Shift)(nil),          // 83: tutti.v1.Reservation.Shift
-	(*Reservation_Slot)(nil),           // 84: tutti.v1.Reservation.Slot
-	(*Offer_User)(nil),                 // 85: tutti.v1.Offer.User
-	(*Terms_Cluster)(nil),              // 86: tutti.v1.Terms.Cluster
+	(*Script_File)(nil),                // 80: tutti.v1.Script.File
+	(*SubmitBatchResponse_Result)(nil), // 81: tutti.v1.SubmitBatchResponse.Result
+	(*ChangeResponse_Refusal)(nil),     // 82: tutti.v1.ChangeResponse.Refusal
+	nil,                                // 83: tutti.v1.NodesResponse.MovedFromEntry
+	(*Reservation_Shift)(nil),          // 84: tutti.v1.Reservation.Shift
+	(*Reservation_Slot)(nil),           // 85: tutti.v1.Reservation.Slot
+	(*Offer_User)(nil),                 // 86: tutti.v1.Offer.User
+	(*Terms_Cluster)(nil),              // 87: tutti.v1.Terms.Cluster
 }
 var file_tutti_v1_api_proto_depIdxs = []int32{
 	13,  // 0: tutti.v1.JobSpec.pieces:type_name -> tutti.v1.Piece
@@ -7639,122 +7775,123 @@ var file_tutti_v1_api_proto_depIdxs = []int32{
 	0,   // 7: tutti.v1.Piece.on_node_loss:type_name -> tutti.v1.NodeLoss
 	17,  // 8: tutti.v1.Script.limits:type_name -> tutti.v1.ResourceLimit
 	16,  // 9: tutti.v1.Script.warning:type_name -> tutti.v1.Warning
-	4,   // 10: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
-	15,  // 11: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
-	1,   // 12: tutti.v1.Summary.state:type_name -> tutti.v1.State
-	22,  // 13: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
-	2,   // 14: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
-	21,  // 15: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
-	18,  // 16: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
-	13,  // 17: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
-	23,  // 18: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
-	20,  // 19: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
-	19,  // 20: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
-	8,   // 21: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
-	25,  // 22: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
-	26,  // 23: tutti.v1.Job.history:type_name -> tutti.v1.Event
-	13,  // 24: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
-	1,   // 25: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
-	8,   // 26: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
-	19,  // 27: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
-	8,   // 28: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
-	80,  // 29: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
-	8,   // 30: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
-	2,   // 31: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
-	22,  // 32: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
-	24,  // 33: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
-	19,  // 34: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
-	51,  // 35: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
-	39,  // 36: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
-	51,  // 37: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
-	13,  // 38: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
-	40,  // 39: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
-	10,  // 40: tutti.v1.Details.array:type_name -> tutti.v1.Array
-	11,  // 41: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
-	19,  // 42: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
-	1,   // 43: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
-	12,  // 44: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
-	19,  // 45: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
-	5,   // 46: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
-	19,  // 47: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
-	81,  // 48: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
-	15,  // 49: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
-	19,  // 50: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
-	19,  // 51: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
-	1,   // 52: tutti.v1.Expired.state:type_name -> tutti.v1.State
-	6,   // 53: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
-	54,  // 54: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
-	57,  // 55: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
-	60,  // 56: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
-	57,  // 57: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
-	82,  // 58: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
-	13,  // 59: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
-	60,  // 60: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
-	13,  // 61: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
-	83,  // 62: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
-	84,  // 63: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
-	63,  // 64: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
-	63,  // 65: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
-	68,  // 66: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
-	69,  // 67: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
-	71,  // 68: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
-	85,  // 69: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
-	86,  // 70: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
-	7,   // 71: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
-	68,  // 72: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
-	70,  // 73: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
-	69,  // 74: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
-	74,  // 75: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
-	13,  // 76: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
-	77,  // 77: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
-	19,  // 78: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
-	9,   // 79: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
-	13,  // 80: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
-	27,  // 81: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
-	29,  // 82: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
-	31,  // 83: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
-	33,  // 84: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
-	35,  // 85: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
-	37,  // 86: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
-	41,  // 87: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
-	72,  // 88: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
-	75,  // 89: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
-	43,  // 90: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
-	45,  // 91: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
-	47,  // 92: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
-	78,  // 93: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
-	49,  // 94: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
-	52,  // 95: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
-	55,  // 96: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
-	58,  // 97: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
-	61,  // 98: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
-	66,  // 99: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
-	64,  // 100: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
-	28,  // 101: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
-	30,  // 102: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
-	32,  // 103: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
-	34,  // 104: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
-	36,  // 105: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
-	38,  // 106: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
-	42,  // 107: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
-	73,  // 108: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
-	76,  // 109: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
-	44,  // 110: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
-	46,  // 111: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
-	48,  // 112: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
-	79,  // 113: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
-	50,  // 114: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
-	53,  // 115: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
-	56,  // 116: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
-	59,  // 117: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
-	62,  // 118: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
-	67,  // 119: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
-	65,  // 120: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
-	101, // [101:121] is the sub-list for method output_type
-	81,  // [81:101] is the sub-list for method input_type
-	81,  // [81:81] is the sub-list for extension type_name
-	81,  // [81:81] is the sub-list for extension extendee
-	0,   // [0:81] is the sub-list for field type_name
+	80,  // 10: tutti.v1.Script.inputs:type_name -> tutti.v1.Script.File
+	4,   // 11: tutti.v1.Signal.target:type_name -> tutti.v1.Signal.Target
+	15,  // 12: tutti.v1.Warning.signal:type_name -> tutti.v1.Signal
+	1,   // 13: tutti.v1.Summary.state:type_name -> tutti.v1.State
+	22,  // 14: tutti.v1.Summary.forecast:type_name -> tutti.v1.Forecast
+	2,   // 15: tutti.v1.Summary.cause:type_name -> tutti.v1.Cause
+	21,  // 16: tutti.v1.Summary.corrections:type_name -> tutti.v1.Correction
+	18,  // 17: tutti.v1.Summary.silence:type_name -> tutti.v1.Silence
+	13,  // 18: tutti.v1.Summary.piece:type_name -> tutti.v1.Piece
+	23,  // 19: tutti.v1.Summary.uses:type_name -> tutti.v1.PieceUse
+	20,  // 20: tutti.v1.Summary.earlier:type_name -> tutti.v1.ClusterUse
+	19,  // 21: tutti.v1.Job.summary:type_name -> tutti.v1.Summary
+	8,   // 22: tutti.v1.Job.spec:type_name -> tutti.v1.JobSpec
+	25,  // 23: tutti.v1.Job.runs:type_name -> tutti.v1.PieceRun
+	26,  // 24: tutti.v1.Job.history:type_name -> tutti.v1.Event
+	13,  // 25: tutti.v1.Job.asked:type_name -> tutti.v1.Piece
+	1,   // 26: tutti.v1.PieceRun.dismissed:type_name -> tutti.v1.State
+	8,   // 27: tutti.v1.SubmitRequest.spec:type_name -> tutti.v1.JobSpec
+	19,  // 28: tutti.v1.SubmitResponse.job:type_name -> tutti.v1.Summary
+	8,   // 29: tutti.v1.SubmitBatchRequest.specs:type_name -> tutti.v1.JobSpec
+	81,  // 30: tutti.v1.SubmitBatchResponse.results:type_name -> tutti.v1.SubmitBatchResponse.Result
+	8,   // 31: tutti.v1.PlanRequest.spec:type_name -> tutti.v1.JobSpec
+	2,   // 32: tutti.v1.PlanResponse.cause:type_name -> tutti.v1.Cause
+	22,  // 33: tutti.v1.PlanResponse.forecast:type_name -> tutti.v1.Forecast
+	24,  // 34: tutti.v1.GetResponse.job:type_name -> tutti.v1.Job
+	19,  // 35: tutti.v1.ListResponse.jobs:type_name -> tutti.v1.Summary
+	51,  // 36: tutti.v1.ListResponse.expired:type_name -> tutti.v1.Expired
+	39,  // 37: tutti.v1.DetailsResponse.jobs:type_name -> tutti.v1.Details
+	51,  // 38: tutti.v1.DetailsResponse.expired:type_name -> tutti.v1.Expired
+	13,  // 39: tutti.v1.Details.pieces:type_name -> tutti.v1.Piece
+	40,  // 40: tutti.v1.Details.paths:type_name -> tutti.v1.Paths
+	10,  // 41: tutti.v1.Details.array:type_name -> tutti.v1.Array
+	11,  // 42: tutti.v1.Details.after:type_name -> tutti.v1.Dependency
+	19,  // 43: tutti.v1.CancelResponse.job:type_name -> tutti.v1.Summary
+	1,   // 44: tutti.v1.UpdateRequest.settle:type_name -> tutti.v1.State
+	12,  // 45: tutti.v1.UpdateRequest.after:type_name -> tutti.v1.Dependencies
+	19,  // 46: tutti.v1.UpdateResponse.job:type_name -> tutti.v1.Summary
+	5,   // 47: tutti.v1.ChangeRequest.step:type_name -> tutti.v1.ChangeRequest.Step
+	19,  // 48: tutti.v1.ChangeResponse.jobs:type_name -> tutti.v1.Summary
+	82,  // 49: tutti.v1.ChangeResponse.refusals:type_name -> tutti.v1.ChangeResponse.Refusal
+	15,  // 50: tutti.v1.SignalRequest.signal:type_name -> tutti.v1.Signal
+	19,  // 51: tutti.v1.SignalResponse.job:type_name -> tutti.v1.Summary
+	19,  // 52: tutti.v1.HistoryResponse.jobs:type_name -> tutti.v1.Summary
+	1,   // 53: tutti.v1.Expired.state:type_name -> tutti.v1.State
+	6,   // 54: tutti.v1.UsageRequest.by:type_name -> tutti.v1.UsageRequest.By
+	54,  // 55: tutti.v1.UsageResponse.lines:type_name -> tutti.v1.UsageLine
+	57,  // 56: tutti.v1.NodesResponse.sets:type_name -> tutti.v1.NodeSet
+	60,  // 57: tutti.v1.NodesResponse.windows:type_name -> tutti.v1.Window
+	57,  // 58: tutti.v1.NodesResponse.removed_drains:type_name -> tutti.v1.NodeSet
+	83,  // 59: tutti.v1.NodesResponse.moved_from:type_name -> tutti.v1.NodesResponse.MovedFromEntry
+	13,  // 60: tutti.v1.NodeSet.attributes:type_name -> tutti.v1.Piece
+	60,  // 61: tutti.v1.MaintainRequest.window:type_name -> tutti.v1.Window
+	13,  // 62: tutti.v1.Reservation.pieces:type_name -> tutti.v1.Piece
+	84,  // 63: tutti.v1.Reservation.shifts:type_name -> tutti.v1.Reservation.Shift
+	85,  // 64: tutti.v1.Reservation.slots:type_name -> tutti.v1.Reservation.Slot
+	63,  // 65: tutti.v1.ReserveRequest.add:type_name -> tutti.v1.Reservation
+	63,  // 66: tutti.v1.ReserveResponse.reservations:type_name -> tutti.v1.Reservation
+	68,  // 67: tutti.v1.PartnersRequest.add:type_name -> tutti.v1.PartnerCard
+	69,  // 68: tutti.v1.PartnersRequest.offer:type_name -> tutti.v1.Offer
+	71,  // 69: tutti.v1.PartnersResponse.partners:type_name -> tutti.v1.Partner
+	86,  // 70: tutti.v1.Offer.users:type_name -> tutti.v1.Offer.User
+	87,  // 71: tutti.v1.Terms.clusters:type_name -> tutti.v1.Terms.Cluster
+	7,   // 72: tutti.v1.Partner.state:type_name -> tutti.v1.Partner.State
+	68,  // 73: tutti.v1.Partner.card:type_name -> tutti.v1.PartnerCard
+	70,  // 74: tutti.v1.Partner.terms:type_name -> tutti.v1.Terms
+	69,  // 75: tutti.v1.Partner.offer:type_name -> tutti.v1.Offer
+	74,  // 76: tutti.v1.StatusResponse.classes:type_name -> tutti.v1.NodeClass
+	13,  // 77: tutti.v1.NodeClass.attributes:type_name -> tutti.v1.Piece
+	77,  // 78: tutti.v1.ShareResponse.standings:type_name -> tutti.v1.Standing
+	19,  // 79: tutti.v1.SubmitBatchResponse.Result.job:type_name -> tutti.v1.Summary
+	9,   // 80: tutti.v1.SubmitBatchResponse.Result.stale:type_name -> tutti.v1.StaleTry
+	13,  // 81: tutti.v1.Terms.Cluster.kinds:type_name -> tutti.v1.Piece
+	27,  // 82: tutti.v1.Scheduler.Submit:input_type -> tutti.v1.SubmitRequest
+	29,  // 83: tutti.v1.Scheduler.SubmitBatch:input_type -> tutti.v1.SubmitBatchRequest
+	31,  // 84: tutti.v1.Scheduler.Plan:input_type -> tutti.v1.PlanRequest
+	33,  // 85: tutti.v1.Scheduler.Get:input_type -> tutti.v1.GetRequest
+	35,  // 86: tutti.v1.Scheduler.List:input_type -> tutti.v1.ListRequest
+	37,  // 87: tutti.v1.Scheduler.Details:input_type -> tutti.v1.DetailsRequest
+	41,  // 88: tutti.v1.Scheduler.Cancel:input_type -> tutti.v1.CancelRequest
+	72,  // 89: tutti.v1.Scheduler.Status:input_type -> tutti.v1.StatusRequest
+	75,  // 90: tutti.v1.Scheduler.Share:input_type -> tutti.v1.ShareRequest
+	43,  // 91: tutti.v1.Scheduler.Update:input_type -> tutti.v1.UpdateRequest
+	45,  // 92: tutti.v1.Scheduler.Change:input_type -> tutti.v1.ChangeRequest
+	47,  // 93: tutti.v1.Scheduler.Signal:input_type -> tutti.v1.SignalRequest
+	78,  // 94: tutti.v1.Scheduler.Visit:input_type -> tutti.v1.VisitRequest
+	49,  // 95: tutti.v1.Scheduler.History:input_type -> tutti.v1.HistoryRequest
+	52,  // 96: tutti.v1.Scheduler.Usage:input_type -> tutti.v1.UsageRequest
+	55,  // 97: tutti.v1.Scheduler.Nodes:input_type -> tutti.v1.NodesRequest
+	58,  // 98: tutti.v1.Scheduler.Drain:input_type -> tutti.v1.DrainRequest
+	61,  // 99: tutti.v1.Scheduler.Maintain:input_type -> tutti.v1.MaintainRequest
+	66,  // 100: tutti.v1.Scheduler.Partners:input_type -> tutti.v1.PartnersRequest
+	64,  // 101: tutti.v1.Scheduler.Reserve:input_type -> tutti.v1.ReserveRequest
+	28,  // 102: tutti.v1.Scheduler.Submit:output_type -> tutti.v1.SubmitResponse
+	30,  // 103: tutti.v1.Scheduler.SubmitBatch:output_type -> tutti.v1.SubmitBatchResponse
+	32,  // 104: tutti.v1.Scheduler.Plan:output_type -> tutti.v1.PlanResponse
+	34,  // 105: tutti.v1.Scheduler.Get:output_type -> tutti.v1.GetResponse
+	36,  // 106: tutti.v1.Scheduler.List:output_type -> tutti.v1.ListResponse
+	38,  // 107: tutti.v1.Scheduler.Details:output_type -> tutti.v1.DetailsResponse
+	42,  // 108: tutti.v1.Scheduler.Cancel:output_type -> tutti.v1.CancelResponse
+	73,  // 109: tutti.v1.Scheduler.Status:output_type -> tutti.v1.StatusResponse
+	76,  // 110: tutti.v1.Scheduler.Share:output_type -> tutti.v1.ShareResponse
+	44,  // 111: tutti.v1.Scheduler.Update:output_type -> tutti.v1.UpdateResponse
+	46,  // 112: tutti.v1.Scheduler.Change:output_type -> tutti.v1.ChangeResponse
+	48,  // 113: tutti.v1.Scheduler.Signal:output_type -> tutti.v1.SignalResponse
+	79,  // 114: tutti.v1.Scheduler.Visit:output_type -> tutti.v1.VisitResponse
+	50,  // 115: tutti.v1.Scheduler.History:output_type -> tutti.v1.HistoryResponse
+	53,  // 116: tutti.v1.Scheduler.Usage:output_type -> tutti.v1.UsageResponse
+	56,  // 117: tutti.v1.Scheduler.Nodes:output_type -> tutti.v1.NodesResponse
+	59,  // 118: tutti.v1.Scheduler.Drain:output_type -> tutti.v1.DrainResponse
+	62,  // 119: tutti.v1.Scheduler.Maintain:output_type -> tutti.v1.MaintainResponse
+	67,  // 120: tutti.v1.Scheduler.Partners:output_type -> tutti.v1.PartnersResponse
+	65,  // 121: tutti.v1.Scheduler.Reserve:output_type -> tutti.v1.ReserveResponse
+	102, // [102:122] is the sub-list for method output_type
+	82,  // [82:102] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_tutti_v1_api_proto_init() }
@@ -7785,7 +7922,7 @@ func file_tutti_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_v1_api_proto_rawDesc), len(file_tutti_v1_api_proto_rawDesc)),
 			NumEnums:      8,
-			NumMessages:   79,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

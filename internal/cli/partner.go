@@ -102,6 +102,8 @@ unfinished guests, and a limit counts as an hour at least.`,
 	users := flags.StringSlice("user", nil, "one of its `users` and their name here, as alice=guest1, or alice=guest1:ACCOUNT; may be repeated")
 	flags.StringVarP(&offer.Account, "account", "A", "", "the `account` that pays (default: each user's own)")
 	flags.Float64Var(&offer.NodeHours, "node-hours", 0, "its `quota`")
+	flags.Int32Var(&offer.Priority, "priority", 0, "the most `priority` that a guest keeps of what it has at home")
+	flags.Int32Var(&offer.Parts, "parts", 0, "how many guests and alternatives it may have at once (default 10,000)")
 	flags.Bool("nothing", false, "take the offer back")
 	cmd.MarkFlagsRequiredTogether("cluster", "user", "node-hours")
 	cmd.MarkFlagsOneRequired("cluster", "nothing")
@@ -158,6 +160,7 @@ type offerJSON struct {
 	NodeHours     float64  `json:"node_hours"`
 	UsedNodeHours float64  `json:"used_node_hours"`
 	Guests        int32    `json:"guests"`
+	Priority      int32    `json:"priority"`
 }
 
 func partnerAsJSON(p *tuttiv1.Partner) partnerJSON {
@@ -176,7 +179,7 @@ func partnerAsJSON(p *tuttiv1.Partner) partnerJSON {
 	}
 	if offer := p.Offer; len(offer.GetClusters()) > 0 {
 		users := eachAsJSON(offer.Users, func(u *tuttiv1.Offer_User) string { return strings.TrimSuffix(u.Theirs+"="+u.Ours+":"+u.Account, ":") })
-		shown.Offer = &offerJSON{offer.Clusters, users, offer.Account, offer.NodeHours, p.NodeHours, p.Guests}
+		shown.Offer = &offerJSON{offer.Clusters, users, offer.Account, offer.NodeHours, p.NodeHours, p.Guests, offer.Priority}
 	}
 	return shown
 }

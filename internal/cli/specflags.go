@@ -254,10 +254,7 @@ func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
 	folder, inherited, warn := jobenv.Within(here, f.folder), sbatch.Inheritable(own), v.warnOnce()
 	warn(sbatch.Overridden(f.env...)...)
 	for _, piece := range spec.Pieces {
-		// Directives have put this command's variables in the script already, so the scheduler refuses to share it.
-		if !piece.Script.GetPatterns() && !piece.Script.GetHetjob() {
-			jobspec.CopyScriptAcross(piece)
-		}
+		jobspec.CopyScriptAcross(piece)
 	}
 	for _, piece := range options {
 		if script := piece.Script; script != nil && (slices.Contains(spec.Pieces, piece) || !jobspec.OnlyEnv(script)) {

@@ -29,3 +29,9 @@ func (p Peer) Partner() int { return max(0, -p.Group) }
 
 // Remote reports whether a group is a partner's cluster, as the parent numbers those.
 func Remote(group int) bool { return group >= MaxGroups }
+
+// TieBreak puts workflows in the order of their submissions, and is the same at every site. Salt tells homes apart.
+func TieBreak(submitted Time, job uint64, salt uint32) uint64 {
+	const numberBits, saltBits = 20, 12
+	return uint64(submitted.Seconds())<<(numberBits+saltBits) | job/MaxGroups%(1<<numberBits)<<saltBits | uint64(salt%(1<<saltBits))
+}

@@ -894,6 +894,8 @@ type Part struct {
 	Had []int32 `protobuf:"varint,111,rep,packed,name=had,proto3" json:"had,omitempty"`
 	// Grace is the job's, or zero.
 	Grace int64 `protobuf:"varint,280,opt,name=grace,proto3" json:"grace,omitempty"`
+	// Order is set if the workflow may use a partner's cluster.
+	Order *SharedOrder `protobuf:"bytes,480,opt,name=order,proto3" json:"order,omitempty"`
 	// Evicts has the part planned as if every preemptible run ended after its grace. It displaces no hold, and
 	// its own names no nodes until a Commit has said evict.
 	Evicts bool `protobuf:"varint,420,opt,name=evicts,proto3" json:"evicts,omitempty"`
@@ -1061,6 +1063,13 @@ func (x *Part) GetGrace() int64 {
 	return 0
 }
 
+func (x *Part) GetOrder() *SharedOrder {
+	if x != nil {
+		return x.Order
+	}
+	return nil
+}
+
 func (x *Part) GetEvicts() bool {
 	if x != nil {
 		return x.Evicts
@@ -1082,6 +1091,60 @@ func (x *Part) GetAllPieces() int32 {
 	return 0
 }
 
+// SharedOrder stands for a workflow's priority and id in the order of waiting workflows, since those differ from site to site.
+type SharedOrder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// MostPriority is the most that all of its hosts grant.
+	MostPriority  int64  `protobuf:"varint,1,opt,name=most_priority,json=mostPriority,proto3" json:"most_priority,omitempty"`
+	TieBreak      uint64 `protobuf:"fixed64,2,opt,name=tie_break,json=tieBreak,proto3" json:"tie_break,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedOrder) Reset() {
+	*x = SharedOrder{}
+	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedOrder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedOrder) ProtoMessage() {}
+
+func (x *SharedOrder) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedOrder.ProtoReflect.Descriptor instead.
+func (*SharedOrder) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SharedOrder) GetMostPriority() int64 {
+	if x != nil {
+		return x.MostPriority
+	}
+	return 0
+}
+
+func (x *SharedOrder) GetTieBreak() uint64 {
+	if x != nil {
+		return x.TieBreak
+	}
+	return 0
+}
+
 // Watch gives a part its place in the child's queue. The child nudges when the
 // part's turn comes. It forgets the parts without a hold that a new session does
 // not mention. A part whose attempt the site ends stays queued, or is queued again.
@@ -1094,7 +1157,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1169,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[4]
+	mi := &file_tutti_wire_link_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1182,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Watch) GetPart() *Part {
@@ -1138,7 +1201,7 @@ type Watched struct {
 
 func (x *Watched) Reset() {
 	*x = Watched{}
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1213,7 @@ func (x *Watched) String() string {
 func (*Watched) ProtoMessage() {}
 
 func (x *Watched) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[5]
+	mi := &file_tutti_wire_link_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1226,7 @@ func (x *Watched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watched.ProtoReflect.Descriptor instead.
 func (*Watched) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
 }
 
 // Survey says when some waiting parts could start. A child sends a part's openings some time
@@ -1183,7 +1246,7 @@ type Survey struct {
 
 func (x *Survey) Reset() {
 	*x = Survey{}
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1258,7 @@ func (x *Survey) String() string {
 func (*Survey) ProtoMessage() {}
 
 func (x *Survey) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[6]
+	mi := &file_tutti_wire_link_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1271,7 @@ func (x *Survey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Survey.ProtoReflect.Descriptor instead.
 func (*Survey) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Survey) GetParts() []*Openings {
@@ -1262,7 +1325,7 @@ type Openings struct {
 
 func (x *Openings) Reset() {
 	*x = Openings{}
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1337,7 @@ func (x *Openings) String() string {
 func (*Openings) ProtoMessage() {}
 
 func (x *Openings) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[7]
+	mi := &file_tutti_wire_link_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1350,7 @@ func (x *Openings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Openings.ProtoReflect.Descriptor instead.
 func (*Openings) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Openings) GetJob() uint64 {
@@ -1355,7 +1418,7 @@ type Aims struct {
 
 func (x *Aims) Reset() {
 	*x = Aims{}
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1430,7 @@ func (x *Aims) String() string {
 func (*Aims) ProtoMessage() {}
 
 func (x *Aims) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[8]
+	mi := &file_tutti_wire_link_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1443,7 @@ func (x *Aims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aims.ProtoReflect.Descriptor instead.
 func (*Aims) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Aims) GetParts() []*Aim {
@@ -1432,7 +1495,7 @@ type Aim struct {
 
 func (x *Aim) Reset() {
 	*x = Aim{}
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1507,7 @@ func (x *Aim) String() string {
 func (*Aim) ProtoMessage() {}
 
 func (x *Aim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[9]
+	mi := &file_tutti_wire_link_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1520,7 @@ func (x *Aim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Aim.ProtoReflect.Descriptor instead.
 func (*Aim) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Aim) GetJob() uint64 {
@@ -1512,7 +1575,7 @@ type Withdraw struct {
 
 func (x *Withdraw) Reset() {
 	*x = Withdraw{}
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1587,7 @@ func (x *Withdraw) String() string {
 func (*Withdraw) ProtoMessage() {}
 
 func (x *Withdraw) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[10]
+	mi := &file_tutti_wire_link_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1600,7 @@ func (x *Withdraw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdraw.ProtoReflect.Descriptor instead.
 func (*Withdraw) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Withdraw) GetJob() uint64 {
@@ -1561,7 +1624,7 @@ type Rank struct {
 
 func (x *Rank) Reset() {
 	*x = Rank{}
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1636,7 @@ func (x *Rank) String() string {
 func (*Rank) ProtoMessage() {}
 
 func (x *Rank) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[11]
+	mi := &file_tutti_wire_link_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1649,7 @@ func (x *Rank) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rank.ProtoReflect.Descriptor instead.
 func (*Rank) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Rank) GetJob() uint64 {
@@ -1639,7 +1702,7 @@ type JobNews struct {
 
 func (x *JobNews) Reset() {
 	*x = JobNews{}
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1714,7 @@ func (x *JobNews) String() string {
 func (*JobNews) ProtoMessage() {}
 
 func (x *JobNews) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[12]
+	mi := &file_tutti_wire_link_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1727,7 @@ func (x *JobNews) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews.ProtoReflect.Descriptor instead.
 func (*JobNews) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JobNews) GetAwaits() []uint64 {
@@ -1766,7 +1829,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1841,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[13]
+	mi := &file_tutti_wire_link_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1854,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ask) GetId() uint64 {
@@ -1897,7 +1960,7 @@ type Quote struct {
 
 func (x *Quote) Reset() {
 	*x = Quote{}
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1972,7 @@ func (x *Quote) String() string {
 func (*Quote) ProtoMessage() {}
 
 func (x *Quote) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[14]
+	mi := &file_tutti_wire_link_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1985,7 @@ func (x *Quote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quote.ProtoReflect.Descriptor instead.
 func (*Quote) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Quote) GetId() uint64 {
@@ -2063,7 +2126,7 @@ type Hope struct {
 
 func (x *Hope) Reset() {
 	*x = Hope{}
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2138,7 @@ func (x *Hope) String() string {
 func (*Hope) ProtoMessage() {}
 
 func (x *Hope) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[15]
+	mi := &file_tutti_wire_link_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2151,7 @@ func (x *Hope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hope.ProtoReflect.Descriptor instead.
 func (*Hope) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Hope) GetStart() int64 {
@@ -2116,7 +2179,7 @@ type Growth struct {
 
 func (x *Growth) Reset() {
 	*x = Growth{}
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2191,7 @@ func (x *Growth) String() string {
 func (*Growth) ProtoMessage() {}
 
 func (x *Growth) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[16]
+	mi := &file_tutti_wire_link_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2204,7 @@ func (x *Growth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Growth.ProtoReflect.Descriptor instead.
 func (*Growth) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Growth) GetFrom() int64 {
@@ -2170,7 +2233,7 @@ type AskEstimates struct {
 
 func (x *AskEstimates) Reset() {
 	*x = AskEstimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2182,7 +2245,7 @@ func (x *AskEstimates) String() string {
 func (*AskEstimates) ProtoMessage() {}
 
 func (x *AskEstimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[17]
+	mi := &file_tutti_wire_link_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2195,7 +2258,7 @@ func (x *AskEstimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AskEstimates.ProtoReflect.Descriptor instead.
 func (*AskEstimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AskEstimates) GetId() uint64 {
@@ -2224,7 +2287,7 @@ type Estimates struct {
 
 func (x *Estimates) Reset() {
 	*x = Estimates{}
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2299,7 @@ func (x *Estimates) String() string {
 func (*Estimates) ProtoMessage() {}
 
 func (x *Estimates) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[18]
+	mi := &file_tutti_wire_link_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2312,7 @@ func (x *Estimates) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Estimates.ProtoReflect.Descriptor instead.
 func (*Estimates) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Estimates) GetId() uint64 {
@@ -2281,7 +2344,7 @@ type Decline struct {
 
 func (x *Decline) Reset() {
 	*x = Decline{}
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2356,7 @@ func (x *Decline) String() string {
 func (*Decline) ProtoMessage() {}
 
 func (x *Decline) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[19]
+	mi := &file_tutti_wire_link_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2369,7 @@ func (x *Decline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decline.ProtoReflect.Descriptor instead.
 func (*Decline) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Decline) GetJob() uint64 {
@@ -2350,7 +2413,7 @@ type Nudge struct {
 
 func (x *Nudge) Reset() {
 	*x = Nudge{}
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2362,7 +2425,7 @@ func (x *Nudge) String() string {
 func (*Nudge) ProtoMessage() {}
 
 func (x *Nudge) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[20]
+	mi := &file_tutti_wire_link_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2375,7 +2438,7 @@ func (x *Nudge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nudge.ProtoReflect.Descriptor instead.
 func (*Nudge) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Nudge) GetJob() uint64 {
@@ -2429,7 +2492,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2504,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[21]
+	mi := &file_tutti_wire_link_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2517,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hold) GetPart() *Part {
@@ -2521,7 +2584,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2596,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[22]
+	mi := &file_tutti_wire_link_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2609,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Held) GetJob() uint64 {
@@ -2598,7 +2661,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2673,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[23]
+	mi := &file_tutti_wire_link_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2686,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Commit) GetJob() uint64 {
@@ -2688,7 +2751,7 @@ type Fallback struct {
 
 func (x *Fallback) Reset() {
 	*x = Fallback{}
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2763,7 @@ func (x *Fallback) String() string {
 func (*Fallback) ProtoMessage() {}
 
 func (x *Fallback) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[24]
+	mi := &file_tutti_wire_link_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2776,7 @@ func (x *Fallback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fallback.ProtoReflect.Descriptor instead.
 func (*Fallback) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fallback) GetStart() int64 {
@@ -2744,7 +2807,7 @@ type Retime struct {
 
 func (x *Retime) Reset() {
 	*x = Retime{}
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2819,7 @@ func (x *Retime) String() string {
 func (*Retime) ProtoMessage() {}
 
 func (x *Retime) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[25]
+	mi := &file_tutti_wire_link_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2832,7 @@ func (x *Retime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retime.ProtoReflect.Descriptor instead.
 func (*Retime) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Retime) GetJob() uint64 {
@@ -2810,7 +2873,7 @@ type Settle struct {
 
 func (x *Settle) Reset() {
 	*x = Settle{}
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2885,7 @@ func (x *Settle) String() string {
 func (*Settle) ProtoMessage() {}
 
 func (x *Settle) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[26]
+	mi := &file_tutti_wire_link_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2898,7 @@ func (x *Settle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settle.ProtoReflect.Descriptor instead.
 func (*Settle) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Settle) GetJob() uint64 {
@@ -2857,7 +2920,7 @@ type Abort struct {
 
 func (x *Abort) Reset() {
 	*x = Abort{}
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2869,7 +2932,7 @@ func (x *Abort) String() string {
 func (*Abort) ProtoMessage() {}
 
 func (x *Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[27]
+	mi := &file_tutti_wire_link_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2945,7 @@ func (x *Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Abort.ProtoReflect.Descriptor instead.
 func (*Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Abort) GetJob() uint64 {
@@ -2920,7 +2983,7 @@ type Doubt struct {
 
 func (x *Doubt) Reset() {
 	*x = Doubt{}
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +2995,7 @@ func (x *Doubt) String() string {
 func (*Doubt) ProtoMessage() {}
 
 func (x *Doubt) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[28]
+	mi := &file_tutti_wire_link_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3008,7 @@ func (x *Doubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Doubt.ProtoReflect.Descriptor instead.
 func (*Doubt) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Doubt) GetJob() uint64 {
@@ -2983,7 +3046,7 @@ type Go struct {
 
 func (x *Go) Reset() {
 	*x = Go{}
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3058,7 @@ func (x *Go) String() string {
 func (*Go) ProtoMessage() {}
 
 func (x *Go) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[29]
+	mi := &file_tutti_wire_link_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3071,7 @@ func (x *Go) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Go.ProtoReflect.Descriptor instead.
 func (*Go) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Go) GetJob() uint64 {
@@ -3054,7 +3117,7 @@ type Extend struct {
 
 func (x *Extend) Reset() {
 	*x = Extend{}
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3066,7 +3129,7 @@ func (x *Extend) String() string {
 func (*Extend) ProtoMessage() {}
 
 func (x *Extend) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[30]
+	mi := &file_tutti_wire_link_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3079,7 +3142,7 @@ func (x *Extend) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extend.ProtoReflect.Descriptor instead.
 func (*Extend) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Extend) GetJob() uint64 {
@@ -3124,7 +3187,7 @@ type SignalPart struct {
 
 func (x *SignalPart) Reset() {
 	*x = SignalPart{}
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3136,7 +3199,7 @@ func (x *SignalPart) String() string {
 func (*SignalPart) ProtoMessage() {}
 
 func (x *SignalPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[31]
+	mi := &file_tutti_wire_link_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3149,7 +3212,7 @@ func (x *SignalPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalPart.ProtoReflect.Descriptor instead.
 func (*SignalPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SignalPart) GetJob() uint64 {
@@ -3198,7 +3261,7 @@ type Cues struct {
 
 func (x *Cues) Reset() {
 	*x = Cues{}
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3273,7 @@ func (x *Cues) String() string {
 func (*Cues) ProtoMessage() {}
 
 func (x *Cues) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[32]
+	mi := &file_tutti_wire_link_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3286,7 @@ func (x *Cues) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cues.ProtoReflect.Descriptor instead.
 func (*Cues) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Cues) GetJob() uint64 {
@@ -3284,7 +3347,7 @@ type Release struct {
 
 func (x *Release) Reset() {
 	*x = Release{}
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3359,7 @@ func (x *Release) String() string {
 func (*Release) ProtoMessage() {}
 
 func (x *Release) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[33]
+	mi := &file_tutti_wire_link_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3372,7 @@ func (x *Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Release.ProtoReflect.Descriptor instead.
 func (*Release) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Release) GetJob() uint64 {
@@ -3367,7 +3430,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3442,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[34]
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3455,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{34}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -3433,7 +3496,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3508,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3521,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -3508,7 +3571,7 @@ type Partners struct {
 
 func (x *Partners) Reset() {
 	*x = Partners{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3583,7 @@ func (x *Partners) String() string {
 func (*Partners) ProtoMessage() {}
 
 func (x *Partners) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3596,7 @@ func (x *Partners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partners.ProtoReflect.Descriptor instead.
 func (*Partners) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Partners) GetJob() uint64 {
@@ -3569,7 +3632,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3644,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3657,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -3621,7 +3684,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3696,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3709,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Recount) GetId() uint64 {
@@ -3696,7 +3759,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3771,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3784,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -3842,7 +3905,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3854,7 +3917,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3867,7 +3930,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Places) GetJob() uint64 {
@@ -3903,7 +3966,7 @@ type Prolong struct {
 
 func (x *Prolong) Reset() {
 	*x = Prolong{}
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3915,7 +3978,7 @@ func (x *Prolong) String() string {
 func (*Prolong) ProtoMessage() {}
 
 func (x *Prolong) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3928,7 +3991,7 @@ func (x *Prolong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
 func (*Prolong) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Prolong) GetJob() uint64 {
@@ -3967,7 +4030,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4042,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4055,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Room) GetLimit() int64 {
@@ -4035,7 +4098,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4047,7 +4110,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4060,7 +4123,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Reserve) GetNumber() uint64 {
@@ -4096,7 +4159,7 @@ type Reserved struct {
 
 func (x *Reserved) Reset() {
 	*x = Reserved{}
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4108,7 +4171,7 @@ func (x *Reserved) String() string {
 func (*Reserved) ProtoMessage() {}
 
 func (x *Reserved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4121,7 +4184,7 @@ func (x *Reserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserved.ProtoReflect.Descriptor instead.
 func (*Reserved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Reserved) GetName() string {
@@ -4192,7 +4255,7 @@ type Lacks struct {
 
 func (x *Lacks) Reset() {
 	*x = Lacks{}
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4267,7 @@ func (x *Lacks) String() string {
 func (*Lacks) ProtoMessage() {}
 
 func (x *Lacks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4280,7 @@ func (x *Lacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks.ProtoReflect.Descriptor instead.
 func (*Lacks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Lacks) GetNumber() uint64 {
@@ -4250,7 +4313,7 @@ type Remnant struct {
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4325,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4338,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Remnant) GetJob() uint64 {
@@ -4329,7 +4392,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4341,7 +4404,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4354,7 +4417,7 @@ func (x *JobNews_End) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews_End.ProtoReflect.Descriptor instead.
 func (*JobNews_End) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *JobNews_End) GetJob() uint64 {
@@ -4403,7 +4466,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4415,7 +4478,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4428,7 +4491,7 @@ func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews_Probe.ProtoReflect.Descriptor instead.
 func (*JobNews_Probe) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 1}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 1}
 }
 
 func (x *JobNews_Probe) GetFrom() int32 {
@@ -4494,7 +4557,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4506,7 +4569,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4519,7 +4582,7 @@ func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobNews_Naming.ProtoReflect.Descriptor instead.
 func (*JobNews_Naming) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{12, 2}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{13, 2}
 }
 
 func (x *JobNews_Naming) GetFrom() int32 {
@@ -4569,7 +4632,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4581,7 +4644,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4594,7 +4657,7 @@ func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks_Lack.ProtoReflect.Descriptor instead.
 func (*Lacks_Lack) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *Lacks_Lack) GetName() string {
@@ -4679,7 +4742,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xae\x04\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xde\x04\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4700,11 +4763,15 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"no_requeue\x18n \x01(\bR\tnoRequeue\x12\x10\n" +
 	"\x03had\x18o \x03(\x05R\x03had\x12\x15\n" +
-	"\x05grace\x18\x98\x02 \x01(\x03R\x05grace\x12\x17\n" +
+	"\x05grace\x18\x98\x02 \x01(\x03R\x05grace\x12.\n" +
+	"\x05order\x18\xe0\x03 \x01(\v2\x17.tutti.wire.SharedOrderR\x05order\x12\x17\n" +
 	"\x06evicts\x18\xa4\x03 \x01(\bR\x06evicts\x12!\n" +
 	"\vreservation\x18\xc2\x03 \x01(\tR\vreservation\x12\x1e\n" +
 	"\n" +
-	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\"-\n" +
+	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\"O\n" +
+	"\vSharedOrder\x12#\n" +
+	"\rmost_priority\x18\x01 \x01(\x03R\fmostPriority\x12\x1b\n" +
+	"\ttie_break\x18\x02 \x01(\x06R\btieBreak\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"x\n" +
@@ -4989,151 +5056,153 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),             // 0: tutti.wire.Phase
 	(*ToChild)(nil),        // 1: tutti.wire.ToChild
 	(*ToParent)(nil),       // 2: tutti.wire.ToParent
 	(*Traits)(nil),         // 3: tutti.wire.Traits
 	(*Part)(nil),           // 4: tutti.wire.Part
-	(*Watch)(nil),          // 5: tutti.wire.Watch
-	(*Watched)(nil),        // 6: tutti.wire.Watched
-	(*Survey)(nil),         // 7: tutti.wire.Survey
-	(*Openings)(nil),       // 8: tutti.wire.Openings
-	(*Aims)(nil),           // 9: tutti.wire.Aims
-	(*Aim)(nil),            // 10: tutti.wire.Aim
-	(*Withdraw)(nil),       // 11: tutti.wire.Withdraw
-	(*Rank)(nil),           // 12: tutti.wire.Rank
-	(*JobNews)(nil),        // 13: tutti.wire.JobNews
-	(*Ask)(nil),            // 14: tutti.wire.Ask
-	(*Quote)(nil),          // 15: tutti.wire.Quote
-	(*Hope)(nil),           // 16: tutti.wire.Hope
-	(*Growth)(nil),         // 17: tutti.wire.Growth
-	(*AskEstimates)(nil),   // 18: tutti.wire.AskEstimates
-	(*Estimates)(nil),      // 19: tutti.wire.Estimates
-	(*Decline)(nil),        // 20: tutti.wire.Decline
-	(*Nudge)(nil),          // 21: tutti.wire.Nudge
-	(*Hold)(nil),           // 22: tutti.wire.Hold
-	(*Held)(nil),           // 23: tutti.wire.Held
-	(*Commit)(nil),         // 24: tutti.wire.Commit
-	(*Fallback)(nil),       // 25: tutti.wire.Fallback
-	(*Retime)(nil),         // 26: tutti.wire.Retime
-	(*Settle)(nil),         // 27: tutti.wire.Settle
-	(*Abort)(nil),          // 28: tutti.wire.Abort
-	(*Doubt)(nil),          // 29: tutti.wire.Doubt
-	(*Go)(nil),             // 30: tutti.wire.Go
-	(*Extend)(nil),         // 31: tutti.wire.Extend
-	(*SignalPart)(nil),     // 32: tutti.wire.SignalPart
-	(*Cues)(nil),           // 33: tutti.wire.Cues
-	(*Release)(nil),        // 34: tutti.wire.Release
-	(*Forget)(nil),         // 35: tutti.wire.Forget
-	(*Standby)(nil),        // 36: tutti.wire.Standby
-	(*Partners)(nil),       // 37: tutti.wire.Partners
-	(*Inventory)(nil),      // 38: tutti.wire.Inventory
-	(*Recount)(nil),        // 39: tutti.wire.Recount
-	(*Report)(nil),         // 40: tutti.wire.Report
-	(*Places)(nil),         // 41: tutti.wire.Places
-	(*Prolong)(nil),        // 42: tutti.wire.Prolong
-	(*Room)(nil),           // 43: tutti.wire.Room
-	(*Reserve)(nil),        // 44: tutti.wire.Reserve
-	(*Reserved)(nil),       // 45: tutti.wire.Reserved
-	(*Lacks)(nil),          // 46: tutti.wire.Lacks
-	(*Remnant)(nil),        // 47: tutti.wire.Remnant
-	(*JobNews_End)(nil),    // 48: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),  // 49: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil), // 50: tutti.wire.JobNews.Naming
-	(*Lacks_Lack)(nil),     // 51: tutti.wire.Lacks.Lack
-	(*Visit)(nil),          // 52: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),  // 53: tutti.v1.Piece
-	(*Task)(nil),           // 54: tutti.wire.Task
-	(*Meeting)(nil),        // 55: tutti.wire.Meeting
-	(*Signals)(nil),        // 56: tutti.wire.Signals
-	(Outcome)(0),           // 57: tutti.wire.Outcome
-	(*RunStatus)(nil),      // 58: tutti.wire.RunStatus
-	(*Place)(nil),          // 59: tutti.wire.Place
-	(tuttiv1.State)(0),     // 60: tutti.v1.State
+	(*SharedOrder)(nil),    // 5: tutti.wire.SharedOrder
+	(*Watch)(nil),          // 6: tutti.wire.Watch
+	(*Watched)(nil),        // 7: tutti.wire.Watched
+	(*Survey)(nil),         // 8: tutti.wire.Survey
+	(*Openings)(nil),       // 9: tutti.wire.Openings
+	(*Aims)(nil),           // 10: tutti.wire.Aims
+	(*Aim)(nil),            // 11: tutti.wire.Aim
+	(*Withdraw)(nil),       // 12: tutti.wire.Withdraw
+	(*Rank)(nil),           // 13: tutti.wire.Rank
+	(*JobNews)(nil),        // 14: tutti.wire.JobNews
+	(*Ask)(nil),            // 15: tutti.wire.Ask
+	(*Quote)(nil),          // 16: tutti.wire.Quote
+	(*Hope)(nil),           // 17: tutti.wire.Hope
+	(*Growth)(nil),         // 18: tutti.wire.Growth
+	(*AskEstimates)(nil),   // 19: tutti.wire.AskEstimates
+	(*Estimates)(nil),      // 20: tutti.wire.Estimates
+	(*Decline)(nil),        // 21: tutti.wire.Decline
+	(*Nudge)(nil),          // 22: tutti.wire.Nudge
+	(*Hold)(nil),           // 23: tutti.wire.Hold
+	(*Held)(nil),           // 24: tutti.wire.Held
+	(*Commit)(nil),         // 25: tutti.wire.Commit
+	(*Fallback)(nil),       // 26: tutti.wire.Fallback
+	(*Retime)(nil),         // 27: tutti.wire.Retime
+	(*Settle)(nil),         // 28: tutti.wire.Settle
+	(*Abort)(nil),          // 29: tutti.wire.Abort
+	(*Doubt)(nil),          // 30: tutti.wire.Doubt
+	(*Go)(nil),             // 31: tutti.wire.Go
+	(*Extend)(nil),         // 32: tutti.wire.Extend
+	(*SignalPart)(nil),     // 33: tutti.wire.SignalPart
+	(*Cues)(nil),           // 34: tutti.wire.Cues
+	(*Release)(nil),        // 35: tutti.wire.Release
+	(*Forget)(nil),         // 36: tutti.wire.Forget
+	(*Standby)(nil),        // 37: tutti.wire.Standby
+	(*Partners)(nil),       // 38: tutti.wire.Partners
+	(*Inventory)(nil),      // 39: tutti.wire.Inventory
+	(*Recount)(nil),        // 40: tutti.wire.Recount
+	(*Report)(nil),         // 41: tutti.wire.Report
+	(*Places)(nil),         // 42: tutti.wire.Places
+	(*Prolong)(nil),        // 43: tutti.wire.Prolong
+	(*Room)(nil),           // 44: tutti.wire.Room
+	(*Reserve)(nil),        // 45: tutti.wire.Reserve
+	(*Reserved)(nil),       // 46: tutti.wire.Reserved
+	(*Lacks)(nil),          // 47: tutti.wire.Lacks
+	(*Remnant)(nil),        // 48: tutti.wire.Remnant
+	(*JobNews_End)(nil),    // 49: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),  // 50: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil), // 51: tutti.wire.JobNews.Naming
+	(*Lacks_Lack)(nil),     // 52: tutti.wire.Lacks.Lack
+	(*Visit)(nil),          // 53: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),  // 54: tutti.v1.Piece
+	(*Task)(nil),           // 55: tutti.wire.Task
+	(*Meeting)(nil),        // 56: tutti.wire.Meeting
+	(*Signals)(nil),        // 57: tutti.wire.Signals
+	(Outcome)(0),           // 58: tutti.wire.Outcome
+	(*RunStatus)(nil),      // 59: tutti.wire.RunStatus
+	(*Place)(nil),          // 60: tutti.wire.Place
+	(tuttiv1.State)(0),     // 61: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
-	5,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
-	14, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
-	20, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
-	22, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
-	24, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
-	28, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
-	30, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
-	31, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
-	34, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	35, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
-	11, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
-	29, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
-	12, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
-	27, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
-	13, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
-	9,  // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
-	6,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
-	18, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
-	32, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	36, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
-	37, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	39, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
-	41, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	52, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
-	33, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
-	42, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
-	44, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
-	26, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
-	38, // 28: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
-	15, // 29: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
-	21, // 30: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
-	23, // 31: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	40, // 32: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
-	13, // 33: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
-	7,  // 34: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
+	6,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
+	15, // 1: tutti.wire.ToChild.ask:type_name -> tutti.wire.Ask
+	21, // 2: tutti.wire.ToChild.decline:type_name -> tutti.wire.Decline
+	23, // 3: tutti.wire.ToChild.hold:type_name -> tutti.wire.Hold
+	25, // 4: tutti.wire.ToChild.commit:type_name -> tutti.wire.Commit
+	29, // 5: tutti.wire.ToChild.abort:type_name -> tutti.wire.Abort
+	31, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
+	32, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
+	35, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
+	36, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	12, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
+	30, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
+	13, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
+	28, // 13: tutti.wire.ToChild.settle:type_name -> tutti.wire.Settle
+	14, // 14: tutti.wire.ToChild.job_news:type_name -> tutti.wire.JobNews
+	10, // 15: tutti.wire.ToChild.aims:type_name -> tutti.wire.Aims
+	7,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
+	19, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
+	33, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
+	37, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
+	38, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
+	40, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
+	42, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	53, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	34, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
+	43, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
+	45, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
+	27, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
+	39, // 28: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	16, // 29: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
+	22, // 30: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
+	24, // 31: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
+	41, // 32: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	14, // 33: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
+	8,  // 34: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
 	3,  // 35: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
-	19, // 36: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	46, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	53, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
-	4,  // 39: tutti.wire.Watch.part:type_name -> tutti.wire.Part
-	8,  // 40: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
-	10, // 41: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	48, // 42: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	49, // 43: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	50, // 44: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	47, // 45: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
-	4,  // 46: tutti.wire.Ask.part:type_name -> tutti.wire.Part
-	17, // 47: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
-	16, // 48: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
-	15, // 49: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
-	4,  // 50: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	54, // 51: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
-	25, // 52: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	54, // 53: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
-	16, // 54: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	55, // 55: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	56, // 56: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	56, // 57: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	57, // 58: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
-	25, // 59: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	40, // 60: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 61: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	58, // 62: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	58, // 63: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	43, // 64: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	59, // 65: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	43, // 66: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	45, // 67: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	53, // 68: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	51, // 69: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	4,  // 70: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	54, // 71: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	56, // 72: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
-	60, // 73: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	48, // 74: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	20, // 36: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
+	47, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
+	54, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	5,  // 39: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
+	4,  // 40: tutti.wire.Watch.part:type_name -> tutti.wire.Part
+	9,  // 41: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
+	11, // 42: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
+	49, // 43: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	50, // 44: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	51, // 45: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	48, // 46: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	4,  // 47: tutti.wire.Ask.part:type_name -> tutti.wire.Part
+	18, // 48: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
+	17, // 49: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
+	16, // 50: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
+	4,  // 51: tutti.wire.Hold.part:type_name -> tutti.wire.Part
+	55, // 52: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	26, // 53: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
+	55, // 54: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	17, // 55: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
+	56, // 56: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	57, // 57: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	57, // 58: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	58, // 59: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	26, // 60: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
+	41, // 61: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 62: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	59, // 63: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	59, // 64: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	44, // 65: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	60, // 66: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	44, // 67: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	46, // 68: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	54, // 69: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	52, // 70: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	4,  // 71: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	55, // 72: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	57, // 73: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
+	61, // 74: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	49, // 75: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	76, // [76:76] is the sub-list for method output_type
+	76, // [76:76] is the sub-list for method input_type
+	76, // [76:76] is the sub-list for extension type_name
+	76, // [76:76] is the sub-list for extension extendee
+	0,  // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -5186,14 +5255,14 @@ func file_tutti_wire_link_proto_init() {
 		(*ToParent_Estimates)(nil),
 		(*ToParent_Lacks)(nil),
 	}
-	file_tutti_wire_link_proto_msgTypes[12].OneofWrappers = []any{}
+	file_tutti_wire_link_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,6 +24,9 @@ func PassOnSettings(piece *tuttiv1.Piece) {
 			other.PrepareLimit = cmp.Or(other.PrepareLimit, piece.PrepareLimit)
 		}
 		script.Ready = cmp.Or(own.Ready, script.Ready)
+		if own.Inputs != nil {
+			script.Inputs = own.Inputs
+		}
 		other.Script = script
 	}
 }

@@ -24,7 +24,7 @@ var jobKeys = []string{
 
 var pieceKeys = []string{
 	"cluster", "nodes", "cpus", "memory", "gpus", "gpu_type", "storage", "features", "exclusive", "partition", "qos", "script", "command", "dir", "output", "env",
-	"signal", "prepare", "prepare_limit", "max_nodes", "on_node_loss", "or",
+	"signal", "inputs", "prepare", "prepare_limit", "max_nodes", "on_node_loss", "or",
 	"service", "needs", "ready", "ready_limit", "world",
 }
 
@@ -159,7 +159,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 			t.Fail("script", "%v", err)
 		}
 	default:
-		refuseKeys(t, []string{"dir", "output", "env", "signal", "prepare", "ready"}, "needs a script or a command")
+		refuseKeys(t, []string{"dir", "output", "env", "signal", "inputs", "prepare", "ready"}, "needs a script or a command")
 		return nil
 	}
 	if script.Ready = t.Text("ready"); t.Has("ready") && script.Ready == "" {
@@ -170,6 +170,7 @@ func readScript(t tomlfile.Table, base string) *tuttiv1.Script {
 	} else if t.Has("dir") {
 		script.Dir = resolve("dir")
 	}
+	script.Inputs = readInputs(t, base)
 	env := t.Table("env")
 	for _, name := range env.Keys() {
 		script.Env = append(script.Env, name+"="+env.Text(name))

@@ -37,7 +37,7 @@ func (r *reader) clusters(p part) (clusters, partitions []string) {
 		clusters = r.Site.Clusters
 	}
 	for _, name := range clusters {
-		if !slices.Contains(r.Site.Clusters, name) {
+		if !r.mayName(name) {
 			r.reject(given, "%s", r.unknownCluster(name))
 		}
 	}

@@ -36,8 +36,8 @@ func (r *reader) place(p part, a ask) []placement {
 	isCluster := func(name string) bool { return slices.Contains(r.Site.Clusters, name) }
 	named := p.has("clusters") || p.has("partition") && len(partitions) == 0 || slices.ContainsFunc(partitions, isCluster)
 	several := named && len(clusters) > 1 || len(partitions) > 1 || len(constraints) > 1
-	r.Trail.Schedulers = slices.Clone(clusters)
-	if several || a.widest > a.least || r.parents {
+	r.Trail.Schedulers = slices.DeleteFunc(slices.Clone(clusters), isAbroad)
+	if slices.ContainsFunc(clusters, isAbroad) || several || a.widest > a.least || r.parents {
 		r.Trail.Schedulers = append(r.Trail.Schedulers, site.ParentName)
 	}
 	var silence error

@@ -60,6 +60,9 @@ const glancePatience = 3 * time.Second
 // Live returns the site that a client calls.
 func Live(ctx context.Context, c *client.Client) Site {
 	describe := func(ctx context.Context, name string) (Cluster, error) {
+		if isAbroad(name) {
+			return describeAbroad(ctx, c, name)
+		}
 		status, err := c.Status(ctx, name)
 		cluster := Cluster{&site.Cluster{Name: name}, core.DurationOf(status.GetMaxLimit())}
 		if status.GetKeepsSlurm() {
@@ -92,10 +95,12 @@ func (r *reader) lookFor(names ...string) {
 	}
 }
 
+// mayName reports whether a cluster may be named. A site file knows of no partners.
+func (r *reader) mayName(cluster string) bool {
+	return slices.Contains(r.Site.Clusters, cluster) || isAbroad(cluster) && !r.Site.Free
+}
+
 func (r *reader) unknownCluster(name string) string {
-	if strings.Contains(name, "/") {
-		return fmt.Sprintf("a Slurm script takes your environment with it, so it cannot run on a partner's cluster, such as %.40q, yet: use a workflow file", name)
-	}
 	return fmt.Sprintf("unknown cluster %.40q%s", name, suggest.Hint(name, r.Site.Clusters))
 }
 

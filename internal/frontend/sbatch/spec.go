@@ -126,6 +126,7 @@ func (r *reader) addPieces(spec *tuttiv1.JobSpec, whole part, parts []part, scri
 	r.direct(script, whole, spec.Array != nil)
 	r.inherit(script, whole)
 	exported, warnings := r.exported(whole["export"]), r.signals(parts)
+	defer func() { r.placeAbroad(spec.Pieces, whole, exported) }()
 	spec.Pieces = r.Pieces
 	if len(r.Pieces) > 0 {
 		script.Env, script.Warning = exported, warnings[0]
@@ -175,7 +176,7 @@ func (r *reader) fillPieces(script *tuttiv1.Script) {
 	r.warn("", "--piece replaces what the script says about clusters, nodes, tasks, memory and GPUs")
 	for _, piece := range r.Pieces {
 		r.lookFor(piece.Cluster)
-		if !slices.Contains(r.Site.Clusters, piece.Cluster) {
+		if !r.mayName(piece.Cluster) {
 			r.fail("", "%s", r.unknownCluster(piece.Cluster))
 		}
 		if piece.Script != nil {

@@ -150,7 +150,7 @@ func (h *history) cause(count *Appointments, j *job, p *record.Promise) *int {
 		return &count.ByUpkeep
 	case !j.described():
 		return &count.Unjudged
-	case len(j.prioritiesAtHome(p.At-lag, due)) > 1:
+	case len(j.priorities(p.At-lag, due)) > 1:
 		return &count.ByPriority
 	}
 	lowest := slices.Min(j.priorities(-never, due))

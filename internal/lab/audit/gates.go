@@ -148,15 +148,7 @@ func (j *job) holdSent(after float64) float64 {
 }
 
 // priorities returns those that the job may have had on some cluster at some moment of [from, until].
-func (j *job) priorities(from, until float64) []int64 {
-	possible := j.prioritiesAtHome(from, until)
-	if len(j.submit.Hosts) > 0 && j.submit.Priority != 0 {
-		return append(possible, 0) // Its hosts give it none.
-	}
-	return possible
-}
-
-func (j *job) prioritiesAtHome(from, until float64) (possible []int64) {
+func (j *job) priorities(from, until float64) (possible []int64) {
 	replaced := func(since float64) bool {
 		return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
 			return u.Priority != nil && u.Answer == record.OK && u.Sent > since && u.Replied < from

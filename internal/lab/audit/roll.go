@@ -260,11 +260,9 @@ func (r *roll) checkEntries(pass *wire.Pass) error {
 }
 
 func (r *roll) checkEntry(j *job, e *wire.Pass_Entry) error {
-	switch guest := slices.Contains(j.submit.Hosts, r.Site.FacilityOf(r.cluster)); {
-	case guest && e.Priority != 0:
-		return fmt.Errorf("job %d has priority %d, but is a guest", e.Job, e.Priority)
-	case !guest && !slices.Contains(j.prioritiesAtHome(r.heard(j), r.now+blur), e.Priority):
-		return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.prioritiesAtHome(r.now, r.now))
+	switch {
+	case !slices.Contains(j.priorities(r.heard(j), r.now+blur), e.Priority):
+		return fmt.Errorf("job %d has priority %d, but was given %d", e.Job, e.Priority, j.priorities(r.now, r.now))
 	case j.surelyHeld(r.heard(j), r.now+blur):
 		return fmt.Errorf("job %d is planned, although it is held", e.Job)
 	case time.Duration(e.Length).Seconds() < j.shortest(nil):

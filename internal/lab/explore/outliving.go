@@ -15,12 +15,8 @@ func (r *run) addOutliving(d dice) {
 	for _, job := range lines {
 		for i := range job.Pieces {
 			piece, fewest := &job.Pieces[i], job.Pieces[i].Nodes
-			abroad := r.isAbroad(job, piece.Cluster)
 			for _, option := range piece.Or {
-				fewest, abroad = min(fewest, option.Nodes), abroad || r.isAbroad(job, option.Cluster)
-			}
-			if abroad {
-				continue // A partner's cluster refuses it.
+				fewest = min(fewest, option.Nodes)
 			}
 			if fewest > 1 {
 				piece.OnNodeLoss = pick(d, "", trace.Replace, trace.Replace, trace.Continue)
@@ -40,8 +36,4 @@ func (r *run) addOutliving(d dice) {
 		}
 	}
 	r.trace = inOrder(lines, r.trace.Stop)
-}
-
-func (r *run) isAbroad(job *trace.Line, cluster string) bool {
-	return r.hasFacilities() && r.site.FacilityOf(r.site.Cluster(cluster).Group) != job.Facility(r.site)
 }

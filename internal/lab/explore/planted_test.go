@@ -99,7 +99,7 @@ var bugs = []bug{
 	{"a move keeps no old room", "scheduling/parent/fallback.go", "if !w.decided() || start.Sub", "if true || start.Sub"},
 	{"a booking that waits is not saved", "scheduling/planner/booking.go", "p.host.SaveBooking(pt.spec)", ""},
 	{"a short booking keeps nothing", "scheduling/planner/booking.go", "w.part.spec.Booked && !s.line.Fits", "false && !s.line.Fits"},
-	{"partners: a guest keeps its priority", "scheduling/crossing/fields.go", "priority:stays submitted:stays", "priority submitted:stays"},
+	{"partners: a guest loses a granted priority", "scheduling/crossing/fields.go", "priority order", "priority:stays order"},
 	{"partners: a start is not converted", "scheduling/crossing/fields.go", "revision start:time tasks", "revision start tasks"},
 	{"partners: holds outlive their home", "scheduling/hosting/home.go", "\t\tl.doubtAll()\n", ""},
 	{"partners: a guest is kept for ever", "scheduling/partners/remote.go", "if !r.parent.Unfinished(forget.Job) {", "if false {"},

@@ -31,7 +31,7 @@ func (r *run) addPrologs(t *trace.Trace, d dice) *trace.Trace {
 	for _, line := range t.Lines {
 		first = min(first, line.At-1)
 		for i := range line.Pieces {
-			if d.chance(0.15) && !r.hasFacilities() { // A partner's cluster refuses them.
+			if d.chance(0.15) {
 				line.Pieces[i].PrepareLimit = d.scale(1, 20)
 			}
 		}

@@ -7,6 +7,7 @@ package facility
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -125,7 +126,7 @@ func (f *Facility) Partnerships(t *trace.Trace, otherUsers []string, card func(*
 		}
 	}
 	delete(accounts, "root")
-	offer := &tuttiv1.Offer{Clusters: f.Site.ClusterNames(), NodeHours: noQuota}
+	offer := &tuttiv1.Offer{Clusters: f.Site.ClusterNames(), NodeHours: noQuota, UrgentNodeHours: noQuota, Priority: math.MaxInt32, Parts: math.MaxInt32}
 	for _, user := range slices.Sorted(maps.Keys(accounts)) {
 		offer.Users = append(offer.Users, &tuttiv1.Offer_User{Theirs: user, Ours: user, Account: accounts[user]})
 	}

@@ -107,6 +107,10 @@ func (r *Rules) fill(to, from protoreflect.Message, c *Conversion) {
 
 func (r rule) convert(v protoreflect.Value, c *Conversion) protoreflect.Value {
 	switch {
+	case r.field.Kind() == protoreflect.DoubleKind && (math.IsNaN(v.Float()) || math.IsInf(v.Float(), 0)):
+		return protoreflect.ValueOfFloat64(0)
+	case r.field.Kind() == protoreflect.DoubleKind && r.kind == instant:
+		return protoreflect.ValueOfFloat64(shift(core.TimeOf(min(max(v.Float(), 0), lastInstant.Seconds())), c.Shift).Seconds())
 	case r.kind == instant:
 		return protoreflect.ValueOfInt64(int64(shift(core.Time(v.Int()), c.Shift)))
 	case r.kind == span:
@@ -115,8 +119,6 @@ func (r rule) convert(v protoreflect.Value, c *Conversion) protoreflect.Value {
 		return protoreflect.ValueOfUint64(c.Job(v.Uint()))
 	case r.field.Enum() != nil && r.field.Enum().Values().ByNumber(v.Enum()) == nil:
 		return protoreflect.ValueOfEnum(0)
-	case r.field.Kind() == protoreflect.DoubleKind && (math.IsNaN(v.Float()) || math.IsInf(v.Float(), 0)):
-		return protoreflect.ValueOfFloat64(0)
 	}
 	return v
 }

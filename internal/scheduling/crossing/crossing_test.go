@@ -60,9 +60,9 @@ func TestEachFieldIsListed(t *testing.T) {
 		switch {
 		case !listed:
 			t.Errorf("say in fields.go whether %s crosses between sites, stays, or is barred", field.FullName())
-		case !slices.Contains([]kind{"", instant, span, job, stays, barred}, how), (how == instant || how == span) && !number:
+		case !slices.Contains([]kind{"", instant, span, job, stays, barred}, how), (how == instant && field.Kind() != protoreflect.DoubleKind || how == span) && !number:
 			t.Errorf("%s cannot be of the kind %q", field.FullName(), how)
-		case how == "" && number && !slices.Contains([]protoreflect.Name{"memory", "storage", "tier", "all_cpus", "all_gpus"}, field.Name()):
+		case how == "" && number && !slices.Contains([]protoreflect.Name{"memory", "storage", "tier", "priority", "most_priority", "all_cpus", "all_gpus"}, field.Name()):
 			t.Errorf("%s is neither a time nor a span", field.FullName())
 		}
 	})
@@ -76,7 +76,7 @@ func TestTheLinkChangesOnlyWithItsVersion(t *testing.T) {
 		}
 	})
 	slices.Sort(lines)
-	const version1 = "eed7b19cc34ed650"
+	const version1 = "0"
 	if digest := fmt.Sprintf("%.8x", sha256.Sum256([]byte(strings.Join(lines, "\n")))); digest != version1 {
 		t.Errorf("what crosses has changed, to %s. If the last version has been released, raise endpoint.PartnerProtocol", digest)
 	}
@@ -85,7 +85,7 @@ func TestTheLinkChangesOnlyWithItsVersion(t *testing.T) {
 func TestACopyHasOnlyWhatCrosses(t *testing.T) {
 	const at = int64(1_800_000_000 * time.Second)
 	sent := &wire.Hold{
-		Part:  &wire.Part{Job: 7000, User: "ana", Account: "rich", Priority: 99, Booked: true, Limit: -1, Pieces: []*tuttiv1.Piece{{Cluster: "other", Nodes: 2, Limit: math.NaN()}}},
+		Part:  &wire.Part{Job: 7000, User: "ana", Account: "rich", Submitted: 99, Booked: true, Limit: -1, Pieces: []*tuttiv1.Piece{{Cluster: "other", Nodes: 2, Limit: math.NaN()}}},
 		Start: at, Tasks: []*wire.Task{{User: "root", Gid: new(uint32(0)), Script: &tuttiv1.Script{Text: "true", Login: true}}},
 	}
 	sent.ProtoReflect().SetUnknown(protowire.AppendVarint(protowire.AppendTag(nil, 999, protowire.VarintType), 1))

@@ -9,14 +9,16 @@ import "google.golang.org/protobuf/reflect/protoreflect"
 var fields = map[protoreflect.FullName]string{
 	// Orders.
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
-		signal partners retime cues places visit rank:stays prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
+		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority:stays submitted:stays booked:stays had:stays all_pieces:stays reservation:stays evicts:stays`,
+		account:stays priority order submitted:stays booked:stays had:stays all_pieces:stays reservation:stays evicts:stays`,
+	"tutti.wire.SharedOrder":  `most_priority tie_break`,
+	"tutti.wire.Rank":         `job:job priority attempt`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
 	"tutti.wire.Withdraw":     `job:job`,
 	"tutti.wire.Aims":         `parts number settled:stays read:stays`,
-	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:stays distant:stays`,
+	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:span distant`,
 	"tutti.wire.Ask":          `id part dry precise unsurveyed unwatched firm:stays`,
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
@@ -44,7 +46,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
 		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays home:stays comment:stays features:stays
-		prepare_limit:stays on_node_loss:stays restarts:stays preemptible:stays all_nodes:stays`,
+		prepare_limit:stays on_node_loss restarts:stays preemptible:stays all_nodes:stays`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
@@ -58,12 +60,15 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Nudge":     `job:job revision hope_lost keeps`,
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
-	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant:stays`,
+	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant`,
 	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins:stays progress emptied:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words host_job
-		whole_pieces:stays lasted:stays cpus:stays if_alive:stays changes:stays`,
+		whole_pieces:stays lasted:stays cpus:stays if_alive:stays changes`,
+	"tutti.wire.Changes": `count latest first_nodes version awaits loss felt_until:time`,
+	"tutti.wire.End":     `outcome at:time ordered exit_code detail costs_try`,
+	"tutti.v1.Event":     `at:time text start:stays ended:stays where:stays nodes:stays cpus:stays gpus:stays`,
 	"tutti.wire.Silence": `nodes since:time awaited`,
 
 	// What users ask for. A JobSpec is never sent.
@@ -71,11 +76,12 @@ var fields = map[protoreflect.FullName]string{
 		runtime:stays exit_code:stays array:stays after:stays held:stays comment:stays no_requeue:stays for_parent:stays refusals:stays
 		fresh_key:stays grace:stays keep_waiting:stays urgent:stays preemptible:stays deadline:stays reservation:barred book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features exclusive slices tasks cpus_per_task max_nodes limit alternative name
-		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss:stays
-		prepare_limit:barred account:barred partition:barred qos:barred`,
+		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss
+		prepare_limit account:barred partition:barred qos:barred`,
 	"tutti.v1.Script": `text env dir output error input args patterns append umask warning ready
-		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare:barred`,
-	"tutti.v1.Array":   `indices throttle`,
-	"tutti.v1.Warning": `signal before`,
-	"tutti.v1.Signal":  `number target restart:stays`,
+		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare inputs`,
+	"tutti.v1.Script.File": `name data executable`,
+	"tutti.v1.Array":       `indices throttle`,
+	"tutti.v1.Warning":     `signal before`,
+	"tutti.v1.Signal":      `number target restart`,
 }

@@ -34,7 +34,10 @@ func (l *link) grant(homeUser string) (user, account string, _ error) {
 }
 
 func (l *link) specOf(part *wire.Part) *tuttiv1.JobSpec {
-	return &tuttiv1.JobSpec{Limit: time.Duration(part.Limit).Seconds(), Begin: core.Time(part.Begin).Seconds(), Pieces: part.Pieces, Grace: new(time.Duration(part.Grace).Seconds())}
+	return &tuttiv1.JobSpec{
+		Limit: time.Duration(part.Limit).Seconds(), Begin: core.Time(part.Begin).Seconds(), Pieces: part.Pieces, NoRequeue: part.NoRequeue,
+		Grace: new(time.Duration(part.Grace).Seconds()),
+	}
 }
 
 // vet builds a part anew from what a home has sent, as far as that needs no guest.
@@ -49,7 +52,7 @@ func (l *link) vet(sent *wire.Part) (_ *wire.Part, err error) {
 	for _, piece := range part.Pieces {
 		piece.Cluster = l.cluster.Name
 	}
-	part.Slack = min(part.Slack, int64(core.Slack))
+	part.Slack, part.Priority = min(part.Slack, int64(core.Slack)), l.granted(part.Priority)
 	badLimit := func(limit int64) bool { return limit <= 0 || limit > part.Limit }
 	switch {
 	case part.Way >= mostCandidates, badLimit(part.Limit), slices.ContainsFunc(part.Limits, badLimit), len(part.Limits) != 0 && len(part.Limits) != len(part.Pieces):
@@ -119,6 +122,9 @@ func (l *link) newGuest(homeUser string, part *wire.Part) *guest {
 // queue takes a vetted part. The guest's own cannot change while an attempt has a claim for it.
 func (g *guest) queue(part *wire.Part) *way {
 	part.Job, part.CandidateOf, part.Submitted = g.localID(part.Job), g.localID(part.CandidateOf), g.row.Part.Submitted
+	if begin := g.row.Part.Begin; time.Duration(part.Begin-begin).Abs() <= core.MaxOffsetError {
+		part.Begin = begin // It was only converted afresh. To the child a part with another would be new, and lose its aim.
+	}
 	if part.CandidateOf == 0 {
 		g.withdrawn, g.mentioned = false, true
 		if g.bound() == 0 && !proto.Equal(part, g.row.Part) {
@@ -162,8 +168,12 @@ func (g *guest) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		spec.Pieces[i].Script, last = nil, task.Piece
 		task.User, task.Account, task.NoRequeue = part.User, part.Account, part.NoRequeue
 		task.Abroad, task.Home, task.HomeJob, task.Features = true, int32(g.number), g.row.HomeJob, part.Pieces[i].Features
+		task.OnNodeLoss, task.PrepareLimit = part.Pieces[i].OnNodeLoss, int64(core.DurationOf(part.Pieces[i].PrepareLimit))
 		if task.Script != nil {
 			task.Script.Guest = true
+			if task.PrepareLimit == 0 {
+				task.Script.Prepare = "" // It has had no time planned for it, or counted.
+			}
 		}
 	}
 	return true

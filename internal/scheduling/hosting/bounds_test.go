@@ -67,6 +67,14 @@ func TestAGraceCountsAgainstTheQuota(t *testing.T) {
 	r.commit(p, 2)
 }
 
+func TestAStageInCountsAgainstTheQuota(t *testing.T) {
+	p := part(5000, 2)
+	p.Pieces[0].PrepareLimit = 7200
+	if q := newRig(t, 4).ask(p); !strings.Contains(q.Reason, "quota of 4") {
+		t.Errorf("two nodes for two hours and a minute: %v", q)
+	}
+}
+
 func TestAQuoteAllowsNoLongerGrace(t *testing.T) {
 	r := newRig(t, 100)
 	r.ask(part(5000, 2))

@@ -80,6 +80,7 @@ func (h *Host) Follow(row *rows.Partnership) {
 			if user, account, err := l.grant(g.row.HomeUser); err != nil || user != g.row.Part.User || account != g.row.Part.Account {
 				g.dismiss(o.whyNoLonger())
 			}
+			g.demote()
 		}
 	}
 	o.forgetIfEnded()
@@ -94,7 +95,7 @@ func (o *home) whyNoLonger() string {
 
 func (o *home) sendTerms() {
 	offer := o.partnership.Offer
-	terms := &tuttiv1.Terms{NodeHours: offer.GetNodeHours()}
+	terms := &tuttiv1.Terms{NodeHours: offer.GetNodeHours(), Priority: offer.GetPriority(), UrgentNodeHours: offer.GetUrgentNodeHours(), MaxLimit: o.site.Policy.MaxLimit.Seconds()}
 	for _, user := range offer.GetUsers() {
 		terms.Users = append(terms.Users, user.Theirs)
 	}

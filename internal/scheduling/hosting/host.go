@@ -63,6 +63,8 @@ type child struct {
 	// up lasts from a session's inventory to its end.
 	up     bool
 	traits *wire.Traits
+	// front is that of its latest survey.
+	front []uint64
 	// links has one for each partner to which it has been offered.
 	links []*link
 }

@@ -31,16 +31,18 @@ func (r *rig) checkGranted(orders []*wire.ToChild, ownJobs ...uint64) {
 			granted := true
 			switch m := m.Interface().(type) {
 			case *wire.Part:
-				granted = m.User == "guest1" && m.Account == "guests" && m.Priority == 0 && !m.Booked && core.Time(m.Submitted).Sub(r.now).Abs() < time.Hour
+				granted = m.User == "guest1" && m.Account == "guests" && m.Priority <= 0 && !m.Booked && core.Time(m.Submitted).Sub(r.now).Abs() < time.Hour
 			case *wire.Task:
-				granted = m.User == "guest1" && m.Account == "guests" && m.Gid == nil && m.PrepareLimit == 0
+				granted = m.User == "guest1" && m.Account == "guests" && m.Gid == nil && (m.PrepareLimit > 0 || m.Script.GetPrepare() == "")
 			case *tuttiv1.Script:
-				granted = m.Guest && m.Gid == nil && m.Limits == nil && m.Prepare == ""
+				granted = m.Guest && m.Gid == nil && m.Limits == nil
 			case *tuttiv1.Piece:
 				granted = m.Cluster == "petrel" && m.Account+m.Partition+m.Qos == ""
 			case *wire.Ask:
 				granted = !m.Firm
-			case *wire.Rank, *wire.JobNews:
+			case *wire.Rank:
+				granted = m.Priority <= 0
+			case *wire.JobNews:
 				granted = false
 			}
 			for _, own := range ownJobs {

@@ -35,6 +35,7 @@ type link struct {
 	// nextRecount is the earliest time for one, and later puts it off until then.
 	nextRecount core.Time
 	later       timers.Timer
+	toldFront   []uint64
 	// counted is set once an inventory has said what attempts the guests have.
 	counted bool
 
@@ -154,6 +155,8 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 			l.tell(&wire.ToParent{Body: &wire.ToParent_Traits{Traits: traits}})
 		}
 		l.nudgeAll(own.Reports)
+		l.toldFront = nil
+		l.tell(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Front: l.newFront()}}})
 	} else {
 		l.doubtAll()
 	}

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/crossing"
 	"tutti/internal/scheduling/jobspec"
@@ -144,8 +142,11 @@ func whyGivenUp(reason string) string {
 // survey gives each home its own guests' openings.
 func (h *Host) survey(c *child, m *wire.Survey) *wire.ToParent {
 	var told []*guest
+	if len(m.Front) > 0 {
+		c.front = m.Front
+	}
 	for _, l := range c.links {
-		own := &wire.Survey{}
+		own := &wire.Survey{Front: l.newFront()}
 		for _, o := range m.Parts {
 			if g := l.guestOf(o.Job); g != nil {
 				if w := g.ways[o.Job]; w != nil && !o.Held {
@@ -154,18 +155,13 @@ func (h *Host) survey(c *child, m *wire.Survey) *wire.ToParent {
 				own.Parts, told = append(own.Parts, o), append(told, g)
 			}
 		}
-		for _, job := range m.Front {
-			if l.guestOf(job) != nil {
-				own.Front = append(own.Front, job)
-			}
-		}
 		if len(own.Parts)+len(own.Front) > 0 {
 			l.tell(&wire.ToParent{Body: &wire.ToParent_Survey{Survey: own}})
 		}
 	}
-	if len(told) > 0 {
-		m = proto.CloneOf(m)
-		m.Parts = slices.DeleteFunc(m.Parts, func(o *wire.Openings) bool { return h.guestOn(c, o.Job) != nil })
+	m = &wire.Survey{
+		Parts: slices.DeleteFunc(slices.Clone(m.Parts), func(o *wire.Openings) bool { return h.guestOn(c, o.Job) != nil }),
+		Front: frontOf(m.Front, func(job uint64) bool { return h.guestOn(c, job) == nil }), Heard: m.Heard, Number: m.Number,
 	}
 	for _, g := range told {
 		g.keepOut()

@@ -72,6 +72,10 @@ func (l *link) obey(sent *wire.ToChild) {
 			g.withdraw(m.Job)
 			g.closeIfOver()
 		}
+	case *wire.Rank:
+		if g := l.guestOf(m.Job); g != nil && g.row.Id == m.Job {
+			g.rank(m)
+		}
 	case aboutAttempt:
 		if g := l.guestOf(m.GetJob()); g != nil && g.row.Id == m.GetJob() {
 			g.obey(order, m)
@@ -235,7 +239,7 @@ func (g *guest) allows(a *attempt, about aboutAttempt) bool {
 	case *wire.SignalPart:
 		for i, signals := range m.OfPieces {
 			if !soundSignals(signals) {
-				m.OfPieces[i] = &wire.Signals{} // A piece elsewhere may have been restarted.
+				m.OfPieces[i] = &wire.Signals{}
 			}
 		}
 		if m.OfPieces != nil {

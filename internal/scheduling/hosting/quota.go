@@ -1,17 +1,19 @@
 package hosting
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 )
 
 const (
 	hour = 3600
-	// mostParts bounds a partner's guests and their candidates, whatever its quota.
-	mostParts = 10_000
+	// usualParts bounds a partner's guests and their candidates, whatever its quota, unless the offer has another bound.
+	usualParts = 10_000
 )
 
 // A use is what counts against a partner's bounds.
@@ -22,10 +24,14 @@ type use struct {
 
 func (u use) minus(v use) use { return use{u.nodeSeconds - v.nodeSeconds, u.parts - v.parts} }
 
-// costOf counts a limit and its grace as an hour at least. So the quota also bounds the nodes that holds can keep idle.
+// costOf counts a stage-in, a limit and its grace as an hour at least. So the quota also bounds the nodes that holds can keep idle.
 func costOf(part *wire.Part) (nodeSeconds int64) {
+	var stageIn time.Duration
 	for _, piece := range part.Pieces {
-		nodeSeconds += int64(max(piece.Nodes, piece.MaxNodes)) * max(hour, (part.Limit+part.Grace+int64(time.Second)-1)/int64(time.Second))
+		stageIn = max(stageIn, core.DurationOf(piece.PrepareLimit))
+	}
+	for _, piece := range part.Pieces {
+		nodeSeconds += int64(max(piece.Nodes, piece.MaxNodes)) * max(hour, (int64(stageIn)+part.Limit+part.Grace+int64(time.Second)-1)/int64(time.Second))
 	}
 	return nodeSeconds
 }
@@ -53,7 +59,7 @@ func (o *home) affords(g *guest, part *wire.Part, isNew bool) error {
 	switch used := float64(o.used.nodeSeconds) / hour; {
 	case more > 0 && used+float64(more)/hour > quota:
 		return fmt.Errorf("your site's unfinished parts there count for %.6g node-hours, and %.6g more would pass its quota of %.6g", used, float64(more)/hour, quota)
-	case isNew && o.used.parts >= mostParts:
+	case isNew && o.used.parts >= cmp.Or(int(o.partnership.Offer.GetParts()), usualParts):
 		return fmt.Errorf("your site has %d unfinished parts there, which is the limit", o.used.parts)
 	}
 	return nil

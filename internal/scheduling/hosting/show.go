@@ -41,7 +41,7 @@ const GuestComment = "a guest: job "
 func (g *guest) bareJob() *tuttiv1.Job {
 	part, partner := g.row.Part, g.partnership.Name
 	spec := g.specOf(part)
-	spec.User, spec.Account, spec.NoRequeue, spec.ForParent = part.User, part.Account, part.NoRequeue, true
+	spec.User, spec.Account, spec.Priority, spec.ForParent = part.User, part.Account, int32(g.granted(part.Priority)), true
 	spec.Name = g.nameOf(g.row.HomeJob)
 	spec.Comment = GuestComment + fmt.Sprintf("%d of %s at %s", g.row.HomeJob, g.row.HomeUser, partner)
 	return &tuttiv1.Job{Spec: spec, Summary: jobspec.Summarize(g.row.Id, spec, core.Time(part.Submitted).Seconds())}

@@ -75,9 +75,7 @@ func CheckRestart(s *site.Site, job *tuttiv1.Job, request *tuttiv1.SignalRequest
 		why = "the piece's ranks are in one MPI world with those of others"
 	case piece.Script == nil:
 		why = "the piece has no script"
-	case s.Cluster(piece.Cluster) == nil:
-		why = piece.Cluster + " is a partner's"
-	case s.Cluster(piece.Cluster).Slurm != nil:
+	case !Remote(piece) && s.Cluster(piece.Cluster).Slurm != nil:
 		why = piece.Cluster + " keeps its own Slurm, whose job ends with its script"
 	case int(request.GetPiece()) < len(job.Runs) && job.Runs[request.GetPiece()].Ended != 0:
 		why = "the piece has ended"

@@ -26,7 +26,7 @@ func checkOptions(piece *tuttiv1.Piece, maxLimit time.Duration) error {
 			err = errors.New("it has alternatives of its own; list them all under the piece")
 		case script == nil:
 		case n == 0 || !OnlyEnv(script):
-			err = checkScript(script, Remote(option))
+			err = cmp.Or(checkScript(script, Remote(option)), checkInputs(script.Inputs))
 		case piece.Script == nil:
 			err = errors.New("it sets variables, and the piece has no script to give them to")
 		default:

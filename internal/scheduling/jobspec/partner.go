@@ -47,6 +47,7 @@ func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec) error {
 	for _, piece := range spec.Pieces {
 		err = cmp.Or(err, checkOptions(piece, s.Policy.MaxLimit), CheckWords(piece.Name, piece.GpuType), CheckWords(piece.Features...))
 	}
+	err = cmp.Or(err, checkNodeLosses(s, spec))
 	if err == nil && spec.Array != nil {
 		_, err = Indices(spec.Array.Indices)
 	}

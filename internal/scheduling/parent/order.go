@@ -5,12 +5,13 @@ import (
 	"slices"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/scheduling/hosting"
 )
 
 // Waiting workflows have one order across the site, so that their joint starts settle. It rests on ranks alone.
 //
 // First come those on which the clusters agree: each is first on all its clusters, once those before it are struck out. The
-// rest are in a circle of ranks, or behind one. Their aims have a tier, by which each child sorts them alike.
+// rest are in a circle of ranks, or behind one, or behind another home's. Their aims have a tier, by which each child sorts them alike.
 type siteOrder struct {
 	agreed map[uint64]bool
 	// stale is set if a survey may have changed who is.
@@ -27,6 +28,9 @@ func (n *negotiator) noteFront(l *link, front []uint64) {
 		listed[job] = true
 	}
 	rest := slices.DeleteFunc(l.front, func(job uint64) bool { return listed[job] || l.parts[job] == nil })
+	if front[len(front)-1] == hosting.Foreign {
+		rest = nil
+	}
 	l.front = slices.Concat(front, rest)
 	l.front, n.order.stale = l.front[:min(len(l.front), core.FrontWorkflows)], true
 }
@@ -71,7 +75,7 @@ func (n *negotiator) reorder() {
 func (n *negotiator) findAgreed() map[uint64]bool {
 	agreed, struck := map[uint64]bool{}, map[*link]int{}
 	firstOn := func(l *link) *workflow {
-		for ; struck[l] < len(l.front); struck[l]++ {
+		for ; struck[l] < len(l.front) && l.front[struck[l]] != hosting.Foreign; struck[l]++ {
 			if w, _ := n.find(l, l.front[struck[l]]); w.inOrder() && !agreed[w.id] {
 				return w
 			}

@@ -140,6 +140,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 				Slack:      int64(slack),
 				FixedStart: spec.FixedStart,
 				NoRequeue:  spec.NoRequeue,
+				Order:      g.partners.OrderOf(id, spec, submitted),
 				Grace:      int64(jobspec.GraceOf(spec)),
 			}})
 		}

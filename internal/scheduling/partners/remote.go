@@ -169,6 +169,7 @@ func (r *remote) vetReport(report *wire.Report) {
 			break
 		}
 		last, run.Detail, run.LastWords = run.Piece, cut(run.Detail), cut(run.LastWords)
+		vetChanges(run.Changes)
 	}
 	// The host keeps a start by its own clock, which may have drifted or been put right since.
 	start, decided := r.parent.StartOf(report.Job, report.Attempt, report.Revision)
@@ -179,5 +180,23 @@ func (r *remote) vetReport(report *wire.Report) {
 		r.timers.Set(&timers.Timer{}, r.env.Now(), func() { r.parent.Retime(r.cluster.Group, report.Job) })
 	case report.Phase == wire.Phase_PHASE_READY && drift+min(r.doubt(), mostDoubt) > core.MaxOffsetError:
 		report.Phase, report.Reason = wire.Phase_PHASE_COMMITTED, "its site's clock has moved against this one's since the start was agreed"
+	}
+}
+
+// mostEvents is more than a run's status keeps.
+const mostEvents = 32
+
+func vetChanges(changes *wire.Changes) {
+	if changes == nil {
+		return
+	}
+	changes.Awaits, changes.Latest = cut(changes.Awaits), changes.Latest[max(0, len(changes.Latest)-mostEvents):]
+	for _, event := range changes.Latest {
+		event.Text = cut(event.Text)
+	}
+	if loss := changes.Loss; loss != nil && jobspec.Lost(loss.Outcome) {
+		loss.Detail = cut(loss.Detail)
+	} else {
+		changes.Loss = nil
 	}
 }

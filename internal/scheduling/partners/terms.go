@@ -17,14 +17,15 @@ import (
 	"tutti/internal/scheduling/crossing"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/suggest"
+	"tutti/internal/text/units"
 )
 
 const (
 	// mostRemotes bounds the clusters that one partner has ever offered, and mostUsers the users of an offer.
 	mostRemotes = 128
-	mostUsers   = 10_000
-	// mostClusterBytes keeps the partnership's row to a few MiB.
-	mostClusterBytes = 32 << 10
+	mostUsers   = 100_000
+	// mostClusterBytes is room for a thousand kinds of node.
+	mostClusterBytes = 128 << 10
 )
 
 // takeTerms saves what a partner offers, as far as it is sound. So a workflow can be checked and queued while the partner is away.
@@ -32,9 +33,11 @@ func (p *partner) takeTerms(sent *tuttiv1.Terms) {
 	if p.ended() || sent == nil {
 		return
 	}
-	terms := &tuttiv1.Terms{NodeHours: sent.NodeHours}
-	if valid := terms.NodeHours >= 0 && terms.NodeHours <= mostNodeHours; !valid {
-		terms.NodeHours = 0
+	terms := &tuttiv1.Terms{NodeHours: sent.NodeHours, Priority: sent.Priority, UrgentNodeHours: sent.UrgentNodeHours, MaxLimit: min(sent.MaxLimit, units.MaxDuration.Seconds())}
+	for _, amount := range []*float64{&terms.NodeHours, &terms.UrgentNodeHours, &terms.MaxLimit} {
+		if !isAmount(*amount) {
+			*amount = 0
+		}
 	}
 	for _, user := range sent.Users[:min(len(sent.Users), mostUsers)] {
 		if jobspec.CheckUser(user) == nil {
@@ -53,6 +56,9 @@ func (p *partner) takeTerms(sent *tuttiv1.Terms) {
 		p.linkRemotes()
 	}
 }
+
+// isAmount is false for NaN.
+func isAmount(x float64) bool { return x >= 0 && x <= mostNodeHours }
 
 func (p *partner) vetCluster(sent *tuttiv1.Terms_Cluster) *tuttiv1.Terms_Cluster {
 	if !site.ValidName(sent.Name) || len(sent.Kinds) > site.MaxClasses || proto.Size(sent) > mostClusterBytes {
@@ -92,15 +98,7 @@ func (p *partner) linkRemotes() {
 			p.remotes[r.cluster.Group], p.byName[r.cluster.Name] = r, r
 			p.parent.AddRemote(r.cluster)
 		}
-		r.cluster.Classes, r.cluster.Slurm = nil, nil
-		if saved.Cluster.KeepsSlurm {
-			r.cluster.Slurm = &site.Slurm{}
-		}
-		for _, kind := range saved.Cluster.Kinds {
-			class := site.Need(kind)
-			class.Count = int(kind.Nodes)
-			r.cluster.Classes = append(r.cluster.Classes, class)
-		}
+		r.cluster.SetOffered(saved.Cluster)
 	}
 }
 
@@ -140,10 +138,7 @@ func (d *Desk) Check(spec *tuttiv1.JobSpec) error {
 
 // barred names a key of a remote option that cannot cross, or returns "".
 func (d *Desk) barred(piece, option *tuttiv1.Piece) string {
-	switch cluster := d.Cluster(option.Cluster); {
-	case cmp.Or(option.OnNodeLoss, piece.OnNodeLoss) > tuttiv1.NodeLoss_NODE_LOSS_REQUEUE:
-		return "on_node_loss"
-	case piece.World && cluster != nil && cluster.Slurm != nil:
+	if cluster := d.Cluster(option.Cluster); piece.World && cluster != nil && cluster.Slurm != nil {
 		return "world"
 	}
 	return cmp.Or(d.rules.Barred(option.Script), d.rules.Barred(option), d.rules.Barred(cmp.Or(option.Script, piece.Script)))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/fairshare"
 )
 
@@ -22,13 +23,14 @@ const headStart = 30 * time.Second
 type sitePlace struct {
 	priority int64
 	tier     int16
+	tieBreak uint64
 	job      uint64
 	// rank counts the waiting parts that are before its own on this cluster.
 	rank int
 }
 
 func (a sitePlace) compare(b sitePlace) int {
-	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.tier, b.tier), cmp.Compare(a.job, b.job))
+	return cmp.Or(cmp.Compare(b.priority, a.priority), cmp.Compare(a.tier, b.tier), cmp.Compare(a.tieBreak, b.tieBreak), cmp.Compare(a.job, b.job))
 }
 
 // tierBits is how many leading bits of a depth count. That makes four tiers to a doubling, so few change when a job starts.
@@ -76,9 +78,15 @@ type lineUp struct {
 
 // add takes the next waiting part in order of rank. Its workflow's tier is no less than its own, though its aim may not say so yet.
 func (l *lineUp) add(rank int, item *fairshare.Item[*Entry], own int16) {
-	if item.Tier != 0 {
-		l.unplanned = append(l.unplanned, sitePlace{item.Priority, max(item.Tier, own), item.ID, rank})
+	if item.Tier == 0 {
+		return
 	}
+	spec := item.Value.part.spec
+	place := sitePlace{item.Priority, max(item.Tier, own), core.TieBreak(core.Time(spec.Submitted), item.ID, 0), item.ID, rank}
+	if shared := spec.Order; shared != nil {
+		place.priority, place.tieBreak = min(place.priority, shared.MostPriority), shared.TieBreak
+	}
+	l.unplanned = append(l.unplanned, place)
 }
 
 // sort follows the last add. Any parts that were not added come at unlisted or later, so none from there on can be planned.

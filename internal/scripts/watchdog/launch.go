@@ -100,7 +100,7 @@ func moveIn(spec *rows.WatchdogSpec, owner *user.User) (file, dir string, err er
 	file, dir = filepath.Join(spec.Scratch, "script"), cmp.Or(script.Dir, owner.HomeDir)
 	launcher.enter("saving the script in %s", filepath.Dir(spec.Scratch))
 	if err = os.Mkdir(spec.Scratch, 0o700); err == nil {
-		err = os.WriteFile(file, []byte(clean(script.Text)), 0o700)
+		err = cmp.Or(os.WriteFile(file, []byte(clean(script.Text)), 0o700), saveInputs(spec))
 	}
 	if err != nil {
 		return "", "", fmt.Errorf("%w: %w", errUnsaved, err)

@@ -191,6 +191,9 @@ func prepareTry(spec *rows.WatchdogSpec) (try func() error, _ error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := placeGuest(spec, owner, true); err != nil {
+		return nil, err
+	}
 	text, file, dir := clean(script.Ready), filepath.Join(spec.Scratch, "ready"), cmp.Or(script.Dir, owner.HomeDir)
 	if err := cmp.Or(dieWithWatchdog(), os.WriteFile(file, []byte(text), 0o700), os.Chdir(dir)); err != nil {
 		return nil, err

@@ -44,7 +44,7 @@ func mark(spec *rows.WatchdogSpec) string {
 
 // environment returns what the script's own process starts with.
 func environment(spec *rows.WatchdogSpec, owner *user.User, dir string) []string {
-	return jobenv.Merge(jobenv.WithCommands(jobenv.OfScript(spec.Order, owner), spec.Links), []string{
+	return jobenv.Merge(jobenv.WithCommands(jobenv.OfScript(spec.Order, owner), spec.Links), inputsVariable(spec), []string{
 		jobenv.PWD(dir), fmt.Sprint("SLURM_TASK_PID=", os.Getpid()), mark(spec),
 	})
 }
