@@ -21,7 +21,7 @@ const (
 )
 
 func (r *run) hasBookings() bool {
-	return r.seed&bookingSeeds != 0 && !hasRelays(r.seed) && r.seed&(focusedSeeds|facilitySeeds) == 0
+	return r.seed&bookingSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0
 }
 
 // addBookings gives each booking the shape of one of the trace's jobs, and rivals that would run past its start.
@@ -44,6 +44,7 @@ func (r *run) addBookings(t *trace.Trace, d dice) {
 	for i := range d.between(1, 3) {
 		at := pick(d, d.seconds(0, 1), d.seconds(0, arrivals))
 		booking := like(fmt.Sprint("b", i+1), booker, at)
+		r.keepAtHome(booking)
 		booking.Book, booking.NoRequeue, booking.Begin = true, true, new(at+pick(d, d.scale(0.5, reach), d.seconds(reach/2, reach), d.seconds(reach/2, reach)))
 		t.Lines = append(t.Lines, booking, &trace.Line{At: d.seconds(at, t.Stop), Status: booking.ID})
 		if d.chance(0.15) {
@@ -84,7 +85,7 @@ func (r *run) planForgetting(d dice) {
 	booking := r.trace.Lines[i]
 	at := min(d.seconds(booking.At+1, *booking.Begin-44), r.trace.Stop)
 	r.sim.At(at, func() {
-		r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 34, Target: trace.Parent, Who: trace.AllReplicas})
+		r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 34, Target: r.someParent(d), Who: trace.AllReplicas})
 	})
 	r.sim.At(at+28, func() {
 		r.sim.Inject(&trace.Line{Fault: trace.Kill, For: 1, Target: booking.Pieces[0].Cluster, Who: trace.Leader})

@@ -40,6 +40,8 @@ type Result struct {
 
 // A run is one seed as it is played.
 type run struct {
+	// ahead is as in sim.Options.
+	ahead map[string]time.Duration
 	// hardStop is set if the trace is only played to its stop, with nobody to mend a chain or wait for late jobs.
 	hardStop bool
 
@@ -79,7 +81,7 @@ func Run(seed uint64, log io.Writer) Result {
 		play = r.playRestore
 	case seed&powerSeeds != 0:
 		play = r.playPower
-	case r.hasFacilities():
+	case r.hasFacilities() && seed&focusedSeeds != 0:
 	case seed&togetherSeeds == togetherSeeds:
 		play = r.playTogether
 	case seed&focusedSeeds != 0:
@@ -103,6 +105,9 @@ func Run(seed uint64, log io.Writer) Result {
 
 // prepare takes the seed's site, and draws a trace for it.
 func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) (err error) {
+	if r.hasFacilities() {
+		siteFile = r.addFacilities(siteFile)
+	}
 	if r.hasBookings() {
 		siteFile += bookerAccount
 	}
@@ -174,15 +179,10 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 		}
 		return t
 	}
-	drawSite := func() (string, map[string]time.Duration) { return r.drawSite(), nil }
-	if r.hasFacilities() {
-		drawSite = r.drawPartners
-	}
-	siteFile, ahead := drawSite()
-	if err := r.prepare(siteFile, draw, log); err != nil {
+	if err := r.prepare(r.drawSite(), draw, log); err != nil {
 		return nil, err
 	}
-	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log, Ahead: ahead, OtherUsers: users}
+	options := sim.Options{Seed: seed, Full: true, CheckEnvelopes: r.chance(0.05), Log: log}
 	if seed%2 == 0 {
 		options.LogBytes = 2 << 10
 	}
@@ -219,6 +219,7 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 
 // play has plan lay the faults that are not in the trace. It then plays, heals and checks.
 func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err error) {
+	options.Ahead, options.OtherUsers = r.ahead, users
 	r.sim, err = sim.New(r.site, r.trace, options)
 	if err != nil {
 		return nil, err

@@ -12,14 +12,13 @@ import (
 )
 
 // facilitySeeds is a bit of the seed. With it the clusters belong to two or three partners, which are far apart and whose
-// clocks differ by minutes. It goes with the bits for gates, choices, upkeep, lost links and sick nodes.
+// clocks differ by minutes. It goes with all but the narrow cases, and Slurm.
 const facilitySeeds = 1 << 41
 
 func (r *run) hasFacilities() bool { return r.seed&facilitySeeds != 0 }
 
-// drawPartners returns a site file with facilities, and how far the clocks of each are ahead.
-func (r *run) drawPartners() (string, map[string]time.Duration) {
-	text := r.drawSite()
+// addFacilities deals out a site file's clusters, and draws how far the clocks of each facility are ahead.
+func (r *run) addFacilities(text string) string {
 	for !strings.Contains(text, "beech") {
 		text = r.drawSite()
 	}
@@ -27,19 +26,22 @@ func (r *run) drawPartners() (string, map[string]time.Duration) {
 	if strings.Contains(text, "cedar") {
 		clusters = pick(r.dice, [][]string{{"ash"}, {"beech"}, {"cedar"}}, [][]string{{"ash", "cedar"}, {"beech"}}, [][]string{{"ash"}, {"beech", "cedar"}})
 	}
-	ahead := map[string]time.Duration{}
+	r.ahead = map[string]time.Duration{}
 	for i, own := range clusters {
 		name := []string{"north", "south", "west"}[i]
 		text += fmt.Sprintf("\n[[facility]]\nname = %q\nclusters = [\"%s\"]\nround_trip = \"%dms\"\n", name, strings.Join(own, `", "`), pick(r.dice, 0, 17, 45, 150))
-		ahead[name] = core.DurationOf(r.sign() * pick(r.dice, 0, r.scale(0.001, 2), r.seconds(60, 600)))
+		r.ahead[name] = core.DurationOf(r.sign() * pick(r.dice, 0, r.scale(0.001, 2), r.seconds(60, 600)))
 	}
-	return text, ahead
+	return text
 }
 
 // addHomes sends some jobs to another facility than their first piece's. A job can depend only on those of its own home.
 func (r *run) addHomes(t *trace.Trace, d dice) {
 	homes := map[string]string{}
 	for _, job := range t.Lines {
+		if job.Target == trace.Parent {
+			job.Target = r.someParent(d)
+		}
 		if job.Kind() != trace.KindJob {
 			continue
 		}
@@ -70,4 +72,18 @@ func (r *run) planBorders(d dice) {
 			}
 		})
 	}
+}
+
+// someParent returns the target of a fault.
+func (r *run) someParent(d dice) string {
+	if !r.hasFacilities() {
+		return trace.Parent
+	}
+	return pick(d, r.site.Facilities...).Name
+}
+
+// keepAtHome drops the pieces that are not at the first one's facility, since nobody can book a partner's cluster.
+func (r *run) keepAtHome(job *trace.Line) {
+	home := job.Facility(r.site)
+	job.Pieces = slices.DeleteFunc(job.Pieces, func(piece trace.Piece) bool { return r.site.FacilityOf(r.site.Cluster(piece.Cluster).Group) != home })
 }
