@@ -76,3 +76,31 @@ func TestAGuestIsRestartedFromHomeAndKeepsOnlyTheGrantedPriority(t *testing.T) {
 	home.eventually("word of it", func() bool { return strings.Contains(home.run(0, "show", fmt.Sprint(id)), "again") })
 	home.run(0, "cancel", fmt.Sprint(id))
 }
+
+func TestAnUrgentWorkflowEvictsAtTwoSitesAndItsVictimStopsAtBoth(t *testing.T) {
+	t.Parallel()
+	const right = "[[account]]\nname = \"shift\"\nurgent_node_hours = 9\n"
+	home, coast := newFacility(t, "home", "ash", 0, right), newFacility(t, "coast", "petrel", 3*time.Minute)
+	join(home, coast, 45*time.Millisecond)
+	home.offer(coast)
+	coast.offer(home)
+	const saves = `trap 'sleep 1; echo > saved; exit' TERM; echo > attempt$TUTTI_ATTEMPT; while sleep 0.1; do :; done; sleep 9`
+	victim, urgent := coast.across(home, saves, saves), home.across(coast, "test -e saved", "test -e saved")
+	victim.Preemptible, victim.Grace, victim.Limit = true, new(20.0), 3000
+	urgent.Urgent, urgent.Account, urgent.Pieces[0].Nodes, urgent.Pieces[1].Nodes = true, "shift", 4, 4
+	id := coast.submit(victim).Id
+	coast.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	home.read("attempt1")
+	coast.read("attempt1")
+
+	home.sh.shows(home.run(2, "submit", "--urgent", "-A", "shift", "-t", "1m", "-M", "coast/petrel"), "coast has granted this site no urgent")
+	coast.offer(home, "--urgent-node-hours", "4")
+	home.eventually("the grant", func() bool {
+		return must(home.client.Partners(home.ctx, &tuttiv1.PartnersRequest{}))(t)[0].Terms.UrgentNodeHours > 0
+	})
+	home.finish(home.submit(urgent).Id, tuttiv1.State_STATE_COMPLETED)
+	home.read("attempt2")
+	coast.read("attempt2")
+	coast.sh.shows(coast.run(0, "show", fmt.Sprint(id)), "preempted")
+	coast.run(0, "cancel", fmt.Sprint(id))
+}

@@ -104,6 +104,7 @@ unfinished guests, and a limit counts as an hour at least.`,
 	flags.Float64Var(&offer.NodeHours, "node-hours", 0, "its `quota`")
 	flags.Int32Var(&offer.Priority, "priority", 0, "the most `priority` that a guest keeps of what it has at home")
 	flags.Int32Var(&offer.Parts, "parts", 0, "how many guests and alternatives it may have at once (default 10,000)")
+	flags.Float64Var(&offer.UrgentNodeHours, "urgent-node-hours", 0, "how much of that `quota` may be urgent, and stop preemptible jobs")
 	flags.Bool("nothing", false, "take the offer back")
 	cmd.MarkFlagsRequiredTogether("cluster", "user", "node-hours")
 	cmd.MarkFlagsOneRequired("cluster", "nothing")
@@ -154,13 +155,14 @@ type partnerJSON struct {
 }
 
 type offerJSON struct {
-	Clusters      []string `json:"clusters"`
-	Users         []string `json:"users"`
-	Account       string   `json:"account,omitempty"`
-	NodeHours     float64  `json:"node_hours"`
-	UsedNodeHours float64  `json:"used_node_hours"`
-	Guests        int32    `json:"guests"`
-	Priority      int32    `json:"priority"`
+	Clusters        []string `json:"clusters"`
+	Users           []string `json:"users"`
+	Account         string   `json:"account,omitempty"`
+	NodeHours       float64  `json:"node_hours"`
+	UsedNodeHours   float64  `json:"used_node_hours"`
+	Guests          int32    `json:"guests"`
+	Priority        int32    `json:"priority"`
+	UrgentNodeHours float64  `json:"urgent_node_hours"`
 }
 
 func partnerAsJSON(p *tuttiv1.Partner) partnerJSON {
@@ -179,7 +181,7 @@ func partnerAsJSON(p *tuttiv1.Partner) partnerJSON {
 	}
 	if offer := p.Offer; len(offer.GetClusters()) > 0 {
 		users := eachAsJSON(offer.Users, func(u *tuttiv1.Offer_User) string { return strings.TrimSuffix(u.Theirs+"="+u.Ours+":"+u.Account, ":") })
-		shown.Offer = &offerJSON{offer.Clusters, users, offer.Account, offer.NodeHours, p.NodeHours, p.Guests, offer.Priority}
+		shown.Offer = &offerJSON{offer.Clusters, users, offer.Account, offer.NodeHours, p.NodeHours, p.Guests, offer.Priority, offer.UrgentNodeHours}
 	}
 	return shown
 }

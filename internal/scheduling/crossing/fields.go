@@ -11,7 +11,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority order submitted:stays booked:stays had:stays all_pieces:stays reservation:stays evicts:stays`,
+		account:stays priority order submitted:stays booked:stays had:stays all_pieces:stays reservation:stays evicts`,
 	"tutti.wire.SharedOrder":  `most_priority tie_break`,
 	"tutti.wire.Rank":         `job:job priority attempt`,
 	"tutti.wire.Watch":        `part`,
@@ -22,8 +22,8 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Ask":          `id part dry precise unsurveyed unwatched firm:stays`,
 	"tutti.wire.AskEstimates": `id jobs:job`,
 	"tutti.wire.Decline":      `job:job apart lone`,
-	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back clear_by:stays`,
-	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict:stays`,
+	"tutti.wire.Hold":         `part attempt revision start:time tasks falls_back clear_by:time`,
+	"tutti.wire.Commit":       `job:job attempt revision fallback tasks hope evict`,
 	"tutti.wire.Fallback":     `start:time until:time`,
 	"tutti.wire.Hope":         `start:time until:time`,
 	"tutti.wire.Retime":       `job:job attempt revision start:time`,
@@ -46,7 +46,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
 		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays home:stays comment:stays features:stays
-		prepare_limit:stays on_node_loss restarts:stays preemptible:stays all_nodes:stays`,
+		prepare_limit:stays on_node_loss restarts:stays preemptible all_nodes`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
@@ -54,14 +54,14 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Inventory": `reports answers:stays`,
 	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
-		growth least hope overhead:span clear_by:stays`,
+		growth least hope overhead:span clear_by:time`,
 	"tutti.wire.Growth":    `from:time nodes`,
 	"tutti.wire.Estimates": `id quotes`,
 	"tutti.wire.Nudge":     `job:job revision hope_lost keeps`,
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant`,
-	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins:stays progress emptied:stays`,
+	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins:stays progress emptied`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words host_job

@@ -52,7 +52,7 @@ func (l *link) vet(sent *wire.Part) (_ *wire.Part, err error) {
 	for _, piece := range part.Pieces {
 		piece.Cluster = l.cluster.Name
 	}
-	part.Slack, part.Priority = min(part.Slack, int64(core.Slack)), l.granted(part.Priority)
+	part.Slack, part.Priority = min(part.Slack, int64(core.Slack)), l.granted(part.Priority, part.Evicts)
 	badLimit := func(limit int64) bool { return limit <= 0 || limit > part.Limit }
 	switch {
 	case part.Way >= mostCandidates, badLimit(part.Limit), slices.ContainsFunc(part.Limits, badLimit), len(part.Limits) != 0 && len(part.Limits) != len(part.Pieces):
@@ -80,7 +80,8 @@ func (l *link) admit(sent *wire.Part) (*guest, *way, error) {
 		return nil, nil, errMalformed
 	}
 	g := l.guests[owner(part.Job)]
-	if g != nil && g.row.HomeUser != sent.User && len(g.attempts) == 0 {
+	another := g != nil && (g.row.HomeUser != sent.User || g.row.Part.Evicts != part.Evicts)
+	if another && len(g.attempts) == 0 {
 		// The home had asked about a submission that it then lost, and has given its id to another.
 		g.withdrawn = true
 		g.dequeue()
@@ -90,7 +91,7 @@ func (l *link) admit(sent *wire.Part) (*guest, *way, error) {
 	switch {
 	case g == nil:
 		err = l.affords(nil, part, true)
-	case g.row.HomeUser != sent.User:
+	case another:
 		err = errMalformed
 	case g.row.Dismissed != "":
 		err = errors.New(dismissedByHost)
@@ -168,6 +169,7 @@ func (g *guest) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		spec.Pieces[i].Script, last = nil, task.Piece
 		task.User, task.Account, task.NoRequeue = part.User, part.Account, part.NoRequeue
 		task.Abroad, task.Home, task.HomeJob, task.Features = true, int32(g.number), g.row.HomeJob, part.Pieces[i].Features
+		task.Preemptible, task.AllNodes = task.Preemptible && !part.Evicts && !part.NoRequeue, max(task.AllNodes, part.Pieces[i].Nodes)
 		task.OnNodeLoss, task.PrepareLimit = part.Pieces[i].OnNodeLoss, int64(core.DurationOf(part.Pieces[i].PrepareLimit))
 		if task.Script != nil {
 			task.Script.Guest = true

@@ -75,6 +75,43 @@ func TestAStageInCountsAgainstTheQuota(t *testing.T) {
 	}
 }
 
+func TestUrgencyNeedsAGrantAndEvictingInVainUsesThatUp(t *testing.T) {
+	r := newRig(t, 100)
+	urgent := func(job uint64) *wire.Part {
+		p := part(job, 4)
+		p.Evicts, p.Priority, p.Limit = true, 2*core.UrgentPriority, int64(time.Hour)
+		return p
+	}
+	if !r.ask(urgent(5000)).Refused {
+		t.Fatal("it needs no grant")
+	}
+	offer := r.call(r.parent, &tuttiv1.PartnersRequest{}).(*tuttiv1.PartnersResponse).Partners[0].Offer
+	offer.UrgentNodeHours = 4
+	r.call(r.parent, &tuttiv1.PartnersRequest{Name: "home", Change: &tuttiv1.PartnersRequest_Offer{Offer: offer}})
+	p := urgent(5000)
+	for attempt := uint32(1); attempt <= 3; attempt++ {
+		spec := &tuttiv1.JobSpec{User: "olga", Limit: 7200, Preemptible: true, Grace: new(0.0), Pieces: []*tuttiv1.Piece{{Cluster: "petrel", Nodes: 4}}}
+		r.call(r.child, &tuttiv1.SubmitRequest{Spec: spec})
+		r.wait(10 * time.Second)
+		q := r.ask(p)
+		if held := r.holdAttempt(p, attempt, func(m *wire.Hold) { m.Start, m.ClearBy = q.Estimate, q.ClearBy }); held != (attempt < 3) {
+			t.Fatalf("for attempt %d, held is %v after %v", attempt, held, q)
+		}
+		for _, evict := range []bool{false, true} {
+			r.order(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: p.Job, Attempt: attempt, Revision: 1, Evict: evict}}})
+		}
+		if !r.ask(urgent(6000)).Refused {
+			t.Fatal("a second part fits in the grant")
+		}
+		r.release(&wire.Release{Job: p.Job, Attempt: attempt, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+	}
+	for _, order := range r.toChild {
+		if part := order.GetAsk().GetPart(); part != nil && part.Priority != core.UrgentPriority {
+			t.Fatalf("the child was asked about %v", part)
+		}
+	}
+}
+
 func TestAQuoteAllowsNoLongerGrace(t *testing.T) {
 	r := newRig(t, 100)
 	r.ask(part(5000, 2))

@@ -85,8 +85,8 @@ func (g *guest) save() {
 // follow takes the child's report.
 func (g *guest) follow(report *wire.Report) {
 	if a := g.attempts[report.Attempt]; a != nil {
-		if report.Phase == wire.Phase_PHASE_ENDED && a.named && !a.ended() {
-			g.linger(costOf(g.row.Part), a.overhead)
+		if report.Phase == wire.Phase_PHASE_ENDED && a.report != nil && !a.ended() {
+			g.linger(a, report)
 		}
 		a.report, a.committed = report, max(a.committed, report.Revision)
 		a.named, a.went = a.named || report.Progress != "", a.went || report.Phase == wire.Phase_PHASE_GOING
@@ -157,9 +157,18 @@ func (g *guest) forgetIfGone() {
 	g.closeIfOver()
 }
 
+// finished reports whether nothing more of it will run. An attempt may yet await a silent machine's word, which would correct its charge.
+func (g *guest) finished() bool {
+	runs := func(a *attempt) bool { return !a.ended() }
+	return g.counted && g.withdrawn && len(g.ways) == 0 && !slices.ContainsFunc(sorted(g.attempts), runs)
+}
+
 // closeIfOver ends a guest of which nothing is left. The parent answers any later word of its id, as of any that it does not know.
 func (g *guest) closeIfOver() {
-	if !g.counted || !g.withdrawn || len(g.ways)+len(g.attempts) > 0 || g.byID[g.row.Id] != g {
+	if g.byID[g.row.Id] != g || !g.finished() {
+		return
+	}
+	if g.reckon(); len(g.attempts) > 0 {
 		return
 	}
 	delete(g.guests, g.row.HomeJob)

@@ -29,7 +29,7 @@ func (l *link) hold(sent *wire.Hold) {
 
 func (g *guest) hold(sent *wire.Hold) bool {
 	part, err := g.vet(sent.Part)
-	if err != nil || part.CandidateOf != 0 || sent.Part.User != g.row.HomeUser || g.row.Dismissed != "" {
+	if err != nil || part.CandidateOf != 0 || part.Evicts != g.row.Part.Evicts || sent.Part.User != g.row.HomeUser || g.row.Dismissed != "" {
 		return false
 	}
 	m := crossing.Copy(g.rules, sent, crossing.Conversion{})
@@ -46,7 +46,7 @@ func (g *guest) hold(sent *wire.Hold) bool {
 		// A home that was restored from a backup counts its attempts again.
 		g.reportEnded(g.row.HomeJob, m.Attempt)
 		return false
-	case g.bound() != 0, len(g.attempts) >= mostAttempts, g.overdrawn(), g.affords(g, part, false) != nil, !g.vetTasks(part, m.Tasks):
+	case g.bound() != 0, len(g.attempts) >= mostAttempts, g.overdrawn(part), g.affords(g, part, false) != nil, !g.vetTasks(part, m.Tasks):
 		return false
 	}
 	// The child gives a fallback only to a part of the size that had it.
@@ -62,6 +62,7 @@ func (g *guest) hold(sent *wire.Hold) bool {
 	} else {
 		m.Part = part
 	}
+	m.ClearBy = clearBy(m, part)
 	a.tentative, a.overhead = m.Revision, max(a.overhead, time.Duration(quote.GetOverhead()))
 	g.passAfter(g, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: m}})
 	return true

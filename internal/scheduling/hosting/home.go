@@ -35,8 +35,8 @@ type home struct {
 	users map[string]*tuttiv1.Offer_User
 	links []*link
 	used  use
-	// lingering is the node-seconds of attempts that have ended, and whose nodes may not be free yet.
-	lingering int64
+	// lingering is what attempts that have ended still count for.
+	lingering use
 
 	presence presence
 	// lostAt is when it was last present, and lapse fires a lease after that.
@@ -77,7 +77,8 @@ func (h *Host) Follow(row *rows.Partnership) {
 	}
 	for _, l := range o.links {
 		for _, g := range sorted(l.guests) {
-			if user, account, err := l.grant(g.row.HomeUser); err != nil || user != g.row.Part.User || account != g.row.Part.Account {
+			user, account, err := l.grant(g.row.HomeUser)
+			if part := g.row.Part; err != nil || user != part.User || account != part.Account || part.Evicts && row.Offer.UrgentNodeHours == 0 {
 				g.dismiss(o.whyNoLonger())
 			}
 			g.demote()

@@ -31,7 +31,7 @@ func (r *rig) checkGranted(orders []*wire.ToChild, ownJobs ...uint64) {
 			granted := true
 			switch m := m.Interface().(type) {
 			case *wire.Part:
-				granted = m.User == "guest1" && m.Account == "guests" && m.Priority <= 0 && !m.Booked && core.Time(m.Submitted).Sub(r.now).Abs() < time.Hour
+				granted = m.User == "guest1" && m.Account == "guests" && m.Priority <= 0 && !m.Evicts && !m.Booked && core.Time(m.Submitted).Sub(r.now).Abs() < time.Hour
 			case *wire.Task:
 				granted = m.User == "guest1" && m.Account == "guests" && m.Gid == nil && (m.PrepareLimit > 0 || m.Script.GetPrepare() == "")
 			case *tuttiv1.Script:

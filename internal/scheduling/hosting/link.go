@@ -95,6 +95,9 @@ func (l *link) forHome(m *wire.ToParent) *wire.ToParent {
 			report.Reason = whyGivenUp(report.Reason)
 		}
 		for _, run := range report.GetPieces() {
+			nameNoJob(run)
+		}
+		for _, run := range report.GetPieces() {
 			run.HostJob = l.localID(report.Job)
 		}
 	}

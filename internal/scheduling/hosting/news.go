@@ -139,6 +139,23 @@ func whyGivenUp(reason string) string {
 	return "its site could not keep its nodes for the start"
 }
 
+// nameNoJob does the same for a run, which may have been stopped for another job, or have found one on its node.
+func nameNoJob(run *wire.RunStatus) {
+	texts := []*string{&run.Detail}
+	for _, event := range run.Changes.GetLatest() {
+		texts = append(texts, &event.Text)
+	}
+	if loss := run.Changes.GetLoss(); loss != nil {
+		texts = append(texts, &loss.Detail)
+	}
+	for _, text := range texts {
+		before, after, _ := strings.Cut(*text, "job ")
+		if rest := strings.TrimLeft(after, "0123456789"); rest != after {
+			*text = before + "another job" + rest
+		}
+	}
+}
+
 // survey gives each home its own guests' openings.
 func (h *Host) survey(c *child, m *wire.Survey) *wire.ToParent {
 	var told []*guest

@@ -18,11 +18,14 @@ const (
 
 // A use is what counts against a partner's bounds.
 type use struct {
-	nodeSeconds int64
-	parts       int
+	// urgent is those of its nodeSeconds that may evict.
+	nodeSeconds, urgent int64
+	parts               int
 }
 
-func (u use) minus(v use) use { return use{u.nodeSeconds - v.nodeSeconds, u.parts - v.parts} }
+func (u use) minus(v use) use {
+	return use{u.nodeSeconds - v.nodeSeconds, u.urgent - v.urgent, u.parts - v.parts}
+}
 
 // costOf counts a stage-in, a limit and its grace as an hour at least. So the quota also bounds the nodes that holds can keep idle.
 func costOf(part *wire.Part) (nodeSeconds int64) {
@@ -38,12 +41,18 @@ func costOf(part *wire.Part) (nodeSeconds int64) {
 
 // reckon follows a change to the guest's ways. Only one of them can run, so it counts for the largest.
 func (g *guest) reckon() {
-	counts := use{costOf(g.row.Part), 1}
+	counts := use{parts: 1}
+	if !g.finished() {
+		counts.nodeSeconds = costOf(g.row.Part)
+	}
 	for id, w := range g.ways { //nolint:gocritic // a maximum and a count
 		counts.nodeSeconds = max(counts.nodeSeconds, costOf(w.part))
 		if id != g.row.Id {
 			counts.parts++
 		}
+	}
+	if g.row.Part.Evicts {
+		counts.urgent = counts.nodeSeconds
 	}
 	g.used = g.used.minus(g.counts.minus(counts))
 	g.counts = counts
@@ -61,19 +70,31 @@ func (o *home) affords(g *guest, part *wire.Part, isNew bool) error {
 		return fmt.Errorf("your site's unfinished parts there count for %.6g node-hours, and %.6g more would pass its quota of %.6g", used, float64(more)/hour, quota)
 	case isNew && o.used.parts >= cmp.Or(int(o.partnership.Offer.GetParts()), usualParts):
 		return fmt.Errorf("your site has %d unfinished parts there, which is the limit", o.used.parts)
+	case part.Evicts:
+		return o.affordsUrgency(more)
 	}
 	return nil
 }
 
 // linger counts an attempt that had nodes for as long after its end as their prologs and epilogs may take.
-func (o *home) linger(nodeSeconds int64, overhead time.Duration) {
-	if overhead > 0 {
-		o.lingering += nodeSeconds
-		o.timers.Set(&timers.Timer{}, o.env.Now().Add(overhead), func() { o.lingering -= nodeSeconds })
+// One that has evicted in vain counts as urgent for its limit.
+func (g *guest) linger(a *attempt, end *wire.Report) {
+	cost := costOf(g.row.Part)
+	add := func(sum *int64, length time.Duration) {
+		*sum += cost
+		g.timers.Set(&timers.Timer{}, g.env.Now().Add(length), func() { *sum -= cost })
+	}
+	if a.named && a.overhead > 0 {
+		add(&g.lingering.nodeSeconds, a.overhead)
+	}
+	if evictedInVain(end) {
+		add(&g.lingering.urgent, time.Duration(g.row.Part.Limit))
 	}
 }
 
-// overdrawn reports whether new holds must wait. A home could otherwise keep every node busy with the prologs of holds that it gives up.
-func (o *home) overdrawn() bool {
-	return float64(o.lingering)/hour > o.partnership.Offer.GetNodeHours()
+// overdrawn reports whether new holds must wait. A home could otherwise keep every node busy with the prologs of holds that it gives up,
+// or empty them again and again.
+func (o *home) overdrawn(part *wire.Part) bool {
+	offer := o.partnership.Offer
+	return float64(o.lingering.nodeSeconds)/hour > offer.GetNodeHours() || part.Evicts && float64(o.lingering.urgent)/hour > offer.GetUrgentNodeHours()
 }

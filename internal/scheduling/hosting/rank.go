@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // Foreign ends a cluster's front, as a home sees it, at the first workflow of any other home. Nobody can tell
@@ -32,13 +33,17 @@ func (l *link) newFront() []uint64 {
 }
 
 // granted returns what a guest keeps of its priority at home.
-func (o *home) granted(priority int64) int64 {
-	return min(max(priority, math.MinInt32), int64(o.partnership.Offer.GetPriority()))
+func (o *home) granted(priority int64, urgent bool) int64 {
+	most := o.partnership.Offer.GetPriority()
+	if urgent {
+		most = jobspec.UrgentPriority(most)
+	}
+	return min(max(priority, math.MinInt32), int64(most))
 }
 
 // rank gives the guest's own part a new priority, as far as that is granted.
 func (g *guest) rank(m *wire.Rank) {
-	if m.Priority = g.granted(m.Priority); m.Priority != g.row.Part.Priority {
+	if m.Priority = g.granted(m.Priority, g.row.Part.Evicts); m.Priority != g.row.Part.Priority {
 		g.spend(guestEffort)
 		g.row.Part = proto.CloneOf(g.row.Part)
 		g.row.Part.Priority = m.Priority
@@ -52,7 +57,7 @@ func (g *guest) rank(m *wire.Rank) {
 
 // demote follows an offer that grants less than the guest has.
 func (g *guest) demote() {
-	if priority := g.row.Part.Priority; priority > g.granted(priority) {
+	if priority := g.row.Part.Priority; priority > g.granted(priority, g.row.Part.Evicts) {
 		g.rank(&wire.Rank{Job: g.row.Id, Attempt: g.bound(), Priority: priority})
 	}
 }

@@ -25,7 +25,7 @@ func (h *Host) Job(id uint64) *tuttiv1.Job {
 // Summaries describes the live guests that a listing admits, in order.
 func (h *Host) Summaries(admits func(id uint64, user string) bool) (all []*tuttiv1.Summary) {
 	for _, g := range sorted(h.byID) {
-		if admits(g.row.Id, g.row.Part.User) {
+		if admits(g.row.Id, g.row.Part.User) && !g.finished() {
 			all = append(all, g.job().Summary)
 		}
 	}
@@ -41,13 +41,16 @@ const GuestComment = "a guest: job "
 func (g *guest) bareJob() *tuttiv1.Job {
 	part, partner := g.row.Part, g.partnership.Name
 	spec := g.specOf(part)
-	spec.User, spec.Account, spec.Priority, spec.ForParent = part.User, part.Account, int32(g.granted(part.Priority)), true
+	spec.User, spec.Account, spec.Priority, spec.Urgent, spec.ForParent = part.User, part.Account, int32(part.Priority), part.Evicts, true
 	spec.Name = g.nameOf(g.row.HomeJob)
 	spec.Comment = GuestComment + fmt.Sprintf("%d of %s at %s", g.row.HomeJob, g.row.HomeUser, partner)
 	return &tuttiv1.Job{Spec: spec, Summary: jobspec.Summarize(g.row.Id, spec, core.Time(part.Submitted).Seconds())}
 }
 
 func (g *guest) job() *tuttiv1.Job {
+	if g.finished() {
+		return g.finalJob()
+	}
 	job := g.bareJob()
 	s := job.Summary
 	s.State, s.Cause, s.Reason = tuttiv1.State_STATE_WAITING, tuttiv1.Cause_CAUSE_RESOURCES, "its start is for "+g.partnership.Name+" to agree"

@@ -32,8 +32,6 @@ func checkUrgency(s *site.Site, spec *tuttiv1.JobSpec) error {
 	for piece := range EveryOption(spec.Pieces) {
 		if c := s.Cluster(piece.Cluster); c != nil && c.Slurm != nil {
 			return fmt.Errorf("%s keeps its own Slurm, which decides what is preempted there, so %s job cannot use it", c.Name, kind)
-		} else if Remote(piece) {
-			return fmt.Errorf("%s is a partner's cluster, so %s job cannot use it", piece.Cluster, kind)
 		}
 	}
 	return nil

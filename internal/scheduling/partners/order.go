@@ -1,7 +1,7 @@
 package partners
 
 import (
-	"hash/crc32"
+	"hash/fnv"
 	"math"
 
 	"tutti/api/tuttiv1"
@@ -16,7 +16,9 @@ func (d *Desk) OrderOf(job uint64, spec *tuttiv1.JobSpec, submitted core.Time) *
 	if len(d.partners) == 0 || !jobspec.Crosses(spec.Pieces) {
 		return nil
 	}
-	order := &wire.SharedOrder{MostPriority: math.MaxInt64, TieBreak: core.TieBreak(submitted, job, crc32.ChecksumIEEE([]byte(d.site.Name)))}
+	name := fnv.New32a()
+	name.Write([]byte(d.site.Name))
+	order := &wire.SharedOrder{MostPriority: math.MaxInt64, TieBreak: core.TieBreak(submitted, job, name.Sum32())}
 	for option := range jobspec.EveryOption(spec.Pieces) {
 		if r := d.byName[option.Cluster]; r != nil && !spec.Urgent {
 			order.MostPriority = min(order.MostPriority, int64(r.row.Terms.GetPriority()))

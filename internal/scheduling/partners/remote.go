@@ -85,13 +85,17 @@ func (r *remote) order(send func(core.Peer, *wire.Message), m *wire.ToChild) {
 	}
 	send(r.peer(), toPartner(&wire.ToPartner{Body: &wire.ToPartner_Order{Order: &wire.Order{Cluster: r.name, Opening: r.opening, Order: order}}}))
 	if forget := order.GetForget(); forget != nil {
-		// A host keeps a guest until it is withdrawn, and a child needs no word that an attempt was the last.
-		r.timers.Set(&timers.Timer{}, r.env.Now(), func() {
-			if !r.parent.Unfinished(forget.Job) {
-				r.order(r.env.Send, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: forget.Job}}})
-			}
-		})
+		r.withdrawIfFinished(forget.Job)
 	}
+}
+
+// withdrawIfFinished follows the end of an attempt. A host keeps a guest until it is withdrawn, and a child needs no word that an attempt was the last.
+func (r *remote) withdrawIfFinished(job uint64) {
+	r.timers.Set(&timers.Timer{}, r.env.Now(), func() {
+		if !r.parent.Unfinished(job) {
+			r.order(r.env.Send, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: job}}})
+		}
+	})
 }
 
 func (r *remote) close() {
@@ -162,6 +166,9 @@ func cut(text string) string {
 
 func (r *remote) vetReport(report *wire.Report) {
 	report.Reason, report.Progress = cut(report.Reason), cut(report.Progress)
+	if report.Phase == wire.Phase_PHASE_ENDED && slices.ContainsFunc(report.Pieces, func(run *wire.RunStatus) bool { return run.Unheard != "" }) {
+		r.withdrawIfFinished(report.Job) // No Forget may follow for a long time.
+	}
 	last := int32(-1)
 	for _, run := range report.Pieces {
 		if run.Piece <= last || proto.Size(run) > mostRunBytes || !r.parent.MayRun(report.Job, run.Piece, r.cluster.Name) {

@@ -171,6 +171,8 @@ func (d *Desk) checkOption(spec *tuttiv1.JobSpec, option *tuttiv1.Piece) error {
 		return fmt.Errorf("%s does not offer this site a cluster %.80q%s", name, cluster, suggest.Hint(cluster, offered))
 	case !slices.Contains(p.row.Terms.Users, spec.User):
 		return fmt.Errorf("the admin of %s has given %s no account there", name, spec.User)
+	case spec.Urgent && p.row.Terms.UrgentNodeHours == 0:
+		return fmt.Errorf("the admin of %s has granted this site no urgent node-hours", name)
 	case r.cluster.Slurm == nil:
 		return cmp.Or(jobspec.Fits(r.cluster, option), jobspec.CheckSized(r.cluster, option, slices.ContainsFunc(spec.Pieces, func(p *tuttiv1.Piece) bool { return p.Script != nil })))
 	case len(spec.Pieces) == 1:
