@@ -34,7 +34,9 @@ func addUrgency(t *trace.Trace, d dice) *trace.Trace {
 			job.Grace = new(pick(d, 0, 2, 8, 20.0))
 		}
 		// Only a run that is far from its limit is worth stopping.
-		if plain := !slices.ContainsFunc(t.Lines, func(l *trace.Line) bool { return l.Update == job.ID }); plain && *job.Runtime < job.Limit && !trace.HasChoice(job.Pieces) && d.chance(0.6) {
+		plain := !slices.ContainsFunc(t.Lines, func(l *trace.Line) bool { return l.Update == job.ID }) &&
+!slices.ContainsFunc(job.Pieces, func(p trace.Piece) bool { return p.Limit != 0 })
+		if plain && *job.Runtime < job.Limit && !trace.HasChoice(job.Pieces) && d.chance(0.6) {
 			more := d.seconds(5, 30)
 			job.Limit, job.Runtime = job.Limit+3*more, new(*job.Runtime+more)
 		}
