@@ -35,7 +35,7 @@ func addUrgency(t *trace.Trace, d dice) *trace.Trace {
 		}
 		// Only a run that is far from its limit is worth stopping.
 		plain := !slices.ContainsFunc(t.Lines, func(l *trace.Line) bool { return l.Update == job.ID }) &&
-!slices.ContainsFunc(job.Pieces, func(p trace.Piece) bool { return p.Limit != 0 })
+			!slices.ContainsFunc(job.Pieces, func(p trace.Piece) bool { return p.Limit != 0 })
 		if plain && *job.Runtime < job.Limit && !trace.HasChoice(job.Pieces) && d.chance(0.6) {
 			more := d.seconds(5, 30)
 			job.Limit, job.Runtime = job.Limit+3*more, new(*job.Runtime+more)

@@ -28,7 +28,7 @@ type clearing struct {
 // LetEvict takes the parent's word that every cluster has committed a revision of a hold.
 func (p *Planner) LetEvict(h *Hold, revision uint32) {
 	h.evictsFor = revision
-	p.ReplanSoon() // A part that needs no victims offers to move, in case its partners' leave early.
+	p.Replan() // A part that needs no victims offers to move, in case its partners' leave early.
 	p.lookAgain()
 }
 
