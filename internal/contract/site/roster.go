@@ -36,6 +36,7 @@ type ClusterRoster struct {
 }
 
 // A Drain is one that some nodes had when they came to a cluster. The first leader to have so many layouts applies it.
+// One with no reason names machines whose slices have changed, and passes on any drain of each to all its nodes.
 type Drain struct {
 	Nodes   string `toml:"nodes"`
 	Reason  string `toml:"reason"`

@@ -169,5 +169,27 @@ func (c *Cluster) agentsByMachine(nodes int) map[string]int {
 	return agents
 }
 
+// noteResliced has drains outlast a change of their machines' slices. Old has the nodes as they were.
+func (c *Cluster) noteResliced(old []Node) {
+	if !c.HasSlices() {
+		return
+	}
+	was := map[string]int{}
+	for _, n := range old {
+		if !n.Removed {
+			was[hostlist.Machine(n.Name)]++
+		}
+	}
+	var machines []string
+	for i, n := range c.Nodes {
+		if machine, number := hostlist.CutSlice(n.Name); number <= 1 && !n.Removed && was[machine] != 0 && was[machine] != c.slicesOf(i) {
+			machines = append(machines, machine)
+		}
+	}
+	if machines != nil {
+		c.Drains = append(slices.Clip(c.Drains), Drain{Nodes: hostlist.Compress(machines), Layouts: len(c.Layouts)})
+	}
+}
+
 // slicesOf returns how many nodes the machine of one of them is.
 func (c *Cluster) slicesOf(node int) int { return cmp.Or(c.Classes[c.Nodes[node].Class].Slices, 1) }

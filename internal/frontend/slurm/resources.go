@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
 	"tutti/internal/text/hostlist"
 )
 
@@ -27,7 +30,12 @@ func (c *command) countResources(ctx context.Context, rows []*row) error {
 	}
 	nodes, err := c.nodes(ctx, clusters)
 	byName, least := make(map[string]resources, len(nodes)), map[string]int{}
+	kinds, seen := map[string]*site.Cluster{}, map[*tuttiv1.NodeSet]bool{}
 	for _, n := range nodes {
+		if !seen[n.NodeSet] {
+			seen[n.NodeSet], kinds[n.cluster] = true, cmp.Or(kinds[n.cluster], &site.Cluster{})
+			kinds[n.cluster].Classes = append(kinds[n.cluster].Classes, site.Need(n.Attributes))
+		}
 		byName[n.name] = resources{n.cpus(), int(n.Attributes.GetGpus())}
 		least[n.cluster] = min(n.cpus(), cmp.Or(least[n.cluster], n.cpus()))
 	}
@@ -36,7 +44,7 @@ func (c *command) countResources(ctx context.Context, rows []*row) error {
 		case r.saved():
 			r.has = resources{r.own(r.Cpus), r.own(r.Gpus)}
 		case r.hosts() == "":
-			r.has = resources{cpus: r.size * least[r.cluster]}
+			r.has = resources{cpus: r.size * cmp.Or(fewestCPUs(kinds[r.cluster], r.request()), least[r.cluster])}
 		default:
 			names, _ := hostlist.Expand(r.hosts()) // the scheduler wrote it
 			r.has = resources{}
@@ -47,6 +55,16 @@ func (c *command) countResources(ctx context.Context, rows []*row) error {
 		}
 	}
 	return err
+}
+
+// fewestCPUs returns those of the smallest node that a piece may get, if the cluster has slices.
+func fewestCPUs(cluster *site.Cluster, piece *tuttiv1.Piece) (fewest int) {
+	if cluster != nil && cluster.HasSlices() {
+		for _, class := range cluster.Matching(piece) {
+			fewest = min(cluster.Classes[class].CPUs, cmp.Or(fewest, math.MaxInt))
+		}
+	}
+	return fewest
 }
 
 // own returns the row's piece's count, or zero.

@@ -246,7 +246,11 @@ func (c *Child) overlapping(w window) (jobs []uint64) {
 func (c *Child) drainArrivals() {
 	for _, drain := range c.cluster.Drains {
 		if nodes, err := c.fleet.Find(drain.Nodes); err == nil && drain.Layouts > int(c.state.Layouts) {
-			c.fleet.Drain(nodes, drain.Reason)
+			if drain.Reason == "" {
+				c.fleet.SpreadDrains(nodes)
+			} else {
+				c.fleet.Drain(nodes, drain.Reason)
+			}
 			c.countCapacity()
 		}
 	}

@@ -46,6 +46,28 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 	return f.find(list, f.sliced)
 }
 
+// SpreadDrains drains all the nodes of each machine of some, if any of those is drained, or was when it was removed.
+func (f *Fleet) SpreadDrains(nodes []int32) {
+	reasonOf, byReason := map[string]string{}, map[string][]int32{}
+	for _, n := range nodes {
+		machine, reason := hostlist.Machine(f.cluster.Nodes[n].Name), f.pool.nodes[n].drained
+		if reason == removedReason {
+			reason = f.shelved[n]
+		}
+		if reason != "" && isInService(reasonOf[machine]) {
+			reasonOf[machine] = reason
+		}
+	}
+	for _, n := range nodes {
+		if reason := reasonOf[hostlist.Machine(f.cluster.Nodes[n].Name)]; reason != "" {
+			byReason[reason] = append(byReason[reason], n)
+		}
+	}
+	for _, reason := range slices.Sorted(maps.Keys(byReason)) {
+		f.Drain(byReason[reason], reason)
+	}
+}
+
 // Unconfined names the slices that run no script, with a line for each of the first few causes.
 func (f *Fleet) Unconfined() []string {
 	const most = 5
