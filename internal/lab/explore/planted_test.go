@@ -40,6 +40,9 @@ var bugs = []bug{
 	{"urgent: a job is preempted without end", "scheduling/lobby/preemption.go", " && t.GetForfeited() < wholeLimit", ""},
 	{"urgent: any job is preempted", "scheduling/lobby/preemption.go", "spec.Preemptible && ", "!spec.Urgent && "},
 	{"urgent: the right counts each job alone", "scheduling/jobspec/urgency.go", "case inUse+more >", "case more >"},
+	{"slices: a job that wants a whole machine gets one", "contract/site/class.go", "(!need.Whole || c.Slices == 0)", "true"},
+	{"slices: each is charged as a machine", "scheduling/fleet/names.go", "status.Portion = f.portion(nodes)", ""},
+	{"slices: fair-share counts a running one as a machine", "scheduling/child/occupancy.go", "fairshare.Cost(o.machines(), limit)", "fairshare.Cost(o.nodes, limit)"},
 	{"a sick node stays in service", "scheduling/fleet/blame.go", "f.drainUnfit(s.agent, answer)", ""},
 	{"a sick node returns unmended", "scheduling/fleet/unfit.go", "{ return fails(answer, n) }", "{ return false }"},
 	{"power: a failure lifts the fence", "scheduling/fleet/power.go", `if words != "" {`, "if false {"},
@@ -142,6 +145,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "urgent: ") {
 				first, seeds = urgentSeeds, 1000
+			}
+			if strings.HasPrefix(b.name, "slices: ") {
+				first, seeds = slicedSeeds, 200
 			}
 			if strings.HasPrefix(b.name, "power: ") {
 				first, seeds = powerSeeds, 1000
