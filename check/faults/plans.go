@@ -30,6 +30,8 @@ var Plans = map[string]Plan{
 	// Meanwhile urgent workflows preempt others.
 	"urgent": single,
 
+	// The same, on a site with a sliced machine.
+	"slices": single,
 	// Anything goes, and in the end the power fails.
 	"any": func(ctx context.Context, s *Site, seed uint64, seconds float64) {
 		s.lanes(ctx, seed, seconds-25, (*lane).breakGroup, (*lane).breakAgent, (*lane).breakClocks, (*lane).longFaults)

@@ -119,8 +119,15 @@ func Judge(r *record.Record) *Verdict {
 	t.drainedBySlurm, t.sicknesses = r.DrainedBySlurm, r.Sicknesses
 	t.arrange(r)
 	t.judgeChores(r)
+	if r.HasSlices {
+		t.promises = append(slices.Clone(t.promises), sliced)
+		t.judgeSlices()
+	}
 	t.stageIns = stageInsOf(r)
 	for _, j := range t.jobs {
+		if j.small() {
+			continue
+		}
 		if j.survivor() {
 			t.judgeSurvivor(j)
 			continue

@@ -222,6 +222,9 @@ func (p *player) detail(job *tuttiv1.Job) *record.Detail {
 		Exit: int(job.GetExitCode()), Reason: summary.GetReason(),
 		Submitted: p.local(summary.GetSubmitted()), Ended: p.local(job.GetEnded()), NodeSeconds: summary.GetNodeSeconds(),
 	}
+	if runs := job.GetRuns(); p.HasSlices && len(runs) > 0 {
+		detail.Nodes, detail.Started = record.Expand(runs[0].GetNodes()), p.local(runs[0].GetStarted())
+	}
 	for _, event := range job.GetHistory() {
 		detail.History = append(detail.History, record.Event{At: p.local(event.GetAt()), Text: event.GetText(), T: p.local(event.GetStart())})
 	}

@@ -93,6 +93,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Mixed {
 		roles = append(roles, p.bridged, p.natives, p.inspections, p.bookings)
 	}
+	if p.HasSlices {
+		roles = append(roles, p.slices)
+	}
 	if p.Survivors {
 		roles = append(roles, p.survivors)
 	}

@@ -169,6 +169,8 @@ type Piece struct {
 	OnNodeLoss string `json:"on_node_loss,omitempty"`
 	// Or names another cluster on which the same piece may run in its place.
 	Or string `json:"or,omitempty"`
+	// Small is set in a piece that is meant for slices. It has no script.
+	Small bool `json:"small,omitempty"`
 }
 
 // What a piece does on the loss of a node.
@@ -249,6 +251,9 @@ type Detail struct {
 	Ended       float64 `json:"ended"`
 	NodeSeconds float64 `json:"node_seconds"`
 	History     []Event `json:"history"`
+	// Nodes and Started are those of its first piece's last run, on a site with slices.
+	Nodes   []string `json:"nodes,omitempty"`
+	Started float64  `json:"started,omitempty"`
 }
 
 // An Event is an entry of a job's history. T is set in a promise or a move.

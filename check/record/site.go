@@ -15,6 +15,10 @@ const (
 	Rank = "rank"
 	// Relayed is the cluster that may have relays.
 	Relayed = "c"
+	// Sliced is the cluster that may have one more machine, which is offered as so many Slices.
+	Sliced        = "b"
+	SlicedMachine = "b49"
+	Slices        = 4
 
 	// Quota is a user with few jobs, Hasty one with a low rate, and Storm one who lists without pause.
 	Quota   = "quota"
@@ -48,6 +52,7 @@ var (
 	Accounts = []string{"red", "green", "blue"}
 
 	nodeName  = regexp.MustCompile(`^([a-z]+)\[?(\d*)`)
+	sliceList = regexp.MustCompile(SlicedMachine + `-slice(\d|\[.*?])`)
 	nodeRange = regexp.MustCompile(`(\d+)(?:-(\d+))?`)
 )
 
@@ -65,6 +70,8 @@ type Layout struct {
 	Keep bool `json:"keep,omitempty"`
 	// Survivors adds jobs that outlive a node.
 	Survivors bool `json:"survivors,omitempty"`
+	// HasSlices adds SlicedMachine, and jobs for it.
+	HasSlices bool `json:"slices,omitempty"`
 	// Urgent adds urgent and preemptible jobs.
 	Urgent bool `json:"urgent,omitempty"`
 }
@@ -110,14 +117,26 @@ func splitNode(node string) (cluster string, n int) {
 // Expand lists the nodes of one cluster's host list.
 func Expand(list string) (names []string) {
 	cluster := nodeName.FindStringSubmatch(list)
+	for _, n := range numbersIn(sliceList.ReplaceAllString(list, "")) {
+		names = append(names, Node(cluster[1], n))
+	}
+	for _, found := range sliceList.FindAllStringSubmatch(list, -1) {
+		for _, n := range numbersIn(found[1]) {
+			names = append(names, fmt.Sprint(SlicedMachine, "-slice", n))
+		}
+	}
+	return names
+}
+
+func numbersIn(list string) (numbers []int) {
 	for _, ends := range nodeRange.FindAllStringSubmatch(list, -1) {
 		first, _ := strconv.Atoi(ends[1])
 		last, _ := strconv.Atoi(ends[2])
 		for n := first; n <= max(first, last); n++ {
-			names = append(names, Node(cluster[1], n))
+			numbers = append(numbers, n)
 		}
 	}
-	return names
+	return numbers
 }
 
 // Replicas names a scheduler's processes.
@@ -128,6 +147,9 @@ func Replicas(group string) []string {
 // Agents names a cluster's agents before any growth.
 func (l Layout) Agents(cluster string) (names []string) {
 	nodes, each := l.shape(cluster)
+	if l.HasSlices && cluster == Sliced {
+		nodes += each
+	}
 	for n := range nodes / each {
 		names = append(names, fmt.Sprintf("%s-agent-%d", cluster, n+1))
 	}
@@ -204,6 +226,10 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 		}
 		for n := range nodes / each {
 			add("\n[[cluster.agent]]\nnodes = \"%s[%02d-%02d]\"\nhost = %q", cluster, n*each+1, (n+1)*each, hosts[(dealt+n)%len(hosts)])
+		}
+		if l.HasSlices && cluster == Sliced {
+			add("\n[[cluster.nodes]]\nnames = %q\ncpus = 4\nmemory = \"4G\"\nslices = %d", SlicedMachine, Slices)
+			add("\n[[cluster.agent]]\nnodes = %q\nhost = %q", SlicedMachine, hosts[0])
 		}
 		dealt += len(l.Agents(cluster))
 	}
