@@ -70,6 +70,7 @@ func (c *Cluster) follow(was ClusterRoster) error {
 	}
 	if now := c.Layout(); now != last {
 		c.Layouts = append(slices.Clip(c.Layouts), now)
+		c.noteResliced(old)
 	}
 	return c.checkRelays()
 }

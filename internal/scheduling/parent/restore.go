@@ -6,6 +6,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/partners"
@@ -20,6 +21,8 @@ type Restorer struct {
 	ChargedUntil core.Time
 	// Now is the time of the restore.
 	Now core.Time
+	// Site, if it is set, says which pieces take slices.
+	Site *site.Site
 	// specs has what it needs of the unfinished workflows'.
 	specs map[uint64]*tuttiv1.JobSpec
 	// abroad has the groups of partners' clusters.
@@ -44,7 +47,7 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		err = proto.Unmarshal(value, row)
 		spec := &tuttiv1.JobSpec{Book: row.Spec.GetBook(), Begin: row.Spec.GetBegin(), NoRequeue: row.Spec.GetNoRequeue()}
 		for _, piece := range row.Spec.GetPieces() {
-			spec.Pieces = append(spec.Pieces, &tuttiv1.Piece{Nodes: piece.Nodes})
+			piece.Script, piece.Or, spec.Pieces = nil, nil, append(spec.Pieces, piece)
 		}
 		p.specs[row.Job] = spec
 	case key.Table() == progressTable:
@@ -98,7 +101,7 @@ func (p *Restorer) restoreProgress(row *rows.ParentProgress, r lobby.Restoration
 	if row.Stage >= rows.ParentProgress_STAGE_GO {
 		row.Ticket = r.Ticket(row.Job, row.Ticket, row.Attempt, once)
 		if p.ChargedUntil != 0 && row.State == tuttiv1.State_STATE_RUNNING {
-			chargeUntil(row, p.specs[row.Job].GetPieces(), p.ChargedUntil)
+			p.charge(row, p.specs[row.Job].GetPieces())
 		}
 		return
 	}
@@ -108,17 +111,23 @@ func (p *Restorer) restoreProgress(row *rows.ParentProgress, r lobby.Restoration
 	row.Revision, row.Acknowledged, row.Start, row.ShownStart, row.Fallback = 0, 0, 0, 0, nil
 }
 
-// chargeUntil adds what a running workflow has used in its attempt to what its earlier ones did.
-func chargeUntil(row *rows.ParentProgress, pieces []*tuttiv1.Piece, until core.Time) {
+// charge adds what a running workflow has used in its attempt to what its earlier ones did.
+func (p *Restorer) charge(row *rows.ParentProgress, pieces []*tuttiv1.Piece) {
 	row.PieceSeconds = append(row.PieceSeconds, make([]float64, len(pieces)-len(row.PieceSeconds))...)
-	ran := max(0, until.Sub(core.Time(row.ShownStart)).Seconds())
+	ran := max(0, p.ChargedUntil.Sub(core.Time(row.ShownStart)).Seconds())
 	for i, piece := range pieces {
 		if row.Chosen != nil {
 			piece = row.Chosen[i]
-			row.Earlier = noteEarlier(row.Earlier, i, piece.Cluster, ran*float64(piece.Nodes))
 		}
-		row.PieceSeconds[i] += ran * float64(piece.Nodes)
-		row.NodeSeconds += ran * float64(piece.Nodes)
+		used := ran * float64(piece.Nodes)
+		if p.Site != nil && p.Site.Cluster(piece.Cluster) != nil {
+			used *= p.Site.Cluster(piece.Cluster).Portion(piece) // Nothing says whether it had larger nodes than it takes first.
+		}
+		if row.Chosen != nil {
+			row.Earlier = noteEarlier(row.Earlier, i, piece.Cluster, used)
+		}
+		row.PieceSeconds[i] += used
+		row.NodeSeconds += used
 	}
 }
 

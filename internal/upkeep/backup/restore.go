@@ -41,7 +41,8 @@ type Backup struct {
 	underway map[uint64]bool
 	// ended is a lobby.Restoration's.
 	ended map[uint64]bool
-	// nodeTimeout is that of the site as it was, once Site has read it.
+	// was is the site as it was, and nodeTimeout that site's, once Site has read it.
+	was         *site.Site
 	nodeTimeout time.Duration
 	// MachinesAreOff is an admin's word that none of the backup's jobs is running.
 	MachinesAreOff bool
@@ -110,7 +111,7 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 
 func (b *Backup) parentRestorer() *parent.Restorer {
 	r := parent.NewRestorer()
-	r.Now = core.Time(b.now.UnixNano())
+	r.Now, r.Site = core.Time(b.now.UnixNano()), b.was
 	if !b.ofOneMoment() && !b.Alone {
 		r.ChargedUntil = core.Time(b.Begun.UnixNano())
 	}
@@ -155,6 +156,7 @@ func (b *Backup) Site() (*site.Site, []byte, error) {
 		return nil, nil, err
 	}
 	b.nodeTimeout = max(b.nodeTimeout, s.Policy.NodeTimeout)
+	b.was = s
 	return s, []byte(b.SiteFile), s.Follow(b.Roster)
 }
 

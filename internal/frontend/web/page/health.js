@@ -15,7 +15,8 @@ function clockOf({ offset, round_trip }) {
 
 /** @param {Scheduler} scheduler */
 function warningsOf({ told }) {
-  return [...(told.health.warnings ?? []), ...(told.upkeep.unfit ?? [])];
+  const unconfined = (told.health.unconfined ?? []).map((line) => `No script runs on ${line}`);
+  return [...(told.health.warnings ?? []), ...unconfined, ...(told.upkeep.unfit ?? [])];
 }
 
 /** @param {Scheduler} scheduler */

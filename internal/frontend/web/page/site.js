@@ -9,7 +9,7 @@
  * @typedef {{version: number, age: number, life: number, error: string, refused: boolean}} Freshness
  * @typedef {{nodes?: number, busy?: number, down?: number}} NodeClass
  * @typedef {{offset: number, round_trip: number, leader?: number, term?: number, queued?: number,
- *   running?: number, held?: number, classes?: NodeClass[], warnings?: string[]}} Health
+ *   running?: number, held?: number, classes?: NodeClass[], warnings?: string[], unconfined?: string[]}} Health
  * @typedef {{label: string, count: number, from: number, until: number}} Closure
  * @typedef {{drained: number, closed: Closure[] | null, unfit: string[] | null}} Upkeep
  * @typedef {{name: string, health: Health, heard: Freshness, listing: Freshness, upkeep: Upkeep}} Told
