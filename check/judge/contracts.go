@@ -100,7 +100,9 @@ func (t *trial) judgeVerdict(j *job) {
 	for _, script := range a.scripts {
 		agent := t.agentOf(script)
 		if declared, _ := t.declared(agent); j.seenFinished < declared && a.silent[agent].cover(min(script.Last+window, j.seenFinished), j.seenFinished) {
-			guessed = guessed || script.Exit == nil && script.Term == 0 || a.silent[agent].touch(script.Last, script.Last)
+			// A timeout is decided at the limit, so a machine that was in touch then has told of it.
+			told := j.end.State == record.Timeout && script.Term != 0 && !t.during(out, agent).touch(script.Term, script.Term)
+			guessed = guessed || script.Exit == nil && script.Term == 0 || !told && a.silent[agent].touch(script.Last, script.Last)
 		} else if script.Exit == nil || *script.Exit != 0 {
 			return
 		}

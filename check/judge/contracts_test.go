@@ -85,3 +85,14 @@ func TestAJobThatWaitsForItsFenceIsNotChargedForThat(t *testing.T) {
 		f.ask("plain").NoRequeue, f.ask("plain").Limit = true, 3600
 	}, map[string]func(*forge){"its other node counts on": func(f *forge) { f.end(plain).NodeSeconds = 1400 }})
 }
+
+func TestATimeoutThatWasToldBeforeASilenceIsNoGuess(t *testing.T) {
+	onlyIf(t, noVerdict, func(f *forge) {
+		f.fault(record.Pause, 102, 300, "a-agent-1")
+		f.ask("plain").NoRequeue, f.note(plain).Progress, f.end(plain).State = true, record.Progress{Term: 101, Last: 106}, record.Timeout
+		f.see(225, plain, record.Timeout)
+	}, map[string]func(*forge){
+		"the limit came in the silence": func(f *forge) { f.note(plain).Term = 103 },
+		"it is said to have failed":     func(f *forge) { f.end(plain).State = record.Failed },
+	})
+}
