@@ -47,3 +47,12 @@ a hold of 8 to 60 s somewhere in the job's 530 s, and at no moment do the holds 
 
 It picks nodes that no run has, gives other kinds to the holds that clash, and tries again without the kinds that it could not clear. No start changes. For a job that runs again, the room of higher waiting jobs is kept out of it.
 A new leader does not know which jobs those are, so they then wait as any new job would.
+
+## Run again
+
+`mixed --seed 4` was run at 59cd3045 on 4 cores, where the check needs eight idle ones, beside builds and tests. Neither alarm came back, but the run failed five rules.
+Three are about time: 739 slow answers, 34 that never came, and 40 of `unknown` with no fault. Faults took up to 6 s to make. One start had not been made when it was cancelled, 1.7 s after its T. We put these down to the lack of CPU, and have not shown that.
+The fifth was the judge's. A `no_requeue` script had SIGTERM at its limit, its agent was cut off 4 s later, and its `timeout` was called a guess. The rule now allows a timeout that came while the machine was in touch.
+
+`machines --seed 7` followed, on the same cores, and the machine ran out of memory during it. The kernel killed processes, and scripts stood still for 26 s. It failed 11 rules, among them 44 lost starts, 2 charges under 1 s too low and 15 too high.
+One of those, `dies-under-step`, was 67 node-seconds over, and has not been looked into. No rule of promises 1 to 4 failed in either run. Neither run confirms the fixes, and both need an idle machine.
