@@ -98,3 +98,36 @@ func TestAClusterThatIsRestoredAloneCostsTheOthersNothing(t *testing.T) {
 		t.Errorf("job %d follows %d, whose dependent is %v", s.Number("new"), s.Number("lost"), job)
 	}
 }
+
+func TestWhatARestoredParentTakesOverKeepsItsThrottleAndLimitAndCanEnd(t *testing.T) {
+	s := replicated(t)
+	array := ask[*tuttiv1.SubmitResponse](s, parent, &tuttiv1.SubmitRequest{Spec: &tuttiv1.JobSpec{
+		User: "ann", Limit: 101, Runtime: new(100.0), Held: true, Array: &tuttiv1.Array{Indices: "1-3", Throttle: 1},
+		Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: "b", Nodes: 1}},
+	}}).Job.Id
+	longer := job("longer", "ann", 150, on("a", 1), on("b", 1))
+	longer.Limit = 50
+	s.send(1, longer)
+	s.restore(parent, 5, 40, 50)
+	s.send(10, job("cancelled", "bob", 200, on("a", 1), on("b", 1)))
+	s.send(10, job("broken", "bob", 200, on("a", 1), on("c", 8)))
+	s.send(70, nodeDown("c1", 5))
+	s.RunUntil(15)
+	release := &tuttiv1.UpdateRequest{Id: array, Held: new(false)}
+	ask[*tuttiv1.UpdateResponse](s, parent, release)
+	ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: s.Number("longer"), Limit: new(200.0)})
+	s.RunUntil(60)
+	ask[*tuttiv1.UpdateResponse](s, parent, release)
+	ask[*tuttiv1.CancelResponse](s, parent, &tuttiv1.CancelRequest{Id: s.Number("cancelled")})
+	s.RunUntil(90)
+	s.wantFate("cancelled", tuttiv1.State_STATE_CANCELLED, "")
+	s.wantFate("broken", tuttiv1.State_STATE_FAILED, "cannot run again")
+	if status := s.status("a"); status.Classes[0].Busy != 2 {
+		t.Errorf("want only one task and the longer job, got %v", status)
+	}
+	s.RunUntil(320)
+	s.wantFate("longer", tuttiv1.State_STATE_COMPLETED, "")
+	if job := ask[*tuttiv1.GetResponse](s, parent, &tuttiv1.GetRequest{Id: array}).Job; job.Summary.State != tuttiv1.State_STATE_COMPLETED {
+		t.Errorf("its three tasks have had time to run once each: %v", job)
+	}
+}

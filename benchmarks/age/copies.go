@@ -98,7 +98,8 @@ func linkSpeed() float64 {
 	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { writeProbe(w) }))
 	defer server.Close()
 	return probeMegabytes / timed(func() {
-		answer := must(server.Client().Get(server.URL))
+		answer, err := server.Client().Get(server.URL)
+		check(err)
 		defer answer.Body.Close()
 		must(io.Copy(io.Discard, answer.Body))
 	})

@@ -43,8 +43,8 @@ func (r *run) playRestore(seed uint64, log io.Writer) (*record.Record, error) {
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.Heal()
 	r.healedAt = r.sim.Now()
+	played, finishErr := r.sim.Finish() // This finds the numbers of the jobs whose submissions had no answer.
 	jobs, err := r.readFates()
-	played, finishErr := r.sim.Finish()
 	if err := errors.Join(err, finishErr); err != nil {
 		return nil, err
 	}
