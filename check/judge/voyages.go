@@ -111,7 +111,8 @@ func (h *hearing) judgePromises(v *voyage) {
 		met := slices.ContainsFunc(v.attempts, func(a *attempt) bool { return v.whole(a) && math.Abs(a.launch-promise.T) < slack })
 		excused := v.withdrawn(promise, lostAt) || h.restored(v.sites, promise.At, max(lostAt, min(events[i+1].At, promise.T+cleanup))) ||
 			lostAt >= promise.T-arming-slack && v.cut.touch(promise.T-arming, promise.T+window) || v.cut.longer(linkLease).touch(lostAt, lostAt)
-		h.check(kept, met || excused, "%v was promised T=%.2f at %.2f, and then at %.2f: %s", v, promise.T, promise.At, events[i+1].At, events[i+1].Text)
+		h.check(kept, met || excused || v.wentBack(promise, events[i+1:]),
+			"%v was promised T=%.2f at %.2f, and then at %.2f: %s", v, promise.T, promise.At, events[i+1].At, events[i+1].Text)
 	}
 }
 
