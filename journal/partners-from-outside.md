@@ -32,7 +32,7 @@ Seeds 1 to 3 were fixed beforehand. All runs shared four cores of a crowded mach
 | --- | --- |
 | 1, 2, 3 | All failed. The machine's disk stood still for 65 s, which cost answers and starts, and one piece began 5.5 s late. Beneath that was the bug below |
 | 1, 2, with its fix, and disks in memory | 1 passed. 2 lost a start to a killed watchdog, 2 s after 1 began to stop: both had the same path, by which the check finds watchdogs. Restores took 51 to 204 s, and we do not know why |
-| 1, 2, 3, with separate paths | RESULTS |
+| 1, 2, 3, with separate paths | Each had 10 faults and about 1,200 jobs, and kept promises 2, 3 and 5, every joint start, the quota and privacy. All three failed. 1 and 2 each had five answers of 2 to 3 s. In 1 two promises stopped moving, and in 3 a workflow passed its twin |
 
 The check itself was wrong four times.
 
@@ -52,4 +52,4 @@ A guest's child keeps its session when the home's is lost, so the nudge was gone
 | The host remembers nudges | It misses a round that was cut short after its quotes |
 | **The host nudges for each committed guest when a link opens** | It costs at most one round for each |
 
-That was [not the only cause](bugs/3400-a-promise-that-stops-moving.md).
+That was [not the only cause](bugs/bug-3400-a-promise-that-stops-moving.md).
