@@ -15,7 +15,7 @@ func TestEitherOfAJobsRowsGivesItsPaths(t *testing.T) {
 	s.Runtime, s.Held = nil, true
 	s.Pieces[0].Script = &tuttiv1.Script{Text: "secret", Env: []string{"A=secret"}, Args: []string{"secret"}, Dir: "/d", Output: "o", Error: "e", Input: "i"}
 	recent, old := r.submit(s), r.submit(s)
-	r.host.Delete(core.NumberKey(tableScripts, recent))
+	r.host.Put(core.NumberKey(tableScripts, old), s.Pieces[0].Script)
 	r.host.Delete(core.NumberKey(tablePaths, old))
 	jobs := call[*tuttiv1.DetailsResponse](r, &tuttiv1.DetailsRequest{Ids: []uint64{old, recent}}).Jobs
 	want := &tuttiv1.Paths{Dir: "/d", Output: "o", Error: "e", Input: "i"}

@@ -61,7 +61,6 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 		Submitted: int64(submitted), State: tuttiv1.State_STATE_PENDING, Attempt: jobspec.FirstAttempt(id, c.state.Restored),
 	}
 	if script := spec.Pieces[0].Script; script != nil {
-		c.env.Put(core.NumberKey(tableScripts, row.Id), script)
 		c.env.Put(core.NumberKey(tablePaths, row.Id), jobspec.Paths(script))
 		row.Spec, row.HasScript = proto.CloneOf(spec), true
 		row.Spec.Pieces[0].Script = nil
@@ -90,11 +89,14 @@ func (c *Child) saveJob(j *job) {
 }
 
 func (c *Child) script(row *rows.ChildJob) *tuttiv1.Script {
-	script := &tuttiv1.Script{}
-	if row.HasScript && c.env.Get(core.NumberKey(tableScripts, row.Id), script) {
-		return script
+	if !row.HasScript {
+		return nil
 	}
-	return nil
+	script := c.lobby.Scripts.Fill(row.Id, row.Spec).Pieces[0].Script
+	if old := (&tuttiv1.Script{}); script == nil && c.env.Get(core.NumberKey(tableScripts, row.Id), old) {
+		return old // It is of formats 1 to 5.
+	}
+	return script
 }
 
 // markRunning follows a launch. From here on the job may be running, whether or not

@@ -48,7 +48,7 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 	}
 	l.arrays[id] = a
 	l.countArray(a, 1)
-	l.env.Put(core.NumberKey(specTable, id), spec)
+	l.env.Put(core.NumberKey(specTable, id), l.Scripts.Stow(id, spec))
 	for range indices {
 		l.host.NewID()
 	}
@@ -195,8 +195,13 @@ func (l *Lobby) specOf(a *array) *tuttiv1.JobSpec {
 	if a.spec == nil {
 		a.spec = &tuttiv1.JobSpec{}
 		l.env.Get(core.NumberKey(specTable, a.row.Id), a.spec)
+		a.spec = l.Scripts.Fill(a.row.Id, a.spec)
 	}
 	return a.spec
+}
+
+func (l *Lobby) saveSpec(a *array) {
+	l.env.Put(core.NumberKey(specTable, a.row.Id), l.Scripts.Stubbed(a.row.Id, a.spec))
 }
 
 // WithScripts returns a job's spec, with its array's scripts if it is a task.

@@ -54,7 +54,7 @@ func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
 	if a := l.arrays[id]; a != nil {
 		a.spec = proto.CloneOf(l.specOf(a))
 		a.spec.After = append(slices.DeleteFunc(a.spec.After, func(d *tuttiv1.Dependency) bool { return !jobspec.TaskByTask(a.spec, d) }), after...)
-		l.env.Put(core.NumberKey(specTable, id), a.spec)
+		l.saveSpec(a)
 		l.setArrayAfter(a, unmet)
 	} else {
 		job, _ := l.host.Live(id)

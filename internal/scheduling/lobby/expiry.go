@@ -138,6 +138,7 @@ func (l *Lobby) expire(r *round, old []*oldJob) {
 		for _, key := range job.rows {
 			l.env.Delete(key)
 		}
+		l.Scripts.Drop(job.Id)
 		jobspec.ExpireKey(l.env, job.user, job.key, job.Expired)
 		l.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_JOB_EXPIRED, Job: job.Id, Key: job.key, NodeSeconds: job.nodeSeconds})
 		gone, until = append(gone, job.Expired), max(until, job.charged)

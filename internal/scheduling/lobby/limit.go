@@ -5,7 +5,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/core"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -44,6 +43,6 @@ func (l *Lobby) setArrayLimit(a *array, limit *float64) {
 		for option := range jobspec.EveryOption(a.spec.Pieces) {
 			option.Limit = 0
 		}
-		l.env.Put(core.NumberKey(specTable, a.row.Id), a.spec)
+		l.saveSpec(a)
 	}
 }

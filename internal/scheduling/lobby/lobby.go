@@ -27,6 +27,7 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/history"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/stowage"
 )
 
 // The lobby's tables, which the parent and the children leave to it.
@@ -46,7 +47,7 @@ type Host interface {
 	LastID() uint64
 	// SkipTo saves a number as the latest.
 	SkipTo(number uint64)
-	// Create saves a job, which joins the queue if the ticket is open.
+	// Create saves a job, which joins the queue if the ticket is open. Its scripts are stubs.
 	Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time)
 	// Live describes a job that has not ended for good. A cancelled job is live for
 	// as long as any of it may be running.
@@ -130,6 +131,8 @@ type Lobby struct {
 	MayUpdate func(*tuttiv1.UpdateRequest) error
 	// History has the host's finished jobs.
 	History *history.History
+	// Scripts has those of all its jobs and arrays.
+	Scripts *stowage.Stowage
 
 	records Records
 	expiry  expiry
@@ -177,7 +180,8 @@ type Lobby struct {
 // New returns the lobby of a group's scheduler, which must run the timers.
 func New(env core.SchedulerEnv, queue *timers.Queue, s *site.Site, group int, host Host, records Records) *Lobby {
 	return &Lobby{
-		History: history.New(env, group, records.Finished), records: records, names: map[uint64][]*tuttiv1.Dependency{},
+		History: history.New(env, group, records.Finished), Scripts: stowage.New(env),
+		records: records, names: map[uint64][]*tuttiv1.Dependency{},
 		env: env, timers: queue, site: s, group: group, host: host, barred: barredKeys{}, echoes: map[uint64]*echo{},
 		MayUpdate: func(*tuttiv1.UpdateRequest) error { return nil }, arrayWeights: map[string]int{},
 		census: census{dependents: map[uint64]bool{}, inside: map[uint64]int32{}},

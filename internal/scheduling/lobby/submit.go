@@ -122,7 +122,7 @@ func (l *Lobby) create(spec *tuttiv1.JobSpec) uint64 {
 	ticket := l.ticketFor(id, spec)
 	if spec.Array == nil {
 		l.Names(id, spec, ticket)
-		l.host.Create(id, jobspec.AsBooked(spec), ticket, l.env.Now())
+		l.host.Create(id, l.Scripts.Stow(id, jobspec.AsBooked(spec)), ticket, l.env.Now())
 	} else {
 		l.createArray(id, spec, ticket)
 	}

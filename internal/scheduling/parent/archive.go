@@ -11,13 +11,13 @@ import (
 
 // archive holds finished workflows. A stored summary's node-seconds leave out those
 // of the last attempt's runs, which may end after it is archived.
-var archive = guestArchive{history.Table{Name: finishedTable, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
+var archive = history.Table{Name: finishedTable, Summarize: func(value []byte) (*tuttiv1.Summary, error) {
 	job := &tuttiv1.Job{}
 	if err := proto.Unmarshal(value, job); err != nil {
 		return nil, err
 	}
 	return finalSummary(job), nil
-}}}
+}}
 
 // stored returns a workflow's row in the archive, or nil.
 func (g *registry) stored(id uint64) *tuttiv1.Job {

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
 )
@@ -53,11 +55,24 @@ func TestOneUsersAlternativesCannotFillTheMemory(t *testing.T) {
 	}
 }
 
+func TestAWaitingWorkflowsScriptsStayOnDisk(t *testing.T) {
+	r, s, text := newRig(t), spec("a", "b"), strings.Repeat("#", 1_000_000)
+	s.Held, s.Pieces[0].Script, s.Pieces[1].Script = true, &tuttiv1.Script{Text: text, Dir: "/"}, &tuttiv1.Script{Text: text[1:], Dir: "/"}
+	if err := r.submit(s).Err; err != nil || proto.Size(r.live[first].asked) > 1000 || r.weights["ann"] > 20_000 {
+		t.Fatalf("it counts for %d bytes: %v", r.weights["ann"], err)
+	}
+	if pieces := r.job().Spec.Pieces; pieces[0].Script.Text != text || pieces[1].Script.Text != text[1:] {
+		t.Error("its scripts have changed")
+	}
+}
+
+// An array keeps its scripts in memory.
 func TestOneUsersScriptsCannotFillTheMemory(t *testing.T) {
 	r, text, taken := newRig(t), strings.Repeat("#", 1_000_000), 0
 	submit := func() error {
 		s := spec("a", "b")
 		s.Held, s.Pieces[0].Script, s.Pieces[1].Script = true, &tuttiv1.Script{Text: text, Dir: "/"}, &tuttiv1.Script{Text: text, Dir: "/"}
+		s.Array = &tuttiv1.Array{Indices: "0"}
 		return r.submit(s).Err
 	}
 	// All but 20 MB is taken as used, which spares the test that memory.

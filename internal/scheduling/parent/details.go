@@ -8,7 +8,7 @@ import (
 )
 
 var records = lobby.Records{
-	Finished: archive.Table, Others: []byte{lateWordTable, standbyTable, stageInTable}, Unheard: lateWordTable,
+	Finished: archive, Others: []byte{lateWordTable, standbyTable, stageInTable}, Unheard: lateWordTable,
 	Decode: func(value []byte) (lobby.Facts, error) {
 		job := &tuttiv1.Job{}
 		err := proto.Unmarshal(value, job)

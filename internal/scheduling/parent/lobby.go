@@ -50,13 +50,16 @@ func (p *Parent) seek(w *workflow) {
 // eligible reports whether w may compete for nodes. If not, no child queues its parts.
 func (w *workflow) eligible() bool { return w.soughtOn() == nil && lobby.Open(w.row.Ticket) }
 
-// task returns what a piece does. The spec of an array's task has no scripts of its own.
+// task returns what a piece does, perhaps with only a stub of its script. The spec of an array's task has no scripts of its own.
 func (g *registry) task(w *workflow, piece int) *wire.Task {
 	return g.lobby.Task(w.spec, w.row.Ticket, piece)
 }
 
 // tasks returns what a part's pieces do if w runs as spec.
 func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []*wire.Task) {
+	if lobby.HasScript(spec) {
+		spec = g.lobby.Scripts.FillChosen(w.id, spec)
+	}
 	for _, piece := range pt.pieces {
 		task := g.lobby.Task(spec, w.row.Ticket, piece)
 		task.FalseStarts = w.row.FalseStarts

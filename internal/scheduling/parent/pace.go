@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/scheduling/lobby"
 )
 
 // maxAsking bounds the tasks that are in a round at once. Separate submissions are
@@ -126,6 +127,9 @@ func (n *negotiator) giveSlots(ln *lane) {
 
 func (n *negotiator) weigh(w *workflow) int {
 	bytes := 0
+	if lobby.HasScript(w.asked) {
+		bytes = n.lobby.Scripts.Size(w.id)
+	}
 	for piece := range w.spec.Pieces {
 		task := n.task(w, piece)
 		bytes += proto.Size(task.Script) + len(task.Array.GetIndices())

@@ -81,7 +81,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	g.rights = newRights()
 	g.driver, p.agreeing.attempts, p.running.starts = p, p.running, p.agreeing
 	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
-	g.env = ownEnv{g.partners.Env(), g}
+	g.env = g.partners.Env()
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p}, records)
 	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
 	p.lobby.MayBeUrgent = g.mayBeUrgent

@@ -114,7 +114,7 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 		}
 		return p.lobby.Get(call, id)
 	}
-	job.Spec = p.lobby.WithScripts(job.Spec, job.Summary.ArrayId)
+	job.Spec = p.lobby.WithScripts(p.lobby.Scripts.FillChosen(id, job.Spec), job.Summary.ArrayId)
 	jobspec.Conceal(job, call.User, call.Admin)
 	if w != nil {
 		job.Summary = w.outlookOr(*cmp.Or(o, &outlook{})).shownWith(p.explained(w))
