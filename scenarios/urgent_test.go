@@ -186,6 +186,19 @@ func TestALostLeaderCostsAnUrgentWorkflowUnderFiveSeconds(t *testing.T) {
 	}
 }
 
+// The cuts fall before, between and after the messages of the agreement.
+func TestNobodyIsToldToStopUntilEveryClusterHasCommitted(t *testing.T) {
+	for i := range 40 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			s := onShift(t, sim.Options{Full: true})
+			s.fill(20)
+			s.send(30, hurried("u", on("a", 8), on("b", 8)))
+			s.send(30+0.0003*float64(i), fault(trace.Isolate, "b", trace.WholeCluster, 10))
+			s.finish(80).wantStart("u", 50, 70) // The audit holds each victim's notice against the commits.
+		})
+	}
+}
+
 func TestTheRoomThatWasFreedIsKeptForTheNextTry(t *testing.T) {
 	s := onShift(t, sim.Options{Full: true})
 	s.fill(20)
