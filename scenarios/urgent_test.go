@@ -194,7 +194,10 @@ func TestNobodyIsToldToStopUntilEveryClusterHasCommitted(t *testing.T) {
 			s.fill(20)
 			s.send(30, hurried("u", on("a", 8), on("b", 8)))
 			s.send(30+0.0003*float64(i), fault(trace.Isolate, "b", trace.WholeCluster, 10))
-			s.finish(80).wantStart("u", 50, 70) // The audit holds each victim's notice against the commits.
+			r := s.finish(80)
+			first := slices.IndexFunc(r.Holds, func(h record.Hold) bool { return h.Cluster == "b" && h.Committed != nil })
+			r.wantPreempted(*r.Holds[first].Committed, 45, allFour...)
+			r.wantStart("u", 50, 65)
 		})
 	}
 }

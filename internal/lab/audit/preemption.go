@@ -102,6 +102,17 @@ func (h *history) mayHaveEvicted(u, victim *job, a *attempt) bool {
 	})
 }
 
+// evictedLate reports whether a victim was told only as a fault of the job's schedulers ended, and so outlasted the beginning of a promise's hold.
+func (h *history) evictedLate(j *job, p *record.Promise) bool {
+	return j.mayEvict() && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool {
+		return hold.Attempt == p.Attempt && slices.ContainsFunc(h.Runs, func(run record.Run) bool {
+			told := or(run.Told, never)
+			return run.Outcome == record.Preempted && run.Cluster == hold.Cluster && p.At < told && told <= p.Start+window &&
+				endOf(&run) > hold.From && h.faults.during(told-lag, told, down|cut, j.groups())
+		})
+	})
+}
+
 // checkGrace takes an attempt that was preempted with no fault near it.
 func checkGrace(v *Verdict, j *job, a *attempt) {
 	for _, run := range a.runs {

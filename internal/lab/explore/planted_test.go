@@ -35,7 +35,7 @@ var bugs = []bug{
 	{"prologs: a dismissed node has no epilog", "scheduling/agent/steps.go", "if job == nil || !a.has(alike[0], epilog) {", "if job == nil || end == nil || !a.has(alike[0], epilog) {"},
 	{"prologs: a node whose prolog failed stays in service", "scheduling/agent/steps.go", "a.blame(indices(nodes), PrologFailed, trouble)", ""},
 	{"prologs: a new leader forgets a hold's berths", "scheduling/child/book.go", "if row.Berth != 0 && !h.over() {", "if false {"},
-	{"urgent: victims are told before all have committed", "scheduling/parent/urgent.go", "w.every(committed)", "committed(pt)"},
+	{"urgent: a cluster evicts on its own commit", "scheduling/planner/clearing.go", " || h.Uncleared() && h.evictsFor != h.Row.Committed.Revision", ""},
 	{"urgent: a victim's partners have no grace", "scheduling/parent/urgent.go", "return wire.Outcome_OUTCOME_PREEMPTED", "return outcomeFor(tuttiv1.State_STATE_FAILED)"},
 	{"urgent: a job is preempted without end", "scheduling/lobby/preemption.go", " && t.GetForfeited() < wholeLimit", ""},
 	{"urgent: any job is preempted", "scheduling/lobby/preemption.go", "spec.Preemptible && ", "!spec.Urgent && "},
