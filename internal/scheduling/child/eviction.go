@@ -54,7 +54,7 @@ func (c evictor) Clear(room *planner.Hold, take []int32, victims []planner.Victi
 		}
 	}
 	h.Row.Committed.Take, h.Row.Committed.Cleared = take, true
-	c.planner.Lay(room)
+	c.planner.LayCleared(room)
 	c.book.layFallback(h)
 	c.book.save(h)
 	c.book.report(h)

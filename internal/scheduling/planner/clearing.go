@@ -32,6 +32,15 @@ func (p *Planner) LetEvict(h *Hold, revision uint32) {
 	p.lookAgain()
 }
 
+// LayCleared is Lay for a hold that has just been cleared. That may come in the middle of a move's round, which must go on.
+func (p *Planner) LayCleared(h *Hold) {
+	p.laySpans(h)
+	p.Replan()
+	if h.part.state != asked && h.part.state != pinned {
+		p.become(h.part, watching)
+	}
+}
+
 // lookAgain follows a change to the room that the holds which evict compete for.
 func (p *Planner) lookAgain() {
 	for _, pt := range p.clearing.parts {
