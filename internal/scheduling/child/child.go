@@ -50,6 +50,7 @@ type Child struct {
 	estimator  estimator
 	forecaster forecaster
 	preparer   preparer
+	keeper     keeper
 	times      timekeeper
 }
 
@@ -92,6 +93,8 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	c.book.link = uplink.New(env, &c.timers, &c.link, &c.book)
 	c.link = link{Link: c.book.link, env: env, timers: &c.timers, state: c.state, planner: c.planner, lobby: c.lobby, fleet: c.fleet, estimate: c.answerEstimates}
 	c.link.quotePrepared = c.book.quotePrepared
+	c.keeper.Child, c.link.Reserve = c, c.keeper.reserve
+	c.planner.ReserveWith(&c.keeper)
 	return c
 }
 
@@ -102,6 +105,7 @@ func (c *Child) Connected(peer core.Peer) {
 	} else {
 		c.fleet.SetLinked(true)
 		c.link.connected()
+		c.keeper.connected()
 		c.book.presumeAfresh()
 	}
 }
@@ -133,6 +137,7 @@ func (c *Child) Advance() core.Time {
 	c.countCapacity()
 	if c.fleet.Settled() {
 		c.fleet.Thaw(c.occupancy.allowOvertime)
+		c.planner.KeepReservations()
 		c.planner.ClearHolds(now)
 	}
 	c.preparer.fill()

@@ -18,19 +18,20 @@ import (
 
 // The child's tables. Packages fleet, lobby, history and jobspec have their own.
 const (
-	tableBookings = 'b'
-	tableState    = 'c'
-	tableLeads    = 'd'
-	tableForecast = 'f'
-	tableHabits   = 'g'
-	tableHolds    = 'h'
-	tableJobs     = 'j'
-	tableParts    = 't'
-	tableUsage    = 'u'
-	tableWindows  = 'w'
-	tableArchive  = 'J'
-	tableScripts  = 'S'
-	tablePaths    = 'P'
+	tableBookings     = 'b'
+	tableState        = 'c'
+	tableLeads        = 'd'
+	tableForecast     = 'f'
+	tableHabits       = 'g'
+	tableHolds        = 'h'
+	tableJobs         = 'j'
+	tableReservations = 'v'
+	tableParts        = 't'
+	tableUsage        = 'u'
+	tableWindows      = 'w'
+	tableArchive      = 'J'
+	tableScripts      = 'S'
+	tablePaths        = 'P'
 )
 
 // loadedRows keeps the rows that make sense only once the fleet has started.
@@ -125,6 +126,8 @@ func (c *Child) loadRow(key core.Key, value []byte) error {
 		return proto.Unmarshal(value, c.forecaster.loaded)
 	case tableHabits:
 		return c.loadHabits(value)
+	case tableReservations:
+		return c.keeper.load(value)
 	case tableWindows:
 		return c.loadWindow(value)
 	case tableUsage:
@@ -172,6 +175,7 @@ func (c *Child) Start() {
 	}
 	c.planner.RestoreParts(c.loaded.parts, c.state.UnsavedFrom, c.state.Unranked)
 	c.restoreHolds(savedLots)
+	c.planner.Reserve(c.keeper.rows)
 	c.lobby.Start()
 	c.followMachines()
 	now, c.loaded = now.Add(-c.loaded.waited), loadedRows{}

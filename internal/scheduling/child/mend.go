@@ -65,7 +65,9 @@ func (c *Child) mend() {
 			continue
 		}
 		need := plan.Need{Nodes: o.run.Wants(), Classes: c.cluster.Matching(o.piece)}
-		if take := c.planner.RoomForRun(need, o.priority(), int64(o.until), c.fleet.Free()); planner.Total(take) > 0 {
+		undo := c.planner.AsTenant(o.run.ID.Job)
+		take := c.planner.RoomForRun(need, o.priority(), int64(o.until), c.fleet.Free())
+		if undo(); planner.Total(take) > 0 {
 			c.fleet.Replace(o.run, take)
 			c.occupancy.reserve(o, o.until)
 			c.planner.Replan()

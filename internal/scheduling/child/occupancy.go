@@ -189,6 +189,9 @@ func (y *occupancy) remove(o *occupant) {
 }
 
 func (y *occupancy) count(o *occupant, sign int32) {
+	if o.changed != nil && o.run.Preemptible() {
+		y.planner.CountPreemptible(o.take, int64(o.until), sign)
+	}
 	if planner.Total(o.take) < o.nodes {
 		y.planner.DrainingChanged()
 	}

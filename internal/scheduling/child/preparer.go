@@ -263,7 +263,9 @@ func (r *preparer) fill() {
 			if lacks <= 0 || p.isStirred {
 				continue
 			}
+			undo := r.planner.AsTenant(p.run.Job)
 			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.Free(), home, int64(p.start.Add(core.StartWindow)), int64(p.until))
+			undo()
 			if planner.Total(take) > 0 {
 				p.isStirred = true // It is counted here and now.
 				r.fleet.Enlist(p.berth, take)

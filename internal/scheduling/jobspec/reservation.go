@@ -39,7 +39,7 @@ func checkReserved(spec *tuttiv1.JobSpec) error {
 	case HasChoice(spec.Pieces):
 		return errors.New("a job in a reservation cannot have alternatives or a range of nodes: give each piece one cluster and one count")
 	}
-	return errors.New("reservations are not supported yet")
+	return checkReservationName(spec.Reservation)
 }
 
 // CheckReservation is Check for a reservation, and fills in its user and account likewise.

@@ -125,6 +125,8 @@ type Lobby struct {
 	MayBook func(*tuttiv1.JobSpec) error
 	// MayBeUrgent does the same for an urgent job.
 	MayBeUrgent func(*tuttiv1.JobSpec) error
+	// MayBeTenant does the same for one that names a reservation.
+	MayBeTenant func(*tuttiv1.JobSpec) error
 	// MayCross does the same for a job's pieces on partners' clusters.
 	MayCross func(*tuttiv1.JobSpec) error
 	// MayUpdate returns the host's own objection to an update, or nil. Only the parent has any.

@@ -98,6 +98,9 @@ func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
 	if err == nil && spec.Urgent {
 		err = l.MayBeUrgent(spec)
 	}
+	if err == nil && spec.Reservation != "" {
+		err = l.MayBeTenant(spec)
+	}
 	if err == nil && spec.Book {
 		return l.MayBook(spec)
 	}

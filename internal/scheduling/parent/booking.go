@@ -41,24 +41,33 @@ func (w *workflow) accepted() bool {
 // applying reports whether w is a booking that is yet to be accepted or refused.
 func (w *workflow) applying() bool { return w.spec.Book && !w.accepted() }
 
-// mayBook returns what keeps a checked booking from being submitted, or nil.
-func (n *negotiator) mayBook(spec *tuttiv1.JobSpec) error {
-	var booked float64
-	for _, w := range n.bookings[spec.Account] {
+// booked returns the node-seconds that count against an account's allowance.
+func (n *negotiator) booked(account string) float64 {
+	_, booked := n.reservations.of(account)
+	for _, w := range n.bookings[account] {
 		booked += jobspec.NodeSeconds(w.spec)
 	}
-	if err := jobspec.MayBook(n.site, spec, booked, n.env.Now()); err != nil {
+	return booked
+}
+
+// mayBook returns what keeps a checked booking from being submitted, or nil.
+func (n *negotiator) mayBook(spec *tuttiv1.JobSpec) error {
+	if err := jobspec.MayBook(n.site, spec, n.booked(spec.Account), n.env.Now()); err != nil {
 		return err
 	}
-	l := closedLink(n.splitParts(0, spec, spec.Pieces, 0))
+	return n.cannotAsk(closedLink(n.splitParts(0, spec, spec.Pieces, 0)), notBooked)
+}
+
+// cannotAsk returns the refusal for a closed link, or nil for none.
+func (g *registry) cannotAsk(l *link, refused string) error {
 	switch {
 	case l == nil:
 		return nil
-	case n.env.Now() < l.expected:
+	case g.env.Now() < l.expected:
 		// It may only be electing a leader, so the client should try again.
-		return connect.NewError(connect.CodeUnavailable, notBooked+l.outOfReach())
+		return connect.NewError(connect.CodeUnavailable, refused+l.outOfReach())
 	}
-	return connect.NewError(connect.CodeFailedPrecondition, notBooked+l.outOfReach())
+	return connect.NewError(connect.CodeFailedPrecondition, refused+l.outOfReach())
 }
 
 // lapsed returns why a booking that has no promise must end. If it need not, it is woken when it must.

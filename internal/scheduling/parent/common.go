@@ -18,6 +18,8 @@ type sentHold struct {
 	// nodes falls to zero when the hold is aborted.
 	nodes  int32
 	pieces []*tuttiv1.Piece
+	// reservation names the room that it is in, if any.
+	reservation string
 	// aim is set if it is no hold, but the first joint start of a workflow that was put off. That counts only against later quotes.
 	aim bool
 	// firmness is the priority above which it gives way.
@@ -41,6 +43,8 @@ func recordHold(b *bid, start core.Time, withheld bool) *sentHold {
 		kept:     int64(start) <= b.quote.KeptUntil,
 		keptAs:   b.quote.Serial,
 		withheld: withheld,
+
+		reservation: b.part.wire.Reservation,
 	}
 	l := b.part.link
 	if b.part.wire.Booked || l.traits != nil {
@@ -115,7 +119,8 @@ func (b *bid) appendChanges(changes []change, index int, priority int64) []chang
 	}
 	var last *sentHold
 	for hold := b.seen.next; hold != nil; hold = hold.next {
-		if hold.nodes == 0 || hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < priority || hold.aim && hold.keptAs > b.quote.Serial {
+		if hold.nodes == 0 || hold.reservation != b.part.wire.Reservation ||
+			hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < priority || hold.aim && hold.keptAs > b.quote.Serial {
 			continue
 		}
 		// An ensemble's holds are alike, and sorting them one by one is the main cost.

@@ -12,7 +12,9 @@ import (
 // lastStart returns the latest that w may be promised with a poll's parts.
 func (w *workflow) lastStart(pl *poll) core.Time {
 	last := pl.lastStart(w.spec.Deadline)
-	if w.row.Retries {
+	if w.isTenant() && !w.decided() {
+		last = min(last, w.tenancy.last)
+	} else if w.row.Retries {
 		last = min(last, w.bookedEnd())
 	}
 	return last

@@ -44,7 +44,9 @@ func (o outlook) forecast() *tuttiv1.Forecast {
 func agreeingOn(start core.Time) outlook { return outlook{start: start, likely: start, latest: start} }
 
 // queued reports whether w waits in its clusters' queues, with no start on offer.
-func (w *workflow) queued() bool { return !w.decided() && w.phase != holding && w.eligible() }
+func (w *workflow) queued() bool {
+	return !w.decided() && w.phase != holding && w.eligible() && !w.isTenant()
+}
 
 // outlookOr returns the start that w is being agreed for, if any, and otherwise o. The
 // children's estimates would count its own holds against it.

@@ -107,7 +107,7 @@ func (n *negotiator) aim(w *workflow) {
 		n.wake(w) // Another combination may now be the best.
 	}
 	start, known := n.jointStart(w.parts)
-	if !known || w.ordinary() || w.committed() || !w.eligible() || n.live[w.id] != w {
+	if !known || w.ordinary() || w.isTenant() || w.committed() || !w.eligible() || n.live[w.id] != w {
 		return
 	}
 	a := aim{start: start, tier: n.tierOf(w), distant: start != core.Never}

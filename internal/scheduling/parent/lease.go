@@ -21,7 +21,7 @@ func (r *runner) extendLeases(w *workflow, runs []*wire.RunStatus) {
 		shortest = min(shortest, leaseOf(run, whole))
 	}
 	grant := min(shortest+core.LeaseStep, whole)
-	if r.env.Faultless() || w.ordinary() || w.spec.Urgent && len(runs) == 1 {
+	if r.env.Faultless() || w.ordinary() || evicts(w.spec) && len(runs) == 1 {
 		grant = whole
 	}
 	next := beatAfter(r.env.Now())

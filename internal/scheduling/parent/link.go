@@ -33,8 +33,9 @@ type link struct {
 	// ways holds all those of the workflows that have a choice, whether or not they are chosen.
 	ways map[uint64][]*part
 	// traits is nil unless the child has said how it differs from Tutti's own.
-	traits *wire.Traits
-	aims   aims
+	traits   *wire.Traits
+	reserved reserved
+	aims     aims
 	// unaiming takes those back from the partners of a closed link.
 	unaiming timers.Timer
 	// front has its first waiting workflows in order of rank, and some that have since left.
@@ -120,6 +121,8 @@ func (p *Parent) hear(l *link, m *wire.ToParent) {
 	switch body := m.GetBody().(type) {
 	case *wire.ToParent_Inventory:
 		p.reconcile(l, body.Inventory)
+	case *wire.ToParent_Lacks:
+		p.takeLacks(l, body.Lacks)
 	case *wire.ToParent_Traits:
 		l.traits = body.Traits
 	case *wire.ToParent_Quote:

@@ -17,6 +17,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	p.live[w.id] = w
 	p.agreeing.admit(w)
 	p.rights.admit(w)
+	p.reservations.count(w, 1)
 	if p.byUser[w.spec.User] == nil {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
 	}
@@ -46,6 +47,7 @@ func (p *Parent) evict(w *workflow) {
 	delete(p.live, w.id)
 	p.agreeing.forget(w)
 	p.rights.forget(w)
+	p.reservations.count(w, -1)
 	delete(p.active, w.id)
 	delete(p.unsure, w.id)
 	delete(p.byUser[w.spec.User], w.id)

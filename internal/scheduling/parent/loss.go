@@ -106,7 +106,7 @@ func (g *registry) fenceOf(job uint64) (nodes string, until core.Time) {
 
 // applyFence has w's parts begin no sooner than its fence, and reports whether that changes them.
 func (r *runner) applyFence(w *workflow) (changed bool) {
-	begin := core.TimeOf(w.spec.Begin)
+	begin := max(core.TimeOf(w.spec.Begin), w.tenancy.first)
 	if _, fence := r.fenceOf(w.id); fence != 0 {
 		begin = max(begin, fence.Add(core.ArmAhead))
 	}

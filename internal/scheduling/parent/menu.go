@@ -102,7 +102,7 @@ func (w *workflow) effort() int {
 
 // ordinary reports whether w is at the parent only for the sake of its choice.
 func (w *workflow) ordinary() bool {
-	return len(w.asked.Pieces) == 1 && !w.asked.Book && !w.asked.Urgent
+	return len(w.asked.Pieces) == 1 && !w.asked.Book && !evicts(w.asked)
 }
 
 // combinationOf returns the combination that has the same options as some chosen pieces.

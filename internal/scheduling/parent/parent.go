@@ -29,15 +29,16 @@ import (
 // The parent's tables, beside those of lobby, history and jobspec. Submissions sort
 // before progress, which Load relies on.
 const (
-	counterTable    = 'c'
-	dyingTable      = 'd'
-	lossTable       = 'l'
-	lienTable       = 'u'
-	submissionTable = 's'
-	progressTable   = 'w'
-	lateWordTable   = 'V'
-	finishedTable   = 'W'
-	standbyTable    = 'Y'
+	counterTable     = 'c'
+	dyingTable       = 'd'
+	lossTable        = 'l'
+	lienTable        = 'u'
+	reservationTable = 'v'
+	submissionTable  = 's'
+	progressTable    = 'w'
+	lateWordTable    = 'V'
+	finishedTable    = 'W'
+	standbyTable     = 'Y'
 )
 
 // Parent is the core.Scheduler for workflows. It loads them, serves calls, and hands each message
@@ -84,7 +85,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	g.env = g.partners.Env()
 	p.lobby = lobby.New(env, &p.timers, s, core.ParentGroup, host{p}, records)
 	p.lobby.MayUpdate, p.lobby.MayBook, p.lobby.MayCross = p.mayUpdate, p.agreeing.mayBook, g.partners.Check
-	p.lobby.MayBeUrgent = g.mayBeUrgent
+	p.lobby.MayBeUrgent, p.lobby.MayBeTenant, g.reservations.tenants = g.mayBeUrgent, g.mayBeTenant, map[string]int32{}
 	for _, cluster := range s.Clusters {
 		p.addLink(cluster)
 	}
@@ -105,6 +106,8 @@ func (p *Parent) Load(key core.Key, value []byte) error {
 		return p.running.loadDying(key.Number(), value)
 	case lienTable:
 		return p.rights.loadLien(key.Number(), value)
+	case reservationTable:
+		return p.reservations.load(value)
 	case lossTable:
 		return p.running.loadLoss(value)
 	case counterTable:
@@ -190,6 +193,9 @@ func (p *Parent) Start() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.active)) {
 		p.wake(p.live[id])
+	}
+	for _, r := range slices.Clone(p.reservations.list) {
+		p.followSlots(r)
 	}
 	p.startLiens()
 	p.partners.Start()

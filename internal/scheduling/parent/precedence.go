@@ -50,7 +50,9 @@ func (n *negotiator) noteOffer(w *workflow, b *bid) {
 }
 
 // queues reports whether w would wait with a joint start, if it were put off.
-func (w *workflow) queues() bool { return !w.decided() && !w.booked() && !w.ordinary() }
+func (w *workflow) queues() bool {
+	return !w.decided() && !w.booked() && !w.ordinary() && !w.isTenant()
+}
 
 func (l *link) offerOf(w *workflow) int {
 	return slices.IndexFunc(l.offers, func(o offer) bool { return o.w == w })

@@ -73,6 +73,7 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	if l := closedLink(parts); l != nil {
 		return p.unreachable(call, l)
 	}
+	last := p.lodgeParts(spec, parts)
 	p.agreeing.probe(parts, p.env.Now().Add(planPatience), func(pl *poll) {
 		if pt := pl.silent(); pt != nil {
 			p.env.Reply(call, nil, connect.Errorf(connect.CodeUnavailable, "cluster %s did not answer in time", pt.name()))
@@ -82,7 +83,7 @@ func (p *Parent) plan(call *core.Call, spec *tuttiv1.JobSpec) error {
 			p.env.Reply(call, nil, connect.NewError(connect.CodeInvalidArgument, why))
 			return
 		}
-		o := pl.outlook(p.env.Now()).by(pl.lastStart(spec.Deadline))
+		o := pl.outlook(p.env.Now()).by(min(last, pl.lastStart(spec.Deadline)))
 		if why := pl.missesBooking(o); why != "" {
 			o = outlook{start: o.start, reason: why}
 		}
@@ -169,6 +170,8 @@ func (p *Parent) status() *tuttiv1.StatusResponse {
 		Queued:  p.counts[tuttiv1.State_STATE_WAITING],
 		Held:    p.counts[tuttiv1.State_STATE_PROMISED],
 		Running: p.counts[tuttiv1.State_STATE_RUNNING],
+
+		Warnings: p.shortSlots(),
 	}
 	status.Warnings = p.lobby.Warnings()
 	for _, l := range p.links {

@@ -19,6 +19,9 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 		p.tellMidway(true, l)
 	}
 	inventory = p.searchThrough(l, inventory)
+	if p.reservedOn(l) != nil {
+		p.sendReserve(l)
+	}
 	current := map[uint64]*wire.Report{}
 	for _, report := range inventory.Reports {
 		p.running.chargeStageIns(l, report)

@@ -33,6 +33,9 @@ type registry struct {
 	// losses has, by job and in order, the requeued attempts of which word may yet come.
 	losses map[uint64][]*rows.ParentLoss
 	rights rights
+
+	reservations reservations
+
 	// lobby says which workflows may compete for nodes.
 	lobby    *lobby.Lobby
 	sweeping sweeping

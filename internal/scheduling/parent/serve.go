@@ -31,6 +31,8 @@ func (p *Parent) Serve(call *core.Call) {
 		err = p.passVisit(call, request)
 	case *wire.Passage:
 		err = p.admitPassage(call, request)
+	case *tuttiv1.ReserveRequest:
+		err = p.reserve(call, request)
 	case *tuttiv1.PlanRequest:
 		err = p.plan(call, request.Spec)
 	case *tuttiv1.GetRequest:

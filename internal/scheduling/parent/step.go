@@ -101,7 +101,7 @@ func (p *Parent) step(w *workflow) {
 			p.running.failBooking(w, why)
 		} else if p.cannotStart(w) {
 			p.running.finish(w, tuttiv1.State_STATE_FAILED, w.row.Reason+"; it cannot run again, since "+submissionLost, 0)
-		} else {
+		} else if p.lodge(w) {
 			p.agreeing.stepOpen(w)
 		}
 	case rows.ParentProgress_STAGE_COMMITTED:

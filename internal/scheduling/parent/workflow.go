@@ -61,6 +61,7 @@ type workflow struct {
 	// hopedFor is the start that its parts' openings last gave for that.
 	hopedFor core.Time
 
+	tenancy tenancy
 	application
 
 	submitters submitters
@@ -118,7 +119,7 @@ type partState struct {
 func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv1.Piece, submitted core.Time) []*part {
 	var parts []*part
 	slack := core.Slack
-	if len(pieces) == 1 || spec.Book || spec.Urgent {
+	if len(pieces) == 1 || spec.Book || evicts(spec) {
 		slack = 0 // It cannot choose its start, or must not wait.
 	}
 	for index, piece := range pieces {
@@ -127,21 +128,22 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 		if i < 0 {
 			i = len(parts)
 			parts = append(parts, &part{link: l, wire: &wire.Part{
-				Job:        id,
-				User:       spec.User,
-				Account:    spec.Account,
-				Priority:   int64(spec.Priority),
-				Submitted:  int64(submitted),
-				Begin:      int64(core.TimeOf(spec.Begin)),
-				AllPieces:  int32(len(pieces)),
-				AtOnce:     len(pieces) == 1 && !spec.Book && !spec.Urgent,
-				Evicts:     spec.Urgent,
-				Booked:     spec.Book,
-				Slack:      int64(slack),
-				FixedStart: spec.FixedStart,
-				NoRequeue:  spec.NoRequeue,
-				Order:      g.partners.OrderOf(id, spec, submitted),
-				Grace:      int64(jobspec.GraceOf(spec)),
+				Job:         id,
+				User:        spec.User,
+				Account:     spec.Account,
+				Priority:    int64(spec.Priority),
+				Submitted:   int64(submitted),
+				Begin:       int64(core.TimeOf(spec.Begin)),
+				AllPieces:   int32(len(pieces)),
+				AtOnce:      len(pieces) == 1 && !spec.Book && !evicts(spec),
+				Evicts:      evicts(spec),
+				Reservation: spec.Reservation,
+				Booked:      spec.Book,
+				Slack:       int64(slack),
+				FixedStart:  spec.FixedStart,
+				NoRequeue:   spec.NoRequeue,
+				Order:       g.partners.OrderOf(id, spec, submitted),
+				Grace:       int64(jobspec.GraceOf(spec)),
 			}})
 		}
 		parts[i].pieces = append(parts[i].pieces, index)

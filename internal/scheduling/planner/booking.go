@@ -171,19 +171,24 @@ func (s *sweep) isShort(w waiter) bool {
 // After those that are free throughout it takes any that are up, or it would keep nothing if it is short for only a moment.
 func (s *sweep) keepWhatIsLeft(e *Entry) []Span {
 	from := max(s.now, e.NotBefore)
-	free := s.line.Free(from, from+e.Length, nil)
-	left := Span{e.ID, from, from + e.Length, make([]int32, len(free))}
-	for _, need := range s.lots.Needs(e.Needs) {
-		for _, most := range [][]int32{free, s.capacity} {
-			for _, lot := range need.Classes {
-				n := min(need.Nodes, max(0, most[lot]-left.Take[lot]))
-				need.Nodes, left.Take[lot] = need.Nodes-n, left.Take[lot]+n
-			}
-		}
-	}
+	left := Span{e.ID, from, from + e.Length, asManyAs(s.lots.Needs(e.Needs), s.line.Free(from, from+e.Length, nil), s.capacity)}
 	spans := clipToFree(&s.line.Timeline, left)
 	swap(&s.line.Timeline, nil, spans)
 	return spans
+}
+
+// asManyAs fills needs by lot as far as it can, from the free nodes first.
+func asManyAs(needs []plan.Need, free, up []int32) []int32 {
+	take := make([]int32, len(free))
+	for _, need := range needs {
+		for _, most := range [][]int32{free, up} {
+			for _, lot := range need.Classes {
+				n := min(need.Nodes, max(0, most[lot]-take[lot]))
+				need.Nodes, take[lot] = need.Nodes-n, take[lot]+n
+			}
+		}
+	}
+	return take
 }
 
 // clipToFree returns as much of a span as is free at each time, so that it takes nothing of a higher entry's.

@@ -46,7 +46,9 @@ func (p *Planner) enlist(pt *part) {
 	if pt.spec.Booked {
 		p.reserveBooking(pt)
 	}
-	if pt.spec.Evicts {
+	if pt.isTenant() {
+		p.reservations.enlist(pt)
+	} else if pt.spec.Evicts {
 		p.clearing.parts = append(p.clearing.parts, pt)
 	}
 	if pt.isAlternative() {
@@ -56,6 +58,9 @@ func (p *Planner) enlist(pt *part) {
 }
 
 func (p *Planner) delist(pt *part) {
+	if pt.isTenant() {
+		p.reservations.delist(pt)
+	}
 	if pt.spec.Booked {
 		p.dropBooking(pt)
 	}
@@ -71,7 +76,7 @@ func (p *Planner) delist(pt *part) {
 }
 
 func (pt *part) fullCost() int64 {
-	if pt.spec.Booked {
+	if pt.spec.Booked || pt.isTenant() {
 		return 1
 	}
 	return fairshare.Cost(float64(pt.machines), time.Duration(pt.spec.Limit))

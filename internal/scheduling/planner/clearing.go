@@ -98,6 +98,7 @@ func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 	if wait = time.Duration(own.from-now) - p.policy.MaxGrace - p.LongestTail() - 2*tellingTime; wait > 0 {
 		return wait
 	}
+	defer p.AsTenant(h.part.ID)()
 	if take := p.takeWithoutVictims(h, own); take != nil {
 		if !claim.Cleared || !slices.Equal(take, held.Take) {
 			p.clearing.evictor.Clear(h, take, nil)
@@ -140,7 +141,7 @@ func (p *Planner) clearingLine(h *Hold, now int64) *plan.Timeline {
 			swap(line, nil, f.spans)
 		}
 	}
-	if p.index.topPriority() <= h.part.Priority {
+	if p.index.topPriority() <= h.part.Priority || h.part.isTenant() {
 		return line
 	}
 	s := &sweep{}

@@ -37,7 +37,9 @@ func (q *Queue) weighDeferral(e *Entry) {
 
 // reserveFrom sets the time from which a part is reserved, or plan.Never. It must not be called during a pass.
 func (q *Queue) reserveFrom(pt *part, from int64) {
-	pt.SetFrom(from)
+	if !pt.isTenant() {
+		pt.SetFrom(from)
+	}
 	q.weighDeferral(&pt.Entry)
 }
 

@@ -32,6 +32,8 @@ type Entry struct {
 	part *part
 	// replaces is set if any of its pieces replaces its lost nodes.
 	replaces bool
+	// Borrows is set, before Own, for a job that may have reservations' idle nodes.
+	Borrows bool
 	// While it is filed in the index, it is at slot in its band or, with none, among the others.
 	// It is then counted if it is among the index's priorities.
 	filed, counted bool

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strconv"
 
 	"tutti/internal/scheduling/plan"
 )
@@ -32,6 +33,7 @@ type family struct {
 	lots []int32
 	// single is set if its entries have one need each.
 	single  bool
+	borrows bool
 	entries int
 	active  bool
 	// shapes are in order of size.
@@ -62,8 +64,8 @@ type other struct {
 }
 
 // familyOf returns the family of some needs, and makes it if it is new.
-func (x *index) familyOf(needs []plan.Need, lots plan.Lots) *family {
-	x.key = x.key[:0]
+func (x *index) familyOf(needs []plan.Need, borrows bool, lots plan.Lots) *family {
+	x.key = strconv.AppendBool(x.key[:0], borrows)
 	for _, need := range needs {
 		for _, class := range need.Classes {
 			x.key = binary.AppendUvarint(x.key, uint64(class)+1)
@@ -72,7 +74,7 @@ func (x *index) familyOf(needs []plan.Need, lots plan.Lots) *family {
 	}
 	f := x.families[string(x.key)]
 	if f == nil {
-		f = &family{number: len(x.families), single: len(needs) == 1}
+		f = &family{number: len(x.families), single: len(needs) == 1, borrows: borrows}
 		for _, need := range needs {
 			f.classes, f.byNeed = append(f.classes, need.Classes...), append(f.byNeed, need.Classes)
 		}

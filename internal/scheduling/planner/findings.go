@@ -182,6 +182,7 @@ func (p *Planner) carryOut(pass *pass) {
 
 // overtaken reports whether a start that was planned on a copy no longer has its nodes.
 func (p *Planner) overtaken(s Start) bool {
+	defer p.lendOn(p.padded, s.Entry)()
 	now := int64(p.env.Now())
 	for lot, n := range s.Take {
 		if n > 0 && p.padded.Lowest(int32(lot), now, now+s.Entry.Length) < n {

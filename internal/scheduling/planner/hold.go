@@ -200,6 +200,7 @@ func without(holds []*Hold, h *Hold) []*Hold {
 // The quote has kept the start clear of higher jobs' reserved starts, so it is
 // refused only for nodes that are really taken. Lower holds that have those are displaced.
 func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
+	p.layReservations()
 	view := p.quotedView(spec)
 	pt := p.partFor(spec)
 	if pt.hold != h {
@@ -220,7 +221,9 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 
 // chooseNodes prefers those that were free at the part's rank. It also returns what must give way.
 func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim *Claim, way []*obstacle) {
-	if pt.seeksVictims() {
+	if pt.isTenant() {
+		return p.chooseInRoom(pt, start), nil
+	} else if pt.seeksVictims() {
 		return p.chooseOverVictims(pt, view, start), nil
 	}
 	m := pt.Margins()
@@ -280,8 +283,9 @@ func hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 // or if a booking or a higher priority now needs them, or before its span if anything else may.
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
+	defer p.AsTenant(h.part.ID)()
 	line := p.padded
-	if h.Row.Committed.ClearBy != 0 {
+	if h.Row.Committed.ClearBy != 0 || h.part.isTenant() {
 		line = p.base // It keeps those nodes itself.
 	}
 	if early := int64(now) < held.From; h.Uncleared() || early && !within(held.Take, line.Free(int64(now), held.From, nil)) || p.robsAnother(h, int64(now)) {

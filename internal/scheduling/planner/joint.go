@@ -14,7 +14,7 @@ import (
 // Aim takes a waiting part's joint start.
 func (p *Planner) Aim(m *wire.Aim) {
 	pt := p.parts.byJob[m.Job]
-	if pt == nil || pt.spec.Booked {
+	if pt == nil || pt.spec.Booked || pt.isTenant() {
 		return
 	}
 	from := m.Start
@@ -68,6 +68,10 @@ func waiterOf(item *fairshare.Item[*Entry]) waiter {
 func (s *sweep) reserveWaiter(w waiter) (reserved Span, more []Span) {
 	if w.from == plan.Never {
 		return Span{}, nil
+	}
+	if s.borrows(w.family) {
+		s.asBorrower(func() { reserved, more = s.reserveWaiter(w) })
+		return reserved, more
 	}
 	if reserved, _ = s.reserveAsHeld(w.Entry); reserved.Take != nil {
 		return reserved, nil

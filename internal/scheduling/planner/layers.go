@@ -24,6 +24,8 @@ type layers struct {
 	padded *plan.Timeline
 	// forRuns is what it has for running jobs that may lose a node.
 	forRuns []Span
+	// yielding has only the preemptible runs, as free nodes.
+	yielding *plan.Timeline
 }
 
 func newLayers(count int, lots plan.Lots, closed []Span) layers {
@@ -33,7 +35,7 @@ func newLayers(count int, lots plan.Lots, closed []Span) layers {
 		swap(t, nil, closed)
 		return t
 	}
-	l.running, l.base, l.padded = layer(), layer(), layer()
+	l.running, l.base, l.padded, l.yielding = layer(), layer(), layer(), l.blankLine()
 	return l
 }
 
@@ -49,9 +51,6 @@ func (l *layers) Capacity() []int32 { return l.capacity }
 func (l *layers) AfterRuns(e *Entry, from, now int64) (int64, bool) {
 	return l.running.Earliest(e.Needs, max(from, e.NotBefore), now+int64(PlanningLimit), e.Length)
 }
-
-// FitsNow reports whether an entry has room beside what is really taken.
-func (l *layers) FitsNow(e *Entry, now int64) bool { return l.base.Fits(e.Needs, now, e.Length) }
 
 // Resize sets how many nodes of a lot are up.
 func (p *Planner) Resize(lot int, nodes int32) {
@@ -90,6 +89,7 @@ func (p *Planner) Vacate(take []int32, until int64) {
 // the old lots to the new. The caller must occupy its runs again, and then either Rebook
 // the holds or have them Inherit.
 func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
+	p.liftReservations()
 	p.layers = newLayers(count, lots, closed)
 	p.pace.divide(count)
 	p.divisions++

@@ -45,7 +45,7 @@ func tierAt(depth uint64) int16 {
 // isCoupled reports whether the entry is a part to which the parent gives a joint start while it waits.
 func (e *Entry) isCoupled() bool {
 	pt := e.part
-	return pt != nil && pt.spec.Job == pt.ID && !pt.spec.AtOnce && !pt.spec.Booked && !pt.isAlternative()
+	return pt != nil && pt.spec.Job == pt.ID && !pt.spec.AtOnce && !pt.spec.Booked && !pt.isAlternative() && !pt.isTenant()
 }
 
 // noteTake keeps the lots that a survey gave a part, or forgets them if take is nil.

@@ -26,7 +26,7 @@ func (h *Hold) movable(now int64) bool { return now < h.movesUntil }
 // isFixed reports whether it never may, for want of leave or because its begin time leaves too little to gain.
 func (h *Hold) isFixed() bool {
 	claim, spec := h.Row.Committed, h.Row.Part
-	return claim != nil && (spec.FixedStart || h.Row.Hope == nil && claim.Start-spec.Begin < int64(core.MoveGain(0)))
+	return claim != nil && (spec.FixedStart || spec.Reservation != "" || h.Row.Hope == nil && claim.Start-spec.Begin < int64(core.MoveGain(0)))
 }
 
 // gainsEnough reports whether a held part should move to a span that begins at a time.

@@ -35,12 +35,12 @@ const (
 	keptAsSpare
 )
 
-// neverYields is the priority of a booking's claim, and of an armed hold's spares.
+// neverYields is the priority of a booking's or a tenant's claim, and of an armed hold's spares.
 const neverYields = core.KeptPriority
 
 // firmness is the priority above which a hold's claims give way.
 func (h *Hold) firmness() int64 {
-	if h.Row.Part.Booked {
+	if h.Row.Part.Booked || h.Row.Part.Reservation != "" {
 		return neverYields
 	}
 	return h.Row.Part.Priority

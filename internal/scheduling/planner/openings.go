@@ -139,7 +139,7 @@ func (s *survey) isDistant(w waiter) bool {
 	if len(lots) == 0 || s.loans.serve(w.family) {
 		return false
 	}
-	full := s.line.Blockage(lots, s.now+int64(s.horizon), plan.Never)
+	full := s.blockage(lots, s.now+int64(s.horizon), plan.Never)
 	return full != plan.Never && s.earliest(w.Entry, 0, full) == NoRoom
 }
 

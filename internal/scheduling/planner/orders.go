@@ -71,7 +71,7 @@ func (p *Planner) Decline(m *wire.Decline) {
 	case m.Lone:
 	case pt.hold != nil:
 		p.MoveFailed(pt.hold)
-	case m.Apart && pt.aimed && pt.From <= int64(p.env.Now().Add(core.StartWindow)):
+	case m.Apart && (pt.isTenant() || pt.aimed && pt.From <= int64(p.env.Now().Add(core.StartWindow))):
 		// Its joint start is due, so only undecided room can have kept the quotes apart.
 		p.become(pt, deferred)
 	case m.Apart:
@@ -129,6 +129,7 @@ func (p *Planner) ParentLost() {
 		p.become(pt, awaitingPartners)
 	}
 	p.dropAnsweredAsks()
+	p.dropTenantsAsks()
 }
 
 // WithdrawUnmentioned withdraws the parts that only older sessions mentioned, but for bookings.

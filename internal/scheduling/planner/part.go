@@ -119,7 +119,9 @@ type part struct {
 	found *foundQuote
 	// firm stops ordinary jobs from starting while the part is pinned.
 	firm bool
-	pin  []Span
+	// inRoom is a tenant's pin, of which no pass knows.
+	inRoom []Span
+	pin    []Span
 	// view is the plan at the part's rank when it was quoted, if the part has a
 	// choice of classes, may keep a spare, or was quoted over lower holds. Those are not in it.
 	view *plan.Timeline
@@ -147,6 +149,10 @@ func (p *Planner) newPart(spec *wire.Part) *part {
 
 // refile tells passes when they may skip the part.
 func (p *Planner) refile(pt *part) {
+	if pt.isTenant() {
+		p.refileTenant(pt)
+		return
+	}
 	kind, from := pt.family.kindOf(pt.Nodes), pt.NotBefore
 	// A narrowed pass may leave out any contender.
 	neverLeftOut := pt.saved && p.LacksParts() || p.lingers(pt)
@@ -189,7 +195,7 @@ func (p *Planner) partFor(spec *wire.Part) *part {
 		p.parts.byJob[pt.ID], pt.mention = pt, p.parts.byMention.PushBack(pt)
 		p.enlist(pt)
 		p.Add(&pt.Entry)
-		if p.lingers(pt) {
+		if p.lingers(pt) || pt.isTenant() {
 			p.refile(pt)
 		}
 	}

@@ -192,6 +192,8 @@ func (p *pass) visit(e *Entry) {
 	switch pt, before := e.part, p.ahead; {
 	case pt == nil:
 		v = p.visitJob(e)
+	case pt.isTenant():
+		v = visit{e, 0, unplanned}
 	case p.detached:
 		freed := p.freedFor(pt)
 		v = p.visitPartOfCopy(pt)

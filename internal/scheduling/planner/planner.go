@@ -73,6 +73,8 @@ type Planner struct {
 	holds    holds
 	absences absences
 	clearing clearing
+
+	reservations reservations
 	// passed has, for each job that replaces its lost nodes, the entries that it has overtaken.
 	passed map[uint64][]*Entry
 
@@ -99,6 +101,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		absences: absences{row: &rows.ChildAbsences{}},
 		passed:   map[uint64][]*Entry{},
 	}
+	p.reservations.tenants = map[string][]*part{}
 	p.pace.divide(len(cluster.Classes))
 	p.Queue = &Queue{
 		Tree:    fairshare.NewTree[*Entry](s.Accounts, s.Policy.HalfLife),
@@ -116,6 +119,7 @@ func (p *Planner) Age(now core.Time) {
 	for _, layer := range p.everyLayer() {
 		layer.Trim(int64(now))
 	}
+	p.yielding.Trim(int64(now))
 	p.Tree.Decay(now)
 	p.begins.RunSome(now, entriesInBatch)
 }
@@ -125,7 +129,9 @@ func (p *Planner) Age(now core.Time) {
 func (p *Planner) PlanIfDue(now core.Time) {
 	p.noteCapacity(now)
 	p.noteExpected()
+	p.reviewTenants()
 	p.passIfDue(now)
+	p.reviewTenants()
 	p.quoteDeepMoves()
 	p.surveyIfDue(now)
 }

@@ -107,7 +107,11 @@ func (p *pass) anyFitsNow() bool {
 }
 
 // fitsNow returns a family's smallest shape with a contender that may fit now, or nil.
-func (p *pass) fitsNow(h *prospect) *shape {
+func (p *pass) fitsNow(h *prospect) (found *shape) {
+	if p.borrows(h.family) {
+		p.asBorrower(func() { found = p.fitsNow(h) })
+		return found
+	}
 	f, smallest := h.family, &h.smallest
 	tooLong := int64(plan.Never)
 	for _, s := range f.shapes[f.shapeFrom(*smallest):] {
@@ -179,7 +183,7 @@ func (p *pass) cutIfDue() {
 		for _, l := range r.lots {
 			from = max(from, l.exactTo)
 		}
-		if blockage := p.line.Blockage(r.all, from, plan.Never); blockage != plan.Never {
+		if blockage := p.blockage(r.all, from, plan.Never); blockage != plan.Never {
 			shared = cutoff{blockage + 1, true}
 		}
 	}
@@ -277,7 +281,7 @@ func (p *pass) pruneAfter(f *family, s Span) {
 }
 
 func (p *pass) cutAtBlockage(lot int32, from, until int64) bool {
-	blockage := p.line.Blockage(p.pruning.all[lot:lot+1], max(from, p.pruning.lots[lot].exactTo), min(until, p.cutoffs[lot].at))
+	blockage := p.blockage(p.pruning.all[lot:lot+1], max(from, p.pruning.lots[lot].exactTo), min(until, p.cutoffs[lot].at))
 	if blockage != plan.Never {
 		p.lower(lot, cutoff{blockage + 1, true})
 	}
@@ -289,7 +293,7 @@ func (p *pass) cutAtSharedBlockage(from, until int64) {
 	for _, l := range r.lots {
 		from = max(from, l.exactTo)
 	}
-	if blockage := p.line.Blockage(r.all, from, min(until, p.cutoffs[0].at)); blockage != plan.Never {
+	if blockage := p.blockage(r.all, from, min(until, p.cutoffs[0].at)); blockage != plan.Never {
 		for _, lot := range r.all {
 			p.lower(lot, cutoff{blockage + 1, true})
 		}
@@ -351,6 +355,10 @@ func (p *pass) narrow(most int) {
 
 // gather adds a family's contenders that may start by last to the items, until those are more than most.
 func (p *pass) gather(f *family, last int64, most int) {
+	if p.borrows(f) {
+		p.asBorrower(func() { p.gather(f, last, most) })
+		return
+	}
 	r := &p.pruning
 	longest := int64(plan.Never)
 	for _, s := range f.shapes {

@@ -36,7 +36,7 @@ func (q *Queue) Version() uint64 { return q.version }
 
 // Own gives a described entry its owner and its margins. It must come before Add.
 func (q *Queue) Own(e *Entry, account, user string) {
-	e.family, e.Owner = q.index.familyOf(e.Needs, q.planner.lots), q.Tree.Member(account, user)
+	e.family, e.Owner = q.index.familyOf(e.Needs, e.Borrows, q.planner.lots), q.Tree.Member(account, user)
 	for i, classes := range e.family.byNeed {
 		e.Needs[i].Classes = classes
 	}

@@ -19,6 +19,9 @@ func (p *Planner) Ask(m *wire.Ask) {
 		pt = p.newPart(m.Part)
 		// Earlier asks rank first, so a pass that ends between two ways of a job has answered for the one that it prefers.
 		pt.ID, pt.Cost, pt.From = math.MaxInt64+m.Id, 1, plan.Never
+		if pt.isTenant() {
+			p.reservations.enlist(pt)
+		}
 		p.Add(&pt.Entry)
 	case p.holds.armedByJob[m.Part.Job] != nil, known != nil && known.hold != nil && known.hold.Row.Tentative != nil:
 		p.host.Quote(&wire.Quote{Id: m.Id, Job: m.Part.Job, Reason: "it is already being booked or started"})
@@ -26,7 +29,7 @@ func (p *Planner) Ask(m *wire.Ask) {
 	default:
 		pt = p.partFor(m.Part)
 	}
-	if pt.ask == nil {
+	if pt.ask == nil && !pt.isTenant() {
 		p.parts.asks = append(p.parts.asks, pt)
 	}
 	p.become(pt, asked)

@@ -15,6 +15,7 @@ import (
 // All keep to their own nodes before any looks elsewhere, so that a hold that was
 // not touched cannot lose its room to one that was. Where a lot has too few, bookings and higher priorities keep them.
 func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(*Hold)) {
+	p.liftReservations()
 	holds := slices.Clone(p.holds.placed)
 	slices.SortStableFunc(holds, func(a, b *Hold) int { return cmp.Or(cmp.Compare(b.firmness(), a.firmness()), byStart(a, b)) })
 	for _, h := range holds {

@@ -23,11 +23,11 @@ const mostSampled = 50_000
 // it. That is nil if none is due.
 func (p *pass) sample() (witness func()) {
 	planner, now := p.planner, p.now
-	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached || p.vetoes.cast {
+	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached || p.vetoes.cast || p.lent != nil {
 		return nil
 	}
 	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.planner.capacity), Partial: p.focus != nil}
-	spans := slices.Concat(p.extra, planner.closed, planner.host.Running())
+	spans := slices.Concat(p.extra, planner.closed, planner.reservations.laid(), planner.host.Running())
 	planner.heldRoom(now, func(held []Span, decided bool) {
 		if decided {
 			spans = append(spans, held...)

@@ -48,7 +48,9 @@ func (p *Planner) saveNew(pt *part) {
 	}
 }
 
-func (pt *part) maySave() bool { return pt.hold == nil && !pt.spec.Booked && !pt.isAlternative() }
+func (pt *part) maySave() bool {
+	return pt.hold == nil && !pt.spec.Booked && !pt.isAlternative() && !pt.isTenant()
+}
 
 // saveFront takes some of a survey's parts, which come after so many others. It returns when the first of
 // those that stay unsaved is reserved, or zero.

@@ -50,7 +50,7 @@ func (p *Planner) EvictWith(e Evictor) { p.clearing.evictor = e }
 
 // VictimsChanged follows news of a preemptible run.
 func (p *Planner) VictimsChanged() {
-	if slices.ContainsFunc(p.clearing.parts, (*part).seeksVictims) {
+	if len(p.reservations.tenants) > 0 || slices.ContainsFunc(p.clearing.parts, (*part).seeksVictims) {
 		p.ReplanSoon()
 	}
 }
@@ -81,7 +81,7 @@ func toldIn(delay time.Duration, victims []Victim) (spans []Span) {
 
 // evictable returns the runs that a quote for a part that evicts may overlook.
 func (p *Planner) evictable(now int64) []Span {
-	return toldIn(tellingTime, p.clearing.evictor.Victims(now))
+	return p.uncovered(toldIn(tellingTime, p.clearing.evictor.Victims(now)), p.reservations.list, now)
 }
 
 // evictableFor is yieldingTo for a part that evicts. It also overlooks what lower ones keep, and have not been promised.
@@ -111,8 +111,15 @@ func (p *pass) evictableFor(pt *part) (spans []Span) {
 
 // clearBy is that of a quote, for a part whose span would begin at a time.
 func (p *pass) clearBy(pt *part, at int64) int64 {
+	if !pt.spec.Evicts {
+		return 0
+	}
+	return clearByOf(p.evictable, at, p.now)
+}
+
+func clearByOf(evictable []Span, at, now int64) int64 {
 	sets := func(s Span) bool { return time.Duration(s.From-at).Abs() <= core.ArmAhead }
-	if pt.spec.Evicts && (at == p.now || slices.ContainsFunc(p.evictable, sets)) {
+	if at == now || slices.ContainsFunc(evictable, sets) {
 		return at
 	}
 	return 0

@@ -67,7 +67,11 @@ func (p *pass) countAhead(e *Entry, at int64) {
 	}
 }
 
-func (p *pass) visitJob(e *Entry) visit {
+func (p *pass) visitJob(e *Entry) (v visit) {
+	if p.borrows(e.family) {
+		p.asBorrower(func() { v = p.visitJob(e) })
+		return v
+	}
 	at := p.find(e, 0)
 	found, allowed := p.spanAt(e, at), !p.quotes
 	if at == p.now && allowed && p.sure(found) {

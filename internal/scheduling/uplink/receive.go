@@ -50,6 +50,10 @@ func (l *Link) Receive(m *wire.ToChild) {
 	switch body := m.GetBody().(type) {
 	case *wire.ToChild_Watch:
 		l.queue.Watch(body.Watch.Part)
+	case *wire.ToChild_Reserve:
+		if l.Reserve != nil {
+			l.Reserve(body.Reserve)
+		}
 	case *wire.ToChild_Watched:
 		l.queue.Watched()
 	case *wire.ToChild_Withdraw:

@@ -1,0 +1,224 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
+)
+
+// A reservation has room in each of its slots, by count. Its tenants are the workflows that name it. The invariants:
+//  1. At all times the room is taken by tenants, or covered by preemptible runs, or idle. What is idle is in every layer.
+//  2. So no other work is given nodes that a tenant could not have within a grace.
+//  3. A granted slot takes all its room, even if that overbooks the plan. The first nodes to come free are then its own,
+//     but it takes none from a run, a hold or an older reservation.
+
+// fitEvery is how often an open slot is charged for, and a short one looked at again.
+const fitEvery = time.Minute
+
+// A Keeper is the host of reservations.
+type Keeper interface {
+	// Tenancies returns what a reservation's tenants have outside the placed holds, in any order.
+	Tenancies(name string) []Span
+	SaveReservation(*rows.ChildReservation)
+	// Fitted follows each look at what the slots lack.
+	Fitted([]*wire.Lacks_Lack)
+	ChargeIdle(r *wire.Reserved, nodeSeconds float64)
+}
+
+type reservations struct {
+	keeper Keeper
+	// list is oldest first.
+	list []*reservation
+	// fittedTo is the capacity that the slots were fitted to, or nil before that is known. unfit is set if more than that has changed.
+	fittedTo []int32
+	unfit    bool
+	timer    timers.Timer
+	// laidAt is the version for which the idle room was found, and stale is set if preemptible runs have changed since.
+	laidAt uint64
+	stale  bool
+	// lent is the idle room that borrowers may have.
+	lent []Span
+	// tenants has the parts of each name, oldest first. A part may come before its reservation.
+	tenants    map[string][]*part
+	reviewedAt uint64
+}
+
+type reservation struct {
+	*rows.ChildReservation
+	// asked has its needs.
+	asked Entry
+	slots []slot
+	// beyond is in padded. It stands for the slots that are too far ahead to be listed.
+	beyond []Span
+	// taken is what its tenants have.
+	taken []Span
+	// owed is the idle node-seconds up to owedUntil that have not been charged.
+	owed      float64
+	owedUntil int64
+}
+
+type slot struct {
+	Span
+	lacks       int32
+	idle, cover []Span
+}
+
+// ReserveWith must come before Reserve.
+func (p *Planner) ReserveWith(k Keeper) { p.reservations.keeper = k }
+
+// Reserve replaces the reservations, oldest first. The planner changes only their takes.
+func (p *Planner) Reserve(all []*rows.ChildReservation) {
+	p.liftReservations()
+	var list []*reservation
+	for _, row := range all {
+		r := &reservation{ChildReservation: row}
+		r.asked.Describe(p.cluster, row.Spec.Pieces, 0, 0, 0)
+		list = append(list, r)
+	}
+	p.reservations.list = list
+	p.Replan()
+}
+
+func (all *reservations) named(name string) int {
+	return slices.IndexFunc(all.list, func(r *reservation) bool { return r.Spec.Name == name })
+}
+
+// liftReservations takes them out of the plan until they are next fitted.
+func (p *Planner) liftReservations() {
+	all := &p.reservations
+	for _, r := range all.list {
+		if r.accrue(int64(p.env.Now())); r.owed > 0 {
+			all.keeper.ChargeIdle(r.Spec, r.owed)
+		}
+		for i := range r.slots {
+			p.setIdle(&r.slots[i], nil)
+		}
+		swap(p.padded, r.beyond, nil)
+		r.slots, r.beyond, r.owed = nil, nil, 0
+	}
+	all.unfit, all.lent = true, nil
+}
+
+func (r *reservation) accrue(now int64) {
+	for _, s := range r.slots {
+		for _, idle := range s.idle {
+			r.owed += float64(max(0, Total(idle.Take)-s.lacks)) * time.Duration(max(0, min(idle.Until, now)-max(idle.From, r.owedUntil))).Seconds()
+		}
+	}
+	r.owedUntil = now
+}
+
+// KeepReservations comes before any nodes are given out. It must wait until it is known which are up.
+func (p *Planner) KeepReservations() {
+	if all := &p.reservations; all.list != nil && !slices.Equal(all.fittedTo, p.capacity) {
+		all.fittedTo, all.unfit = slices.Clone(p.capacity), true
+	}
+	p.layReservations()
+}
+
+// fitReservations chooses each slot's lots, and finds what it lacks.
+func (p *Planner) fitReservations(now int64) {
+	p.liftReservations()
+	all, line, next := &p.reservations, p.firmLine(now), int64(plan.Never)
+	var lacks []*wire.Lacks_Lack
+	for _, r := range all.list {
+		swap(line, p.takenFrom(r), nil)
+		own := p.fit(r, line, now)
+		if lacks = append(lacks, own...); own != nil {
+			next = now
+		} else if len(r.slots) > 0 {
+			next = min(next, r.slots[0].From)
+		}
+	}
+	if next != plan.Never {
+		p.timers.Set(&all.timer, core.Time(max(now, next)).Add(fitEvery), func() { all.unfit = true })
+	}
+	all.unfit, all.stale = false, true
+	all.keeper.Fitted(lacks)
+}
+
+// firmLine has what no reservation may take: all that runs and cannot be preempted, or has been promised.
+func (p *Planner) firmLine(now int64) *plan.Timeline {
+	line := p.base.Clone()
+	swap(line, clipToFree(p.yielding, p.everything(now)), nil)
+	for _, f := range p.holds.fallbacks {
+		swap(line, nil, f.spans)
+	}
+	for _, pt := range p.parts.bookings {
+		if from := max(now, pt.NotBefore); pt.hold == nil {
+			line.Reserve(from, from+pt.Length, asManyAs(p.lots.Needs(pt.Needs), line.Free(from, from+pt.Length, nil), p.capacity))
+		}
+	}
+	return line
+}
+
+// everything is all the nodes that are up, from a time on.
+func (l *layers) everything(from int64) Span {
+	return Span{From: from, Until: plan.Never, Take: l.capacity}
+}
+
+// fit lays a reservation's slots on a line.
+func (p *Planner) fit(r *reservation, line *plan.Timeline, now int64) (lacks []*wire.Lacks_Lack) {
+	m, moved := p.MarginsFor(&r.asked), false
+	lead, from := int64(core.ArmAhead+m.Lead), now
+	for i, begin := range r.Spec.Begins {
+		s := slot{Span: Span{From: max(from, begin-lead), Until: begin + r.Spec.Length + int64(core.HoldLength(0)+m.Tail)}}
+		s.Take, from = p.takeFor(r, r.Takes[i].Nodes, line.Free(s.From, s.Until, nil)), max(from, s.Until)
+		// Nodes pass through epilogs and prologs between one job and the next.
+		sure := Span{From: s.From, Until: s.Until}
+		if r.Spec.Granted {
+			sure.From = max(s.From, now+lead+int64(m.Tail))
+		}
+		if s.lacks = r.asked.Nodes - Total(lesser(unclaimed(line, sure), s.Take)); s.lacks > 0 && sure.From < sure.Until {
+			lacks = append(lacks, &wire.Lacks_Lack{Name: r.Spec.Name, Begin: begin, Nodes: s.lacks, Why: p.whyShort(r, s.Span)})
+			if i == 0 && !r.Spec.Granted {
+				return lacks
+			}
+		}
+		s.reserve(line)
+		r.slots = append(r.slots, s)
+		if take := p.lots.ByClass(s.Take); !slices.Equal(take, r.Takes[i].Nodes) {
+			r.Takes[i].Nodes, moved = slices.Clone(take), true
+		}
+	}
+	if n := len(r.slots); n > 0 && r.Spec.Beyond != 0 {
+		beyond := Span{From: max(from, r.Spec.Beyond-lead), Until: plan.Never}
+		beyond.Take = p.takeFor(r, r.Takes[n-1].Nodes, line.Free(beyond.From, beyond.Until, nil))
+		r.beyond = []Span{beyond}
+		beyond.reserve(line)
+		beyond.reserve(p.padded)
+	}
+	if moved {
+		p.reservations.keeper.SaveReservation(r.ChildReservation)
+	}
+	return lacks
+}
+
+// takeFor keeps to the nodes of each class that a slot had, if they are free.
+func (p *Planner) takeFor(r *reservation, had, free []int32) []int32 {
+	if len(had) == len(p.cluster.Classes) && r.asked.Possible(had) {
+		if take := takeFrom(p.lots.Needs(exactly(had)), free); take != nil {
+			return take
+		}
+	}
+	needs := p.lots.Needs(r.asked.Needs)
+	if take := takeFrom(needs, free); take != nil {
+		return take
+	}
+	return asManyAs(needs, free, p.capacity)
+}
+
+func (p *Planner) whyShort(r *reservation, room Span) string {
+	switch {
+	case !r.asked.Possible(p.lots.ByClass(p.capacity)):
+		return "nodes are down or drained"
+	case slices.ContainsFunc(p.closed, room.overlaps):
+		return "maintenance is booked then"
+	}
+	return "running or promised jobs, or older reservations, have the rest"
+}

@@ -1,0 +1,296 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/plan"
+)
+
+// Passes skip the tenants, which are served from their reservation's room, oldest first. In each slot the first that
+// has not started may hold any start. The others have their turn when they can start as soon as the slot lets them.
+
+// mostTenants bounds those of one slot that a review looks at unasked.
+const mostTenants = 256
+
+func (pt *part) isTenant() bool { return pt.spec.Reservation != "" }
+
+func byAge(a, b *part) int {
+	return cmp.Or(cmp.Compare(a.Submitted, b.Submitted), cmp.Compare(a.ID, b.ID))
+}
+
+func (all *reservations) enlist(pt *part) {
+	pt.Cost, pt.From, pt.wide = 1, plan.Never, false
+	line := all.tenants[pt.spec.Reservation]
+	i, _ := slices.BinarySearchFunc(line, pt, byAge)
+	all.tenants[pt.spec.Reservation] = slices.Insert(line, i, pt)
+}
+
+func (all *reservations) delist(pt *part) {
+	line := all.tenants[pt.spec.Reservation]
+	i, _ := slices.BinarySearchFunc(line, pt, byAge)
+	if all.tenants[pt.spec.Reservation] = slices.Delete(line, i, i+1); len(line) == 1 {
+		delete(all.tenants, pt.spec.Reservation)
+	}
+}
+
+// refileTenant also keeps it among the parts that evict for as long as it has a hold.
+func (p *Planner) refileTenant(pt *part) {
+	kind := int32(kindIdle)
+	if pt.hold != nil {
+		kind = kindFixed
+	}
+	if c := &p.clearing; kind == kindFixed && pt.Kind != kind {
+		c.parts = append(c.parts, pt)
+	} else if pt.Kind == kindFixed && pt.Kind != kind {
+		c.parts = slices.DeleteFunc(c.parts, func(other *part) bool { return other == pt })
+	}
+	pt.SetKind(kind)
+	p.retract(&pt.Entry)
+	p.index.fileOther(&pt.Entry, plan.Never)
+	p.version++
+}
+
+// AsTenant frees in base the idle room that a job may have, if it is a tenant that has nodes or a hold, until undo.
+func (p *Planner) AsTenant(job uint64) (undo func()) {
+	for i, r := range p.reservations.list {
+		if slices.ContainsFunc(r.taken, func(s Span) bool { return s.Job == job }) {
+			return lift(p.base, idleOf(p.reservations.list[i:]))
+		}
+	}
+	return func() {}
+}
+
+// roomIn returns the room that a reservation's tenants have left and could really have, once some runs and a tenant's own spans are lifted.
+func (p *Planner) roomIn(index int, victims, own []Span) *plan.Timeline {
+	list, line := p.reservations.list, p.blankLine()
+	defer lift(p.base, slices.Concat(idleOf(list[index:]), victims, own))()
+	for _, s := range list[index].slots {
+		swap(line, slices.Concat(s.idle, s.cover), nil)
+		for _, span := range own {
+			line.Release(max(s.From, span.From), min(s.Until, span.Until), span.Take)
+		}
+		for lot := range int32(len(s.Take)) {
+			for from, until := s.From, s.Until; from < s.Until; from, until = until, s.Until {
+				until = min(until, line.StepEnd(lot, from))
+				if left := line.Lowest(lot, from, until); left > max(0, p.base.Lowest(lot, from, until)) {
+					until = min(until, p.base.StepEnd(lot, from))
+					line.Add(lot, from, until, min(0, p.base.Lowest(lot, from, until)-left))
+				}
+			}
+		}
+	}
+	return line
+}
+
+// A letting is one review of a reservation's tenants.
+type letting struct {
+	*Planner
+	*reservation
+	// age is its place in the list, or -1 with no reservation.
+	age int
+	now int64
+	// telling is how soon victims could be told.
+	telling time.Duration
+	// victims and line are found when first needed. The line is that of the tenants that have no hold, and has kept.
+	victims []Span
+	line    *plan.Timeline
+	// kept is the room that tenants keep while the parent decides.
+	kept []Span
+}
+
+func (p *Planner) newLetting(name string) *letting {
+	l := &letting{Planner: p, age: p.reservations.named(name), now: int64(p.env.Now()), telling: tellingTime}
+	if l.age >= 0 {
+		l.reservation = p.reservations.list[l.age]
+	}
+	return l
+}
+
+// slotOf returns the first in which a part could end, or -1.
+func (l *letting) slotOf(pt *part) int {
+	for i := 0; l.reservation != nil && i < len(l.slots); i++ {
+		if l.Spec.Begins[i]+l.Spec.Length >= max(l.now, pt.spec.Begin)+pt.spec.Limit {
+			return i
+		}
+	}
+	return -1
+}
+
+// lineFor returns the room that a tenant has.
+func (l *letting) lineFor(pt *part, overVictims bool) *plan.Timeline {
+	var victims, own []Span
+	if overVictims {
+		if l.victims == nil {
+			l.victims = l.uncovered(toldIn(l.telling, l.clearing.evictor.Victims(l.now)), l.reservations.list[:l.age], l.now)
+		}
+		victims = l.victims
+	}
+	if pt.hold != nil {
+		own = pt.hold.spans
+	}
+	line := l.roomIn(l.age, victims, own)
+	swap(line, nil, l.kept)
+	return line
+}
+
+// earliest returns the first room that a tenant has in a slot. It has no take if there is none.
+func (l *letting) earliest(pt *part, s *slot) Span {
+	line := l.line
+	if line == nil || pt.hold != nil {
+		line = l.lineFor(pt, pt.seeksVictims())
+	}
+	if pt.hold == nil {
+		l.line = line
+	}
+	first, last := max(l.now, pt.NotBefore), s.Until-pt.Length
+	at, ok := line.Earliest(pt.Needs, first, last, pt.Length)
+	if !ok || first > last {
+		return Span{}
+	}
+	take, _ := line.Take(pt.Needs, at, pt.Length, nil)
+	return Span{pt.ID, at, at + pt.Length, take}
+}
+
+// reviewTenants answers and nudges for them, and lends the slots that none is waiting for.
+func (p *Planner) reviewTenants() {
+	all := &p.reservations
+	if p.layReservations(); all.reviewedAt == p.version || all.list == nil && len(all.tenants) == 0 {
+		return
+	}
+	wanted := map[*slot]int{}
+	for _, name := range slices.Sorted(maps.Keys(all.tenants)) {
+		p.newLetting(name).review(slices.Clone(all.tenants[name]), wanted)
+	}
+	var lent []Span
+	for _, r := range all.list {
+		for i := range r.slots {
+			if s := &r.slots[i]; wanted[s] == 0 && r.Spec.Granted {
+				lent = s.lend(lent)
+			}
+		}
+	}
+	if !sameFrom(int64(p.env.Now()), lent, all.lent) {
+		p.Replan()
+	}
+	all.lent, all.reviewedAt = lent, p.version
+}
+
+// review counts in wanted the tenants of each slot that could start sooner than they are sure to.
+func (l *letting) review(tenants []*part, wanted map[*slot]int) {
+	for _, pt := range tenants {
+		if pt.state == pinned {
+			l.kept = append(l.kept, pt.inRoom...)
+		}
+	}
+	for _, pt := range tenants {
+		i := l.slotOf(pt)
+		if i < 0 {
+			if pt.state == asked {
+				l.answer(pt, &wire.Quote{Job: pt.spec.Job, Estimate: pt.spec.Begin, Reason: "it waits for its reservation's slot"})
+			}
+			continue
+		}
+		s, h := &l.slots[i], pt.hold
+		waits := h == nil || h.Row.Tentative == nil && !pt.spec.FixedStart && pt.gainsEnough(h.Committed(), max(l.now, pt.NotBefore), l.now)
+		if waits {
+			wanted[s]++
+		}
+		if pt.state == asked || waits && wanted[s] <= mostTenants && (pt.state == watching || pt.state == offered) {
+			l.serve(pt, s, wanted[s] == 1)
+		}
+	}
+}
+
+// serve quotes or nudges for a tenant, and keeps the room for that.
+func (l *letting) serve(pt *part, s *slot, first bool) {
+	room, h := l.earliest(pt, s), pt.hold
+	clearBy := clearByOf(l.victims, room.From, l.now)
+	turn := room.Take != nil && (first || h != nil || room.From <= pt.NotBefore || clearBy != 0)
+	pt.inRoom = []Span{room}
+	if h != nil && turn {
+		pt.inRoom = room.beyond(h.spans...)
+	}
+	switch {
+	case pt.state == asked && !turn:
+		l.answer(pt, &wire.Quote{Job: pt.spec.Job, Reason: whyNoRoom(s)})
+	case pt.state == asked:
+		line := l.line
+		if h != nil {
+			line = l.lineFor(pt, pt.seeksVictims())
+		}
+		q := quoteOf(pt, room.From, l.now, line.RoomFor(pt.Needs, 0, room.From, s.Until-pt.Length, pt.Length))
+		l.parts.quotes++
+		q.Serial, q.KeptUntil, q.ClearBy = l.parts.quotes, room.From+pt.Lead(), clearBy
+		l.answer(pt, q)
+	case !turn, h != nil && !pt.gainsEnough(h.Committed(), room.From, l.now):
+		return
+	case pt.state == watching:
+		l.offerTurn(pt)
+	}
+	if pt.state.keepsStart() {
+		if l.kept = append(l.kept, pt.inRoom...); l.line != nil {
+			swap(l.line, nil, pt.inRoom)
+		}
+	}
+}
+
+func whyNoRoom(s *slot) string {
+	if s.lacks > 0 {
+		return "its reservation is short of nodes there"
+	}
+	return "other jobs have its reservation's nodes"
+}
+
+func (l *letting) answer(pt *part, q *wire.Quote) {
+	q.Id = pt.ask.Id
+	l.host.Quote(q)
+	l.closeAsk(pt, q.Turn)
+}
+
+func (p *Planner) closeAsk(pt *part, turn bool) {
+	dry := pt.ask.Dry
+	switch pt.ask = nil; {
+	case dry:
+		p.Remove(&pt.Entry)
+		p.reservations.delist(pt)
+	case turn:
+		p.become(pt, pinned)
+	case pt.hold != nil:
+		p.MoveFailed(pt.hold)
+	default:
+		p.become(pt, watching)
+	}
+}
+
+func (p *Planner) dropTenantsAsks() {
+	for _, name := range slices.Sorted(maps.Keys(p.reservations.tenants)) {
+		for _, pt := range slices.Clone(p.reservations.tenants[name]) {
+			if pt.state == asked {
+				p.closeAsk(pt, false)
+			}
+		}
+	}
+}
+
+// chooseInRoom is chooseNodes for a tenant. It prefers nodes that are idle.
+func (p *Planner) chooseInRoom(pt *part, start int64) *Claim {
+	l, claim := p.newLetting(pt.spec.Reservation), pt.Margins().allowIn(&Claim{Start: start})
+	if l.reservation == nil {
+		return nil
+	}
+	l.telling = 0 // The quote has allowed for that.
+	span := spanOfClaim(pt.spec, claim)
+	from := max(span.From, int64(p.env.Now()))
+	for _, overVictims := range []bool{false, pt.seeksVictims()} {
+		line := l.lineFor(pt, overVictims)
+		if claim.Take = takeFrom(p.lots.Needs(pt.Needs), line.Free(from, span.Until, nil)); claim.Take != nil {
+			claim.NoSpare = !hasSpare(line, from, claim)
+			return claim
+		}
+	}
+	return nil
+}
