@@ -77,6 +77,7 @@ func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
 	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, partners, programs, keep, slices, survivors or urgent")
+	alone := command.Flags().String("alone", "", "end by restoring only this scheduler")
 	port := command.Flags().Int("port", 17400, "the first of 33 loopback ports for the replicas and Slurm")
 	command.RunE = func(*cobra.Command, []string) error {
 		plan, ok := faults.Plans[*name]
@@ -111,7 +112,7 @@ func runCommand() *cobra.Command {
 		playing, done := context.WithCancel(command.Context())
 		timed := make(chan error, 1)
 		go func() { timed <- timeMachine(playing, config.Out) }()
-		err = play(playing, config, site, plan)
+		err = play(playing, config, site, plan, *alone)
 		done()
 		return errors.Join(err, <-timed, site.Stop(), judgeRun(config.Out, shown), requireFaults(*name, config.Out))
 	}
@@ -132,7 +133,7 @@ func requireFaults(plan, run string) error {
 
 // play runs the users in a process of their own, so that their work does not delay the site's relays. Then it restores a backup,
 // unless a machine has died for good or the site is mixed.
-func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan) error {
+func play(ctx context.Context, config *load.Config, site *faults.Site, plan faults.Plan, alone string) error {
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
 		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(), fmt.Sprint("--mixed=", config.Mixed), "--slurm-conf", site.SlurmConf(),
 		fmt.Sprint("--own-agents=", config.OwnAgents), fmt.Sprint("--relays=", config.Relays), "--programs="+config.Programs,
@@ -145,7 +146,7 @@ func play(ctx context.Context, config *load.Config, site *faults.Site, plan faul
 	if err := users.Wait(); err != nil || !site.Whole() || config.Mixed {
 		return err
 	}
-	restore, err := site.Restore()
+	restore, err := site.Restore(alone)
 	if err != nil {
 		return err
 	}

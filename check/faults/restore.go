@@ -9,8 +9,8 @@ import (
 	"tutti/check/record"
 )
 
-// Restore stops the site, takes it back to the last backup that the users made, and starts it again.
-func (s *Site) Restore() (record.Call, error) {
+// Restore stops the site, takes it back to the last backup that the users made, and starts it again. If a group is named, only that goes back.
+func (s *Site) Restore(group string) (record.Call, error) {
 	calls, err := record.Lines[record.Call](filepath.Join(s.run, record.CallsFile))
 	if err != nil {
 		return record.Call{}, err
@@ -25,7 +25,11 @@ func (s *Site) Restore() (record.Call, error) {
 		s.fail(s.processes[name].end(syscall.SIGTERM))
 	}
 	restore.Sent = record.Now()
-	if said, err := exec.Command(s.tutti, "restore", filepath.Join(s.run, restore.Name), "--dir", s.Dir).CombinedOutput(); err != nil {
+	args := []string{"restore", filepath.Join(s.run, restore.Name), "--dir", s.Dir}
+	if group != "" {
+		args, restore.Alone = append(args, "--group", group), group
+	}
+	if said, err := exec.Command(s.tutti, args...).CombinedOutput(); err != nil {
 		return restore, fmt.Errorf("tutti restore: %w: %s", err, said)
 	}
 	restore.Back = record.Now()

@@ -47,13 +47,18 @@ type sequel struct {
 func (t *trial) judgeRestore(after *record.Record) {
 	backups := t.calls[record.Backup]
 	backup := backups[slices.IndexFunc(backups, func(call *record.Call) bool { return call.Name == after.Calls[0].Name })]
-	sequels, highest := map[uint64]*sequel{}, uint64(0)
+	restore := &after.Calls[0]
+	spared := func(id uint64) bool {
+		return restore.Alone != "" && slices.Index(record.Groups, restore.Alone) != int(id%1000)
+	}
+	sequels, highest, highestOf := map[uint64]*sequel{}, uint64(0), map[uint64]uint64{}
 	for id := range t.byID {
-		sequels[id], highest = &sequel{asked: map[string]float64{}}, max(highest, id)
+		sequels[id], highest, highestOf[id%1000] = &sequel{asked: map[string]float64{}}, max(highest, id), max(highestOf[id%1000], id)
 	}
 	for _, call := range slices.Backward(after.Calls) {
 		if call.Op == record.Submit && call.Outcome == record.OK {
-			t.check(freshIDs, call.Jobs[0].ID > highest, "%s is job %d", call.Name, call.Jobs[0].ID)
+			id := call.Jobs[0].ID
+			t.check(freshIDs, id > highest || spared(id) && id > highestOf[id%1000], "%s is job %d", call.Name, id)
 		} else if s := sequels[call.ID]; s != nil {
 			if s.asked[call.Op] = call.Sent; call.Op == record.Final && call.Outcome == record.OK {
 				s.end = &call.Jobs[0]
@@ -68,7 +73,10 @@ func (t *trial) judgeRestore(after *record.Record) {
 		}
 	}
 	for _, j := range t.jobs {
-		s := sequels[j.end.ID]
+		s, backup := sequels[j.end.ID], backup
+		if spared(j.end.ID) { // Its scheduler must have all that it had when the other was restored.
+			backup = restore
+		}
 		if s.end == nil {
 			t.check(backedUp, j.acked > backup.Sent || t.Keep && j.overBy(backup.Back), "%v is gone", j)
 			continue
