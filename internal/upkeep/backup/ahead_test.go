@@ -55,10 +55,13 @@ func opened(t *testing.T, groups [2][]*wire.RowChange) (*Backup, *site.Site) {
 			t.Fatal(err)
 		}
 		defer file.Close()
-		if _, err := protodelim.MarshalTo(file, &rows.ReplicaBatch{Changes: changes}); errors.Join(err, End(file)) != nil {
+		copies[group].file = file
+		if err := copies[group].refill(func(w io.Writer) error {
+			_, err := protodelim.MarshalTo(w, &rows.ReplicaBatch{Changes: changes})
+			return errors.Join(err, End(w))
+		}); err != nil {
 			t.Fatal(err)
 		}
-		copies[group].file = file
 	}
 	m := manifest{Format: 4, Begun: time.Now(), Roster: s.Roster()}
 	packErr := folder.FillPrivate(path, func(w io.Writer) error { return pack(w, m, copies) })

@@ -7,7 +7,6 @@ package backup
 
 import (
 	"archive/zip"
-	"compress/flate"
 	"context"
 	"encoding/json"
 	"errors"
@@ -115,9 +114,9 @@ func fetchAll(ctx context.Context, caller admin.Caller, s *site.Site, copies []c
 	})
 }
 
-// copied is one scheduler's rows, in a file that has no name.
+// copied is one scheduler's rows, and where they came from.
 type copied struct {
-	file *os.File
+	member
 	rows int
 	// leader is the place of the replica to try first.
 	leader int
@@ -126,8 +125,6 @@ type copied struct {
 	// away, if it is set, says why there is no copy.
 	away error
 }
-
-func (c *copied) reader() io.Reader { return io.NewSectionReader(c.file, 0, 1<<62) }
 
 var errGrown = errors.New("the site has grown beyond this folder's site.toml and roster.toml")
 
@@ -179,10 +176,6 @@ func (c *copied) fetch(ctx context.Context, caller admin.Caller, s *site.Site, g
 
 func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Site, from core.Addr, moment *cut) error {
 	c.rows = 0
-	_, err := c.file.Seek(0, io.SeekStart)
-	if err := errors.Join(err, c.file.Truncate(0)); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stalled := time.AfterFunc(silence, cancel)
@@ -196,7 +189,7 @@ func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Sit
 	if err := moment.note(asked, time.Now()); err != nil {
 		return err
 	}
-	return receive(io.TeeReader(answer, c.file), func(batch []*wire.RowChange) error {
+	take := func(batch []*wire.RowChange) error {
 		stalled.Reset(silence)
 		c.rows += len(batch)
 		for _, row := range batch {
@@ -206,22 +199,19 @@ func (c *copied) fetchFrom(ctx context.Context, caller admin.Caller, s *site.Sit
 			}
 		}
 		return nil
-	})
+	}
+	return c.refill(func(w io.Writer) error { return receive(io.TeeReader(answer, w), take) })
 }
 
 func pack(w io.Writer, m manifest, copies []copied) error {
 	archive := zip.NewWriter(w)
-	archive.RegisterCompressor(zip.Deflate, func(w io.Writer) (io.WriteCloser, error) { return flate.NewWriter(w, flate.BestSpeed) })
-	member, err := archive.Create(manifestName)
+	first, err := archive.Create(manifestName)
 	if err == nil {
-		err = json.NewEncoder(member).Encode(m)
+		err = json.NewEncoder(first).Encode(m)
 	}
 	for group := 0; group < len(copies) && err == nil; group++ {
-		if copies[group].away != nil {
-			continue
-		}
-		if member, err = archive.Create(rowsName(group)); err == nil {
-			_, err = io.Copy(member, copies[group].reader())
+		if copies[group].away == nil {
+			err = copies[group].addTo(archive, rowsName(group))
 		}
 	}
 	return errors.Join(err, archive.Close())

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
@@ -59,6 +60,7 @@ func Open(path string) (*Backup, error) {
 	b := &Backup{archive: archive, last: map[int]uint64{core.ParentGroup: 0}, underway: map[uint64]bool{}, now: time.Now()}
 	b.read = b.readMember
 	if err == nil {
+		archive.RegisterDecompressor(zstd.ZipMethodWinZip, unpack)
 		if err = b.verify(); err != nil {
 			archive.Close()
 		}
