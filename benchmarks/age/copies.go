@@ -44,7 +44,7 @@ func (s *site) copies() {
 	}
 	archive := must(zip.OpenReader(file))
 	defer archive.Close()
-	size := float64(must(must(archive.Open("rows/1")).Stat()).Size()) / 1e6
+	size := float64(archive.File[2].UncompressedSize64) / 1e6 // It follows the manifest and the parent.
 	fmt.Printf("%.0f MB of rows take %d MB of disk, and %d MB in a backup. The disk writes %.0f MB/s, and one TLS connection carries %.0f.\n",
 		size, s.disk()/1e6, must(os.Stat(file)).Size()/1e6, s.diskSpeed(), linkSpeed())
 	fmt.Printf("refill %.2f s, %.0f MB/s; backup %.2f s, %.0f MB/s; restore of three replicas %.2f s, %.0f MB/s\n",

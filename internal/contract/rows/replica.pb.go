@@ -144,7 +144,9 @@ type ReplicaState struct {
 	// WentBack is set from when the data is found to lack writes that were synced, until its group goes on with it.
 	WentBack bool `protobuf:"varint,12,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Uncompared is set from when data of format 1 is opened until another replica's rows have agreed with it.
-	Uncompared    bool `protobuf:"varint,13,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	Uncompared bool `protobuf:"varint,13,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
+	// Tabled counts the writes that have handed Pebble whole tables.
+	Tabled        uint64 `protobuf:"varint,540,opt,name=tabled,proto3" json:"tabled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *ReplicaState) GetUncompared() bool {
 		return x.Uncompared
 	}
 	return false
+}
+
+func (x *ReplicaState) GetTabled() uint64 {
+	if x != nil {
+		return x.Tabled
+	}
+	return 0
 }
 
 // ReplicaBatch is what a scheduler did in one batch. It takes one log entry, or
@@ -410,7 +419,7 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\areplica\x18\x04 \x01(\x05R\areplica\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x05R\breplicas\x12\x1a\n" +
 	"\bclusters\x18\x06 \x03(\tR\bclusters\x12\x1c\n" +
-	"\tauthority\x18\a \x01(\tR\tauthority\"\xb2\x03\n" +
+	"\tauthority\x18\a \x01(\tR\tauthority\"\xcb\x03\n" +
 	"\fReplicaState\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x121\n" +
@@ -428,7 +437,8 @@ const file_tutti_rows_replica_proto_rawDesc = "" +
 	"\twent_back\x18\f \x01(\bR\bwentBack\x12\x1e\n" +
 	"\n" +
 	"uncompared\x18\r \x01(\bR\n" +
-	"uncompared\"r\n" +
+	"uncompared\x12\x17\n" +
+	"\x06tabled\x18\x9c\x04 \x01(\x04R\x06tabled\"r\n" +
 	"\fReplicaBatch\x12/\n" +
 	"\achanges\x18\x01 \x03(\v2\x15.tutti.wire.RowChangeR\achanges\x121\n" +
 	"\twitnesses\x18\x02 \x03(\v2\x13.tutti.wire.WitnessR\twitnesses\"n\n" +

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -14,12 +15,14 @@ import (
 )
 
 // Raft's snapshot message is only an offer. The follower keeps it from Raft
-// while it fetches the rows, a chunk at a time, and either end repeats itself
+// while it fetches the rows, a few chunks at a time, and either end repeats itself
 // after transferRetry.
 const (
 	transferRetry = 500 * time.Millisecond
 	// maxFetches bounds the tries for one chunk. The wait grows with each.
 	maxFetches = 6
+	// chunksInFlight delay a heartbeat no more than Raft's own messages may.
+	chunksInFlight = 4
 )
 
 // An upload is the leader's end of a snapshot.
@@ -29,6 +32,15 @@ type upload struct {
 	// active is when the offer was last sent or a chunk asked for.
 	active  core.Time
 	reading bool
+	flight  flight
+}
+
+// A flight is the chunks that have been sent since the follower last had to ask again.
+type flight struct {
+	// ends has the last key of each that has no receipt, and after that of the latest.
+	ends  [][]byte
+	after []byte
+	last  bool
 }
 
 // A download is the follower's end.
@@ -79,22 +91,44 @@ func (n *Node) tendUploads() {
 	}
 }
 
+// answerFetch takes a fetch that follows a chunk in flight for its receipt. Any other starts the chunks afresh from there.
 func (n *Node) answerFetch(p *peer, fetch *wire.SnapshotFetch) {
 	u := p.upload
-	if u == nil || u.reading || fetch.Index != u.view.Index() {
+	if u == nil || fetch.Index != u.view.Index() {
 		return
 	}
-	u.reading, u.active = true, n.now()
-	chunk := &wire.SnapshotChunk{Index: fetch.Index, After: fetch.After}
+	u.active = n.now()
+	if i := slices.IndexFunc(u.flight.ends, func(end []byte) bool { return bytes.Equal(end, fetch.After) }); i >= 0 {
+		u.flight.ends = u.flight.ends[i+1:]
+	} else {
+		u.flight = flight{after: fetch.After}
+	}
+	n.sendChunk(p, u)
+}
+
+func (n *Node) sendChunk(p *peer, u *upload) {
+	if u.reading || u.flight.last || len(u.flight.ends) >= chunksInFlight {
+		return
+	}
+	u.reading = true
+	chunk := &wire.SnapshotChunk{Index: u.view.Index(), After: u.flight.after}
 	// A small log limit makes small chunks too, which lets a simulation cut
 	// transfers short.
 	size := int(min(messageBytes, n.config.LogBytes))
 	var err error
-	n.world.Background(func() { chunk.Rows, chunk.Last, err = u.view.Read(fetch.After, size) }, func() {
+	n.world.Background(func() { chunk.Rows, chunk.Last, err = u.view.Read(chunk.After, size) }, func() {
 		u.reading = false
-		if err == nil {
+		if err != nil || p.upload != u {
+			return
+		}
+		if f := &u.flight; bytes.Equal(chunk.After, f.after) {
+			if f.last = chunk.Last; !f.last {
+				f.after = chunk.Rows[len(chunk.Rows)-1].Key
+				f.ends = append(f.ends, f.after)
+			}
 			n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Chunk{Chunk: chunk}})
 		}
+		n.sendChunk(p, u)
 	})
 }
 
@@ -120,8 +154,8 @@ func (n *Node) retryDownload() core.Time {
 		return core.Never
 	case n.now() < d.due:
 		return d.due
-	case n.store.NeedsWrite() && n.disk.writing:
-		// The disk sets the pace, so at most two chunks are in memory.
+	case n.store.Sated() && n.disk.writing:
+		// The disk sets the pace.
 		return core.Never
 	case d.fetches == maxFetches:
 		n.endDownload()

@@ -61,15 +61,13 @@ func (s *Store) closeFinder() {
 	}
 }
 
-// Stage saves rows of a snapshot, where nothing reads them until Install.
-func (s *Store) Stage(changes []*wire.RowChange) {
-	s.change(s.state.Shelf^1, changes)
-	s.urgent = true
-}
-
 // Unstage drops all staged rows.
 func (s *Store) Unstage() {
 	spare := s.state.Shelf ^ 1
+	if s.staged.shelf == spare {
+		s.staged = staged{}
+	}
+	s.barTables()
 	s.Fail(s.pending.DeleteRange(rowKey(nil, spare, nil), rowKey(nil, spare+1, nil), nil))
 }
 

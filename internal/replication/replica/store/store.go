@@ -54,6 +54,7 @@ type Store struct {
 	// positions that they point to are replaced, never changed.
 	state, saved *rows.ReplicaState
 	pending      *pebble.Batch
+	staged       staged
 	// writes is the number of the last write that was taken.
 	writes uint64
 	// tally is nil until Rejoin, and tallied is what it said when the store was opened.
@@ -88,10 +89,7 @@ func InitWith(fs vfs.FS, dir string, identity *rows.ReplicaIdentity, restore uin
 	if !s.Empty() {
 		return errors.Join(fmt.Errorf("%s already holds a replica's data: %w", dir, iofs.ErrExist), s.Close())
 	}
-	if err := fill(func(changes []*wire.RowChange) error {
-		s.Stage(changes)
-		return s.TakeWrite().Commit()
-	}); err != nil {
+	if err := s.fill(fill); err != nil {
 		return errors.Join(err, s.Close())
 	}
 	s.SetVote(1, 0)
@@ -109,7 +107,7 @@ func Open(fs vfs.FS, dir string, identity *rows.ReplicaIdentity) (*Store, error)
 	}
 	s.replicas, s.authority = int(identity.Replicas), identity.Authority
 	if err = s.checkChain(); err == nil {
-		err = s.readTally()
+		err = errors.Join(s.checkTables(), s.readTally())
 	}
 	if err == nil {
 		err = s.claim(identity)

@@ -13,9 +13,10 @@ const lazyBytes = 1 << 20
 
 // A Write is the changes made since the one before.
 type Write struct {
-	store *Store
-	batch *pebble.Batch
-	state *rows.ReplicaState
+	store  *Store
+	batch  *pebble.Batch
+	state  *rows.ReplicaState
+	staged staged
 	// tally is what the tally says afterwards, or nil if that is not kept yet.
 	tally []byte
 }
@@ -29,7 +30,8 @@ func (s *Store) Hurry() { s.urgent = s.urgent || !s.pending.Empty() || s.Applied
 // TakeWrite gathers the changes so far. The caller commits and finishes one
 // write before it takes the next.
 func (s *Store) TakeWrite() *Write {
-	w := &Write{store: s, batch: s.pending, state: proto.CloneOf(s.state)}
+	tables := s.takeTables()
+	w := &Write{store: s, staged: tables, batch: s.pending, state: proto.CloneOf(s.state)}
 	s.setMessage(w.batch, stateKey, w.state)
 	s.link(w.batch)
 	if s.tally != nil {
@@ -42,6 +44,11 @@ func (s *Store) TakeWrite() *Write {
 
 // Commit writes and syncs, on any goroutine.
 func (w *Write) Commit() error {
+	if len(w.staged.tables) > 0 {
+		if err := w.store.use(func() error { return w.store.ingest(w.staged, w.state.Tabled) }); err != nil {
+			return err
+		}
+	}
 	if err := w.store.commit(w.batch); err != nil {
 		return err
 	}
