@@ -164,7 +164,7 @@ func (h *history) checkChoice(v *Verdict, j *job) {
 			v.blame(j, "held more than any one combination of its alternatives at %v", moment(hold.Placed))
 			return
 		}
-		if len(j.submit.Pieces) == 1 && !j.isUrgent() && hold.From > hold.Placed+window && !h.wasSlow(j, hold) {
+		if len(j.submit.Pieces) == 1 && !j.mayEvict() && hold.From > hold.Placed+window && !h.wasSlow(j, hold) {
 			v.blame(j, "is an ordinary job, but booked a start at %v ahead of time, at %v", moment(hold.From), moment(hold.Placed))
 			return
 		}

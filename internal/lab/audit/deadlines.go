@@ -1,6 +1,10 @@
 package audit
 
-import "tutti/internal/lab/record"
+import (
+	"math"
+
+	"tutti/internal/lab/record"
+)
 
 // lastStart returns the time after which a job that is not running must fail: its limit would pass its
 // deadline, or it is a booking and its booked time is over.
@@ -37,6 +41,9 @@ func (j *job) lastStarts() (earliest, latest float64) {
 // mayBeLate returns when a job could first have failed for want of time, or never. That is not while it ran, or if it is known to have completed.
 func (h *history) mayBeLate(j *job) float64 {
 	last, _ := j.lastStarts()
+	if j.isReserved() {
+		last = min(last, h.reservedUntil(j, math.Min)-j.longest()-max(0, or(j.submit.Grace, 0)-grace))
+	}
 	if last == never || j.final != "" && j.final != record.Failed {
 		return never
 	}
@@ -54,6 +61,9 @@ func (h *history) mayBeLate(j *job) float64 {
 // checkLastStart checks that a job neither starts nor is promised a start after that, and does not go on waiting.
 func (h *history) checkLastStart(v *Verdict, j *job) {
 	_, last := j.lastStarts()
+	if j.isReserved() {
+		last = min(last, h.reservedUntil(j, math.Max)-j.shortest(nil))
+	}
 	if last == never {
 		return
 	}

@@ -104,7 +104,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 		line := lines[n.cluster]
 		room = max(room, h.roomAt(line, n, low))
 		front, floor := line.front(now)
-		if floor >= float64(high.submit.Priority) {
+		if floor >= float64(high.submit.Priority) || h.mayBeReserved(n.cluster, now-jointAge, now) > 0 {
 			return never
 		}
 		for _, other := range front {

@@ -25,7 +25,7 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 		}
 		idled, bookings := map[*job]bool{}, h.bookingsOn(cluster)
 		for _, now := range h.lulls(cluster) {
-			if slices.ContainsFunc(bookings, func(j *job) bool { return h.endUnheard(j, now) }) {
+			if slices.ContainsFunc(bookings, func(j *job) bool { return h.endUnheard(j, now) }) || h.mayBeReserved(cluster, now, now) > 0 {
 				continue
 			}
 			queue := h.rankedQueue(line, now)

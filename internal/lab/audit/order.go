@@ -31,7 +31,7 @@ func (h *history) checkOrder(v *Verdict) {
 		}
 	}
 	gated := h.checkGates(v)
-	v.Checked = entries + starts + gated + h.checkDelays(v) + h.checkIdleness(v) + h.checkChoicesTaken(v)
+	v.Checked = entries + starts + gated + h.checkDelays(v) + h.checkIdleness(v) + h.checkChoicesTaken(v) + h.checkReservations(v)
 	v.Detail = fmt.Sprintf("%d starts, %d jobs in %d recomputed passes", starts, entries, len(h.Passes))
 	if preempted := h.checkPreemptions(v); preempted > 0 {
 		v.Checked, v.Detail = v.Checked+preempted, v.Detail+fmt.Sprintf(", %d preemptions", preempted)
@@ -129,7 +129,7 @@ func (h *history) checkPriorities(v *Verdict, alike []*waiter) {
 
 // checkOvertaking allows for a start that was ordered in turn and lost to a fault.
 func (h *history) checkOvertaking(v *Verdict, w, other *waiter, who string) {
-	if other != nil && other.left > w.start+lag && !h.maybeSent(h.byID[other.ID], w.start) {
+	if other != nil && other.left > w.start+lag && !h.maybeSent(h.byID[other.ID], w.start) && !h.mayHaveBorrowed(w, other) {
 		v.violate("%q started at %v, while %s, %q, which wanted the same nodes for no longer, waited until %v",
 			w.ID, moment(w.start), who, other.ID, moment(other.left))
 	}

@@ -15,7 +15,7 @@ func (j *job) isUrgent() bool { return j.submit != nil && j.submit.Urgent }
 func (j *job) isPreemptible() bool { return j.submit != nil && j.submit.Preemptible }
 
 // mayEvict reports whether others may be preempted for the job.
-func (j *job) mayEvict() bool { return j.isUrgent() }
+func (j *job) mayEvict() bool { return j.isUrgent() || j.isReserved() }
 
 // preemptedAt returns when the first of an attempt's runs was told so, or never.
 func (a *attempt) preemptedAt() float64 {

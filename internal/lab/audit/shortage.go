@@ -47,7 +47,7 @@ func (h *history) leftFor(j *job, p *record.Promise, n need, failed float64) int
 			away = append(away, expand(u.Hosts())...)
 		}
 	}
-	held := 0
+	held := h.mayBeReserved(n.cluster, from, until)
 	for _, other := range h.jobs {
 		var most int32
 		for _, hold := range other.holds {

@@ -82,6 +82,9 @@ func (p *player) send(ctx context.Context, l *trace.Line) {
 				return p.client().Update(ctx, l.Change(p.builder.Number))
 			})
 			p.builder.Changed(l, e)
+		case trace.KindReserve:
+			_, e := exchange(ctx, p, changeWait, l.ReserveRequest(zero, ""), p.client().first().Reserve)
+			p.builder.AskedToReserve(l, e)
 		case trace.KindUpkeep:
 			overlapping, e := exchange(ctx, p, changeWait, l, func(ctx context.Context, l *trace.Line) ([]uint64, error) { return p.keepUp(ctx, l, zero) })
 			p.builder.KeptUp(l, e, overlapping)

@@ -45,7 +45,7 @@ func (r *run) addBookings(t *trace.Trace, d dice) {
 		at := pick(d, d.seconds(0, 1), d.seconds(0, arrivals))
 		booking := like(fmt.Sprint("b", i+1), booker, at)
 		r.keepAtHome(booking)
-		booking.Book, booking.NoRequeue, booking.Begin = true, true, new(at+pick(d, d.scale(0.5, reach), d.seconds(reach/2, reach), d.seconds(reach/2, reach)))
+		booking.Book, booking.NoRequeue, booking.Begin = true, i == 1, new(at+pick(d, d.scale(0.5, reach), d.seconds(reach/2, reach), d.seconds(reach/2, reach)))
 		t.Lines = append(t.Lines, booking, &trace.Line{At: d.seconds(at, t.Stop), Status: booking.ID})
 		if d.chance(0.15) {
 			t.Lines = append(t.Lines, &trace.Line{At: d.seconds(at, *booking.Begin), Cancel: booking.ID})

@@ -89,6 +89,9 @@ func (b bill) check(played *record.Record) error {
 		}
 	}
 	least, most := emptied(played)
+	if played.Reserves != nil {
+		least, mostMore[reserver] = 0, mostMore[reserver]+most+mostIdle(played) // Either may have paid for a victim.
+	}
 	leastMore[hurrier], mostMore[hurrier] = leastMore[hurrier]+least, mostMore[hurrier]+most
 	// Most seeds last for minutes, of a half-life of days.
 	left := min(0.99, 0.999*math.Exp2(-played.Stop.Closed/played.Site.HalfLife))

@@ -111,6 +111,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.hasBookings() {
 		siteFile += bookerAccount
 	}
+	if r.hasReservations() {
+		siteFile += reserverAccount
+	}
 	if r.hasUrgency() {
 		siteFile += hurrierAccount
 	}
@@ -156,6 +159,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	}
 	if r.isSliced() {
 		r.addSizes(dice{rand.New(rand.NewPCG(r.seed, 56))})
+	}
+	if r.hasReservations() {
+		r.trace = addReservations(r.trace, dice{rand.New(rand.NewPCG(r.seed, 51))})
 	}
 	if r.hardStop {
 		r.trace.Stop += timeInTurn(r.trace.Lines) - drawn + timeAdded(r.trace.Lines)

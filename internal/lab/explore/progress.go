@@ -30,7 +30,7 @@ const (
 // drain runs a healed site until it is as idle as it was at the start. It allows
 // time for the jobs to run one after another.
 func (r *run) drain(idleRows [][]core.Key) error {
-	deadline := max(r.sim.Now(), r.windowsEnd) + recoveryTime + timeAdded(r.trace.Lines)
+	deadline := max(r.sim.Now(), r.windowsEnd, reservedUntil(r.trace.Lines)) + recoveryTime + timeAdded(r.trace.Lines)
 	if r.losesOneForGood() {
 		deadline += rerunTime
 	}
@@ -137,18 +137,19 @@ func (r *run) checkEnds(played *record.Record) error {
 	}
 	for _, submit := range played.Submits {
 		allowed[submit.ID] = slices.Clone(allowed[cmp.Or(submit.Array, submit.ID)])
-		// The audit judges whether a dependency, or a lost node, gave cause for these.
+		// The audit judges whether a dependency, a lost node or a want of time gave cause for these.
 		if len(submit.After()) > 0 {
 			allowed[submit.ID] = append(allowed[submit.ID], record.Cancelled)
 		}
-		if submit.NoRequeue {
+		if submit.NoRequeue || submit.Book || submit.Deadline != nil || submit.Reservation != "" {
 			allowed[submit.ID] = append(allowed[submit.ID], record.Failed)
 		}
 		if submit.Answer == record.Unknown || submit.Answer == record.Refused {
 			allowed[submit.ID] = append(allowed[submit.ID], record.Missing)
 		}
 		sent := !strings.Contains(submit.Error, "not sent")
-		if submit.Answer == record.Refused && sent && !fairlyRefused(played, submit) && !pastItsRight(played, submit) && !slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
+		if submit.Answer == record.Refused && sent && !fairlyRefused(played, submit) && !pastItsRight(played, submit) && !hadNoTime(played, submit) &&
+			!slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
 			return fmt.Errorf("%s was refused: %s", submit.ID, submit.Error)
 		}
 	}

@@ -67,7 +67,7 @@ func timePreempted(lines []*trace.Line) (seconds float64) {
 	for _, l := range lines {
 		if l.Preemptible {
 			seconds = max(seconds, min(l.Limit, *l.Runtime+1500))
-		} else if l.Urgent {
+		} else if l.Urgent || l.Reservation != "" {
 			urgent++
 		}
 	}

@@ -13,7 +13,7 @@ import (
 var users = []string{"ursula", "umberto", "uma"}
 
 // everyone also has the users who only book, and who only submit urgent jobs.
-var everyone = append([]string{booker, hurrier}, users...)
+var everyone = append([]string{booker, reserver, hurrier}, users...)
 
 // nodeTable takes a prefix, and the first and last number.
 const nodeTable = "\n[[cluster.nodes]]\nnames = \"%s[%d-%d]\"\ncpus = 8\nmemory = \"8G\"\n"

@@ -31,6 +31,7 @@ type Builder struct {
 	// changes holds the cancels and updates.
 	changes   []observation
 	upkeep    []upkeep
+	reserves  []observation
 	queries   []observation
 	faults    []fault
 	prologs   []prologLine
@@ -81,6 +82,7 @@ func (b *Builder) Finish(zero, stop, closed core.Time) *Record {
 	r := &Record{Site: f.describeSite(), Stop: &Stop{At: f.seconds(stop), Closed: f.seconds(closed)}}
 	f.addClients(r)
 	f.addUpkeep(r)
+	f.addReserves(r)
 	f.addWitnesses(r)
 	return r
 }

@@ -22,6 +22,7 @@ func (r *Record) Write(w io.Writer) error {
 		writeLines(out, "cancel", r.Cancels),
 		writeLines(out, "update", r.Updates),
 		writeLines(out, "upkeep", r.Upkeep),
+		writeLines(out, "reserve", r.Reserves),
 		writeLines(out, "query", r.Queries),
 		writeLines(out, "promise", r.Promises),
 		writeLines(out, "hold", r.Holds),
@@ -90,6 +91,8 @@ func (r *Record) decoder(kind string) decoder {
 		return appendTo(&r.Updates)
 	case "upkeep":
 		return appendTo(&r.Upkeep)
+	case "reserve":
+		return appendTo(&r.Reserves)
 	case "query":
 		return appendTo(&r.Queries)
 	case "promise":

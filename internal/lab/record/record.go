@@ -47,6 +47,7 @@ type Record struct {
 	Cancels  []Cancel
 	Updates  []Update
 	Upkeep   []Upkeep
+	Reserves []Reserve
 	Queries  []Query
 	Promises []Promise
 	Holds    []Hold

@@ -66,6 +66,10 @@ func (s *Sim) Send(line *trace.Line) {
 		s.setProlog(line)
 	case trace.KindQueue:
 		s.list(line)
+	case trace.KindReserve:
+		exchange(s, core.ParentGroup, line.User, line.ReserveRequest(s.zero, s.newKey()), func(_ *tuttiv1.ReserveResponse, e record.Exchange) {
+			s.builder.AskedToReserve(line, e)
+		})
 	case trace.KindUpkeep:
 		exchange(s, line.Group(s.site), admin, line.UpkeepRequest(s.zero, s.newKey()), func(r proto.Message, e record.Exchange) {
 			booked, _ := r.(*tuttiv1.MaintainResponse)

@@ -42,7 +42,7 @@ func (c *checker) line(l *Line) error {
 	}
 	kind, count := l.kinds()
 	if count != 1 {
-		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, prolog, node_down, node_sick, fault and stop")
+		return errors.New("a line needs exactly one of the keys pieces, cancel, status, queue, update, drain, resume, maintenance, reserve, prolog, node_down, node_sick, fault and stop")
 	}
 	if math.IsNaN(l.At) {
 		return errors.New(`the line has no "at"`)
@@ -61,6 +61,8 @@ func (c *checker) line(l *Line) error {
 		return errors.New(`only a job has a "home"`)
 	case kind == KindUpkeep:
 		return c.upkeep(l)
+	case kind == KindReserve:
+		return c.reserving(l)
 	case kind == KindProlog:
 		return c.prologs(l)
 	case kind >= KindNodeDown && l.At < 0:

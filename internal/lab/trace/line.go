@@ -27,6 +27,7 @@ const (
 	KindUpdate
 	KindUpkeep
 	KindProlog
+	KindReserve
 	KindNodeDown
 	KindNodeSick
 	KindFault
@@ -113,6 +114,7 @@ type Line struct {
 
 	Upkeep
 	Prologs
+	Reserving
 
 	NodeDown string `json:"node_down,omitempty"`
 	NodeSick string `json:"node_sick,omitempty"`
@@ -212,7 +214,7 @@ func (l *Line) kinds() (kind Kind, count int) {
 	for k, has := range [...]bool{
 		KindJob: l.Pieces != nil, KindCancel: l.Cancel != "", KindStatus: l.Status != "", KindQueue: l.Queue != "",
 		KindUpdate: l.Update != "", KindUpkeep: l.Hosts() != "", KindNodeDown: l.NodeDown != "", KindNodeSick: l.NodeSick != "",
-		KindProlog: l.Prolog != "", KindFault: l.Fault != "", KindStop: l.Stop,
+		KindProlog: l.Prolog != "", KindReserve: l.Reserve != "", KindFault: l.Fault != "", KindStop: l.Stop,
 	} {
 		if has {
 			kind, count = Kind(k), count+1

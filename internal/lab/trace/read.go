@@ -117,7 +117,7 @@ func explain(err error) error {
 	return err
 }
 
-var lineKeys, pieceKeys = slices.Concat(keysOf[Line](), keysOf[Gates](), keysOf[Upkeep](), keysOf[Prologs]()), keysOf[Piece]()
+var lineKeys, pieceKeys = slices.Concat(keysOf[Line](), keysOf[Gates](), keysOf[Upkeep](), keysOf[Reserving](), keysOf[Prologs]()), keysOf[Piece]()
 
 func keysOf[T any]() (keys []string) {
 	for field := range reflect.TypeFor[T]().Fields() {

@@ -59,3 +59,27 @@ func (s Slots) NodeSeconds() float64 {
 	}
 	return slots * NodeSeconds(&tuttiv1.JobSpec{Pieces: s.r.Pieces, Limit: s.r.Length})
 }
+
+// KeepTimeOfDay gives a reservation whose period is whole days the shifts for a zone's changes of clock. It need not have been checked.
+func KeepTimeOfDay(r *tuttiv1.Reservation, zone *time.Location) {
+	if checkSlots(r) != nil || math.Mod(r.Period, units.Day.Seconds()) != 0 {
+		return
+	}
+	first, by := time.Unix(int64(r.Begin), 0).In(zone), 0.0
+	for n := int64(1); n < SlotsOf(r).Count() && len(r.Shifts) < mostShifts; n++ {
+		after := float64(n) * r.Period
+		if shift := first.AddDate(0, 0, int(after/units.Day.Seconds())).Sub(first).Seconds() - after; shift != by {
+			r.Shifts, by = append(r.Shifts, &tuttiv1.Reservation_Shift{Slot: uint32(n), By: shift}), shift
+		}
+	}
+}
+
+// NodesOn counts the least nodes that some pieces ask of a cluster.
+func NodesOn(pieces []*tuttiv1.Piece, cluster string) (nodes int32) {
+	for _, piece := range pieces {
+		if piece.Cluster == cluster {
+			nodes += piece.Nodes
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,25 @@
+package explore
+
+import (
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func TestFixedSeedsWithReservationsKeepEveryPromise(t *testing.T) {
+	runs := 0
+	Many(t.Context(), reservedSeeds|urgentSeeds, 40, runtime.GOMAXPROCS(0), func(result Result) {
+		if result.Err != nil {
+			t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
+			return
+		}
+		for _, run := range result.Record.Runs {
+			if strings.HasPrefix(run.ID, "v") {
+				runs++
+			}
+		}
+	})
+	if runs < 40 {
+		t.Errorf("only %d runs were in reservations", runs)
+	}
+}
