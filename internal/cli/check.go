@@ -69,6 +69,8 @@ type checkedJSON struct {
 	Account     string        `json:"account,omitempty"`
 	Begin       float64       `json:"begin,omitempty"`
 	Book        bool          `json:"book,omitempty"`
+	Deadline    float64       `json:"deadline,omitempty"`
+	Reservation string        `json:"reservation,omitempty"`
 	Urgent      bool          `json:"urgent,omitempty"`
 	Preemptible bool          `json:"preemptible,omitempty"`
 	Array       string        `json:"array,omitempty"`
@@ -87,7 +89,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	job := checkedJSON{
 		Name: spec.Name, Limit: cmp.Or(spec.Limit, jobspec.LongestLimit(spec)), Account: spec.Account, Begin: spec.Begin, Held: spec.Held, NoRequeue: spec.NoRequeue,
 		Array: jobspec.FormatArray(spec.Array), After: jobspec.FormatAfter(spec.After...), Comment: spec.Comment, Book: spec.Book,
-		Urgent: spec.Urgent, Preemptible: spec.Preemptible,
+		Deadline: spec.Deadline, Reservation: spec.Reservation, Urgent: spec.Urgent, Preemptible: spec.Preemptible,
 		Dir: script.GetDir(), Output: script.GetOutput(), Error: script.GetError(), Input: script.GetInput(),
 	}
 	for _, p := range spec.Pieces {
@@ -105,6 +107,8 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	}
 	sheet.addIf(job.Begin != 0, "Not before", showTime(job.Begin))
 	sheet.addIf(job.Book, "Booking", "yes")
+	sheet.addIf(job.Reservation != "", "Reservation", job.Reservation)
+	sheet.addIf(job.Deadline != 0, "Deadline", showTime(job.Deadline))
 	sheet.addIf(job.Urgent, "Urgent", "yes")
 	sheet.addIf(job.Preemptible, "Preemptible", "yes")
 	sheet.addIf(job.Held, "Held", "yes")

@@ -66,7 +66,7 @@ func (v *userVerb) printPlan(ctx context.Context, spec *tuttiv1.JobSpec) error {
 	if answer.Reason != "" {
 		text += "; " + term.Escape(answer.Reason)
 	}
-	if workflow := len(spec.Pieces) > 1; (workflow || spec.Book || spec.Urgent) && answer.Promisable {
+	if workflow := len(spec.Pieces) > 1; (workflow || spec.Book || spec.Urgent || spec.Reservation != "") && answer.Promisable {
 		text += "\nSubmitted now, it would be promised a start."
 	} else if workflow && answer.Cause == 0 {
 		text += "\nSubmitted now, it would wait for a promise."

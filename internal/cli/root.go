@@ -64,6 +64,7 @@ var verbs = []verb{
 	{"dead", newDeadCommand},
 	{"resume", newResumeCommand},
 	{"maintenance", newMaintenanceCommand},
+	{"reserve", newReserveCommand},
 	{"partner", newPartnerCommand},
 	{"gen", newGenCommand},
 	{"sim", newSimCommand},

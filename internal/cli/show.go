@@ -84,6 +84,8 @@ func (s jobSheet) addFacts(job *tuttiv1.Job) {
 	s.addIf(spec != nil && spec.Grace != nil, "Grace", showDuration(spec.GetGrace()))
 	s.addStart(summary)
 	s.addIf(spec.GetBook(), "Booking", "yes")
+	s.addIf(summary.Reservation != "", "Reservation", summary.Reservation)
+	s.addIf(summary.Deadline != 0, "Deadline", showTime(summary.Deadline))
 	s.addIf(summary.Urgent, "Urgent", "yes")
 	s.addIf(summary.Preemptible, "Preemptible", "yes")
 	s.addIf(spec.GetFixedStart(), "Fixed start", "yes")

@@ -58,6 +58,9 @@ func (r *row) record(w *records, moment func(float64) string) {
 	paths := r.paths()
 	w.line("Command", asValue(paths.GetFile()))
 	w.line("WorkDir", asValue(paths.GetDir()))
+	if r.Reservation != "" {
+		w.line("Reservation", r.Reservation)
+	}
 	if r.Comment != "" {
 		w.line("Comment", asValue(r.Comment))
 	}

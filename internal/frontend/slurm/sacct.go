@@ -187,6 +187,7 @@ func accountingFields(unit string) fields[row] {
 		word("User", "", free, func(r *row) string { return r.User }).wide(9),
 		word("UID", "", whole, func(r *row) string { return identify(r.User).uid }).wide(6),
 		word("Group", "", 0, func(r *row) string { return identify(r.User).group }).wide(9),
+		word("Reservation", "", free, func(r *row) string { return r.Reservation }),
 		word("Account", "", free, func(r *row) string { return r.Account }),
 		word("Comment", "", free, func(r *row) string { return r.Comment }).wide(14),
 		word("Partition", "", 0, (*row).partition),
@@ -225,7 +226,7 @@ func accountingFields(unit string) fields[row] {
 	}
 	// Tutti measures no use of memory or processors, and has no steps.
 	for name := range strings.FieldsSeq(`MaxRSS MaxRSSNode MaxRSSTask AveRSS MaxVMSize AveVMSize MaxPages AvePages MinCPU AveCPU TotalCPU
-		UserCPU SystemCPU MaxDiskRead AveDiskRead MaxDiskWrite AveDiskWrite ConsumedEnergy NTasks QOS Reservation`) {
+		UserCPU SystemCPU MaxDiskRead AveDiskRead MaxDiskWrite AveDiskWrite ConsumedEnergy NTasks QOS`) {
 		all = append(all, fixed[row](name, "", ""))
 	}
 	for i := range all {

@@ -15,7 +15,7 @@ import (
 	"tutti/internal/text/term"
 )
 
-const scontrolUses = "hold JOBS | release JOBS | requeue JOBS | requeuehold JOBS | update JobId=JOBS TimeLimit=TIME | show {job [JOB] | partition [NAME] | hostnames [LIST] | hostlist NAMES | config}"
+const scontrolUses = "hold JOBS | release JOBS | requeue JOBS | requeuehold JOBS | update JobId=JOBS TimeLimit=TIME | show {job [JOB] | partition [NAME] | reservation [NAME] | hostnames [LIST] | hostlist NAMES | config}"
 
 func (c *command) scontrol(ctx context.Context) error {
 	var s selection
@@ -31,7 +31,7 @@ func (c *command) scontrol(ctx context.Context) error {
 		verb = ""
 	} else if verb == "show" {
 		entity, name, _ := strings.Cut(args[1], "=")
-		verb += " " + expanded(strings.ToLower(entity), []string{"jobs", "jobid", "partitions", "hostnames", "hostlist", "config"})
+		verb += " " + expanded(strings.ToLower(entity), []string{"jobs", "jobid", "partitions", "reservations", "hostnames", "hostlist", "config"})
 		args[1] = name
 	}
 	operands := splitList(strings.Join(args[min(1, len(args)):], ","))
@@ -51,6 +51,8 @@ func (c *command) scontrol(ctx context.Context) error {
 	case "show partitions":
 		s.partitions = operands
 		return c.connected(ctx, func(ctx context.Context) error { return c.showPartitions(ctx, &s.scope, *oneLine) })
+	case "show reservations":
+		return c.connected(ctx, func(ctx context.Context) error { return c.showReservations(ctx, &s.scope, operands, *oneLine) })
 	case "show config":
 		return c.connected(ctx, func(ctx context.Context) error { return c.showConfig(ctx, &s.scope) })
 	case "show hostnames", "show hostlist":

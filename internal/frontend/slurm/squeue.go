@@ -168,7 +168,8 @@ func unsetQueueFields() fields[row] {
 		fixed[row]("I Cores", "CORES_PER_SOCKET", "*"), fixed[row]("J Threads", "THREADS_PER_CORE", "*"), fixed[row]("z SCT", "S:C:T", "*:*:*"),
 		fixed[row]("n ReqNodes", "REQ_NODES", ""), fixed[row]("x ExcNodes", "EXC_NODES", ""), fixed[row]("Y SchedNodes", "SCHEDNODES", null),
 		fixed[row]("o Command", "COMMAND", null), fixed[row]("O Contiguous", "CONTIGUOUS", "0"), fixed[row]("q QOS", "QOS", null),
-		fixed[row]("v Reservation", "RESERVATION", null), fixed[row]("w WCKey", "WCKEY", null), fixed[row]("W Licenses", "LICENSES", null),
+		word("v Reservation", "RESERVATION", free, func(r *row) string { return cmp.Or(r.Reservation, null) }),
+		fixed[row]("w WCKey", "WCKEY", null), fixed[row]("W Licenses", "LICENSES", null),
 		fixed[row]("X CoreSpec", "CORE_SPEC", "N/A"), fixed[row]("y Nice", "NICE", "0"),
 	}
 }

@@ -78,9 +78,12 @@ type listing struct {
 
 func fetchListing(ctx context.Context, c *client.Client, name string) (l listing, rest time.Duration, err error) {
 	if name != site.ParentName {
-		if l.upkeep, err = fetchUpkeep(ctx, c, name); err != nil {
-			return l, 0, err
-		}
+		l.upkeep, err = fetchUpkeep(ctx, c, name)
+	} else {
+		l.upkeep.Reserved, err = fetchReserved(ctx, c)
+	}
+	if err != nil {
+		return l, 0, err
 	}
 	jobs, err := c.List(ctx, client.Filter{Schedulers: []string{name}, Partial: true})
 	if err != nil {
@@ -118,6 +121,8 @@ type detail struct {
 	row
 	Priority    int32   `json:"priority"`
 	Booking     bool    `json:"booking,omitempty"`
+	Deadline    float64 `json:"deadline,omitempty"`
+	Reservation string  `json:"reservation,omitempty"`
 	Urgent      bool    `json:"urgent,omitempty"`
 	Preemptible bool    `json:"preemptible,omitempty"`
 	Restarts    uint32  `json:"restarts"`
@@ -146,7 +151,7 @@ type event struct {
 func detailOf(job *tuttiv1.Job) detail {
 	d := detail{
 		row: rowOf(job.Summary), Priority: job.Spec.GetPriority(), Booking: job.Spec.GetBook(), Ended: job.Ended,
-		Urgent: job.Summary.Urgent, Preemptible: job.Summary.Preemptible,
+		Deadline: job.Summary.Deadline, Reservation: job.Summary.Reservation, Urgent: job.Summary.Urgent, Preemptible: job.Summary.Preemptible,
 		Restarts: jobspec.Restarts(job.Attempt, job.FalseStarts), ExitCode: jobspec.ExitOf(job), Pieces: []piece{}, History: []event{},
 	}
 	if job.Summary.State == tuttiv1.State_STATE_TIMEOUT && job.ExitCode != 0 {

@@ -17,6 +17,8 @@ import (
 type upkeep struct {
 	Drained int32     `json:"drained"`
 	Closed  []closure `json:"closed"`
+	// Reserved is only the parent's.
+	Reserved []closure `json:"reserved,omitempty"`
 	// Unfit says why Tutti itself has drained nodes.
 	Unfit []string `json:"unfit"`
 }

@@ -34,6 +34,8 @@ function rowsOf(scheduler) {
   return [
     el("tr", "", el("th", `dot ${warnings.length ? "ailing" : "well"}`, name), ...cells.map((text) => el("td", "", text))),
     ...warnings.map((text) => el("tr", "note", wide("warn", text, 4))),
+    ...(scheduler.told.upkeep.reserved ?? []).map(({ label, from, until }) =>
+      el("tr", "note", wide("", `Reservation ${label}, ${format.time(from)} to ${format.time(until)}`, 4))),
   ];
 }
 

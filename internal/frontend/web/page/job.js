@@ -9,7 +9,7 @@ import { choose, isNamed, redraw, view } from "./view.js";
 /**
  * @typedef {{cluster: string, count: number, need: string, nodes: string, started: number, exit_code: number}} Piece
  * @typedef {import("./site.js").Row & {priority: number, booking?: boolean, urgent?: boolean, preemptible?: boolean,
- *   restarts: number, ended: number, exit_code?: number, pieces: Piece[],
+ *   deadline?: number, reservation?: string, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
  *   history: {at: number, text: string, start: number}[]}} Detail
  */
 
@@ -75,6 +75,8 @@ function facts(job) {
     ["Silent", job.silent && job.silent + (job.last_word ? `, last heard at ${format.time(job.last_word)}` : "")],
     ...starts(job),
     ["Booking", job.booking && "yes"],
+    ["Reservation", job.reservation],
+    ["Deadline", job.deadline !== undefined && format.time(job.deadline)],
     ["Urgent", job.urgent && "yes"],
     ["Preemptible", job.preemptible && "yes"],
     ["Choices", job.choices],

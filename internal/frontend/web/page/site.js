@@ -11,7 +11,7 @@
  * @typedef {{offset: number, round_trip: number, leader?: number, term?: number, queued?: number,
  *   running?: number, held?: number, classes?: NodeClass[], warnings?: string[], unconfined?: string[]}} Health
  * @typedef {{label: string, count: number, from: number, until: number}} Closure
- * @typedef {{drained: number, closed: Closure[] | null, unfit: string[] | null}} Upkeep
+ * @typedef {{drained: number, closed: Closure[] | null, reserved?: Closure[], unfit: string[] | null}} Upkeep
  * @typedef {{name: string, health: Health, heard: Freshness, listing: Freshness, upkeep: Upkeep}} Told
  */
 
