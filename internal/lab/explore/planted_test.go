@@ -43,6 +43,11 @@ var bugs = []bug{
 	{"slices: a job that wants a whole machine gets one", "contract/site/class.go", "(!need.Whole || c.Slices == 0)", "true"},
 	{"slices: each is charged as a machine", "scheduling/fleet/names.go", "status.Portion = f.portion(nodes)", ""},
 	{"slices: fair-share counts a running one as a machine", "scheduling/child/occupancy.go", "fairshare.Cost(o.machines(), limit)", "fairshare.Cost(o.nodes, limit)"},
+	{"restores: ids do not jump", "scheduling/parent/restore.go", "counter.Last+r.Skip", "counter.Last"},
+	{"restores: later workflows are not looked for", "scheduling/parent/search.go", "later = p.lacks(report.Job) ||", "later ="},
+	{"restores: the first cluster to answer decides", "scheduling/parent/survivor.go", "&& !p.seenEnough(w, s, latest)", "&& false"},
+	{"restores: a forgotten piece runs again", "scheduling/child/link.go", "l.TellOfRestore(l.lobby.HasFence())", ""},
+	{"restores: a forgotten piece runs on alone", "scheduling/child/restore.go", "c.fleet.KillForgottenPieces(agent)", ""},
 	{"a sick node stays in service", "scheduling/fleet/blame.go", "f.drainUnfit(s.agent, answer)", ""},
 	{"a sick node returns unmended", "scheduling/fleet/unfit.go", "{ return fails(answer, n) }", "{ return false }"},
 	{"power: a failure lifts the fence", "scheduling/fleet/power.go", `if words != "" {`, "if false {"},
@@ -148,6 +153,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "slices: ") {
 				first, seeds = slicedSeeds, 200
+			}
+			if strings.HasPrefix(b.name, "restores: ") {
+				first, seeds = restoreSeeds, 200
 			}
 			if strings.HasPrefix(b.name, "power: ") {
 				first, seeds = powerSeeds, 1000

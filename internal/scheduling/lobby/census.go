@@ -13,6 +13,7 @@ type census struct {
 
 // Loaded is called, before Start, with the ticket of each live job. That may be nil.
 func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
+	l.growth.add(id, "", afterWeight(t.GetAsked()))
 	if len(t.GetAfter()) > 0 {
 		l.census.dependents[id] = true
 	}
@@ -21,6 +22,7 @@ func (l *Lobby) Loaded(id uint64, t *rows.Ticket) {
 
 // Unloaded undoes Loaded.
 func (l *Lobby) Unloaded(id uint64, t *rows.Ticket) {
+	l.growth.drop(id)
 	delete(l.census.dependents, id)
 	l.deadlines.forget(id)
 	delete(l.names, id)

@@ -45,11 +45,12 @@ func (l *Lobby) checkAfter(request *tuttiv1.UpdateRequest) error {
 	} else if job, ok := l.changeable(request.Id); !ok || job.Begun || job.Fenced {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is starting, running or finished, so it is too late to change what it waits for", request.Id)
 	}
-	return nil
+	return l.affords(l.ownerOf(request.Id), afterWeight(request.After))
 }
 
 // setAfter replaces all the dependencies of a job, a task or an array.
 func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
+	l.growth.add(id, l.ownerOf(id), afterWeight(&tuttiv1.Dependencies{After: after}))
 	unmet := l.unmet(after)
 	if a := l.arrays[id]; a != nil {
 		a.spec = proto.CloneOf(l.specOf(a))

@@ -160,6 +160,7 @@ type Lobby struct {
 	arrays    map[uint64]*array
 	// arrayWeights adds up those of each user's arrays, without their tasks.
 	arrayWeights map[string]int
+	growth       growth
 	chores       chores
 	sweeps       sweeps
 	// watches has an entry for each job, anywhere, whose end is awaited here.
@@ -228,6 +229,7 @@ func (l *Lobby) Start() {
 		l.awaitAll(id, job.Ticket.GetAfter())
 	}
 	l.census = census{}
+	l.countGrowth()
 	l.resumeSweeps()
 	l.startFence()
 	l.History.Start(l.host.LastID())

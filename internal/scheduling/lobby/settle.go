@@ -28,6 +28,7 @@ const (
 
 // ended takes the end of one of this scheduler's jobs or arrays.
 func (l *Lobby) ended(id uint64, state tuttiv1.State) {
+	l.growth.drop(id)
 	if l.watches[id] == nil {
 		return
 	}

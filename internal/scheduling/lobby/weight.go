@@ -22,7 +22,7 @@ const (
 	textWeight = 32
 )
 
-// Weight returns that of a job which a group keeps with this spec. No update changes it. A cluster keeps scripts on disk.
+// Weight returns that of a job which a group keeps with this spec. A cluster keeps scripts on disk.
 func Weight(group int, spec *tuttiv1.JobSpec) int {
 	weight := len(spec.Name) + len(spec.Key) + len(spec.Comment) + len(spec.User) + len(spec.Account) + len(spec.After)*dependencyWeight
 	if group != core.ParentGroup {
@@ -81,17 +81,21 @@ func (l *Lobby) overweight(spec *tuttiv1.JobSpec) error {
 		indices, _ := jobspec.Indices(spec.Array.Indices) // the spec has been checked
 		more = l.arrayWeight(spec) + len(indices)*Weight(l.group, jobspec.TaskSpec(spec))
 	}
-	has := l.host.Weight(spec.User) + l.arrayWeights[spec.User]
+	return l.affords(spec.User, more)
+}
+
+func (l *Lobby) affords(user string, more int) error {
+	has := l.host.Weight(user) + l.arrayWeights[user] + l.growth.byUser[user]
 	for _, a := range l.chores.line {
-		if a.row.User == spec.User && a.unborn() > 0 {
+		if a.row.User == user && a.unborn() > 0 {
 			has += a.unborn() * Weight(l.group, jobspec.TaskSpec(l.specOf(a)))
 		}
 	}
-	limit := l.site.Policy.MaxMemory(spec.User)
+	limit := l.site.Policy.MaxMemory(user)
 	if has+more <= limit {
 		return nil
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
-		"%s's unfinished jobs count for %.1f MB of the scheduler's memory, and %.1f MB more would pass the limit of %d MB, which grows with max_jobs; nothing was submitted",
-		spec.User, float64(has)/1e6, float64(more)/1e6, limit/1e6)
+		"%s's unfinished jobs count for %.1f MB of the scheduler's memory, and %.1f MB more would pass the limit of %d MB, which grows with max_jobs; nothing was submitted or changed",
+		user, float64(has)/1e6, float64(more)/1e6, limit/1e6)
 }
