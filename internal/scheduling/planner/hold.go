@@ -119,7 +119,9 @@ func (p *Planner) Lay(h *Hold) {
 		if h.Row.Tentative == nil && !h.isFixed() {
 			h.movesUntil = h.Committed().From - int64(core.MoveGain(0))
 		}
-		p.become(h.part, watching)
+		if h.part.state != asked { // The parent's round waits for that quote.
+			p.become(h.part, watching)
+		}
 	}
 }
 
