@@ -21,11 +21,11 @@ func (s *Site) readAccounts(tables []tomlfile.Table) {
 	s.Accounts = make([]Account, len(tables))
 	s.accounts, s.homes = map[string]*Account{}, map[string]string{}
 	for i, t := range tables {
-		t.Allow("name", "parent", "shares", "users", "open", "booking_node_hours", "urgent_node_hours")
+		t.Allow(withCapKeys("name", "parent", "shares", "users", "open", "booking_node_hours", "urgent_node_hours")...)
 		t.Require("name")
 		a := Account{
 			readName(t, "name"), readName(t, "parent"), readShares(t, "shares"), readUsers(t), t.Bool("open"),
-			t.Int("booking_node_hours", 0, 1e9), readNumber(t, "urgent_node_hours", 0, 1e9),
+			t.Int("booking_node_hours", 0, 1e9), readNumber(t, "urgent_node_hours", 0, 1e9), readCap(t, Cap{}),
 		}
 		if s.accounts[a.Name] != nil {
 			t.Fail("name", "there is already an account named %q", a.Name)

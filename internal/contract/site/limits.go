@@ -54,7 +54,7 @@ func readLimit(policy tomlfile.Table, key string, least, usual int) limit {
 	users := policy.Table("users")
 	for _, user := range users.Keys() {
 		own := users.Table(user)
-		own.Allow("max_jobs", "max_rate")
+		own.Allow(withCapKeys("max_jobs", "max_rate")...)
 		if own.Has(key) {
 			l.byUser[user] = own.Int(key, least, most)
 		}

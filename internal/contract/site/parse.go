@@ -95,7 +95,7 @@ func Parse(filename string, data []byte) (*Site, error) {
 }
 
 func readPolicy(t tomlfile.Table) Policy {
-	t.Allow("horizon", "half_life", "max_limit", "max_grace", "keep", "node_timeout", "preemptible_rate", "max_jobs", "max_rate", "users")
+	t.Allow(withCapKeys("horizon", "half_life", "max_limit", "max_grace", "keep", "node_timeout", "preemptible_rate", "max_jobs", "max_rate", "users")...)
 	const year = 365 * units.Day
 	return Policy{
 		Horizon:         readSpan(t, "horizon", 5*time.Minute, time.Second, 10*year),
@@ -106,6 +106,7 @@ func readPolicy(t tomlfile.Table) Policy {
 		PreemptibleRate: readNumber(t, "preemptible_rate", 0.5, 1),
 		Keep:            readSpan(t, "keep", 0, time.Second, 100*year),
 		maxJobs:         readLimit(t, "max_jobs", 0, defaultMaxJobs),
+		caps:            readCaps(t),
 		maxRate:         readLimit(t, "max_rate", 1, defaultMaxRate),
 	}
 }

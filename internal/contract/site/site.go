@@ -54,6 +54,7 @@ type Policy struct {
 	PreemptibleRate float64
 
 	maxJobs, maxRate limit
+	caps             caps
 }
 
 // An Account is a branch of the fair-share tree. Accounts and users that the
@@ -71,6 +72,7 @@ type Account struct {
 	BookingNodeHours int
 	// UrgentNodeHours is the same for its urgent jobs.
 	UrgentNodeHours float64
+	Cap             Cap
 }
 
 // A Replica is one process of a scheduler group.

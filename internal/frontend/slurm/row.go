@@ -106,7 +106,7 @@ func (r *row) finished() bool { return jobspec.Finished(r.State) }
 // causeWords is indexed by cause. PSI/J splits at spaces, so each is one word.
 var causeWords = [...]string{
 	"None", "Priority", "Resources", "BeginTime", "Dependency", "JobHeldUser", "JobHeldAdmin", "JobArrayTaskLimit", "ReqNodeNotAvail",
-	"JobHoldMaxRequeue", "JobHeldUser",
+	"JobHoldMaxRequeue", "JobHeldUser", "AssocGrpNodeLimit",
 }
 
 func (r *row) reason() string {

@@ -39,7 +39,9 @@ func (h *history) firstLoss(j *job) float64 {
 // letIn returns the time from which nothing but rank kept an acknowledged job from
 // starting, or never.
 func (h *history) letIn(j *job) float64 {
-	if !j.gated() {
+	if j.mayBeCapped() {
+		return never
+	} else if !j.gated() {
 		return j.submit.Replied
 	}
 	ended := h.waitsEnded(j)

@@ -194,7 +194,8 @@ func (h *history) checkRerun(v *Verdict, j *job, a *attempt, later []*attempt) {
 
 // hasRoom reports whether enough nodes were up and unused throughout [from, until], and no other job wanted any.
 func (h *history) hasRoom(j *job, n need, from, until float64) bool {
-	if slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool { return u.Cluster == n.cluster && u.Sent <= until }) || h.mayBeReserved(n.cluster, from, until) > 0 || j.isReserved() {
+	if slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool { return u.Cluster == n.cluster && u.Sent <= until }) || h.mayBeReserved(n.cluster, from, until) > 0 ||
+		j.isReserved() || j.mayBeCapped() {
 		return false
 	}
 	var taken []string

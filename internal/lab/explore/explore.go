@@ -111,6 +111,7 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.hasBookings() {
 		siteFile += bookerAccount
 	}
+	siteFile += r.drawCaps(dice{rand.New(rand.NewPCG(r.seed, 52))})
 	if r.hasReservations() {
 		siteFile += reserverAccount
 	}

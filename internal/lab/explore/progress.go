@@ -148,7 +148,7 @@ func (r *run) checkEnds(played *record.Record) error {
 			allowed[submit.ID] = append(allowed[submit.ID], record.Missing)
 		}
 		sent := !strings.Contains(submit.Error, "not sent")
-		if submit.Answer == record.Refused && sent && !fairlyRefused(played, submit) && !pastItsRight(played, submit) && !hadNoTime(played, submit) &&
+		if submit.Answer == record.Refused && sent && !fairlyRefused(played, submit) && !pastItsRight(played, submit) && !hadNoTime(played, submit) && !overItsCap(submit) &&
 			!slices.Contains(r.kinds, sim.CrowdedDisk) && !slices.Contains(r.kinds, sim.FullDisk) {
 			return fmt.Errorf("%s was refused: %s", submit.ID, submit.Error)
 		}

@@ -242,7 +242,7 @@ func (f *finisher) submit(j *job) Submit {
 	if l.Book {
 		s.Book, s.Priority = true, max(l.Priority, core.BookingPriority)
 	}
-	s.Deadline, s.Reservation = l.Deadline, l.Reservation
+	s.Deadline, s.Reservation, s.Caps = l.Deadline, l.Reservation, capsOn(f.site, l)
 	if l.Urgent {
 		s.Urgent, s.Priority = true, jobspec.UrgentPriority(l.Priority)
 	}

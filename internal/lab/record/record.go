@@ -153,6 +153,8 @@ type Submit struct {
 	Book        bool     `json:"book,omitempty"`
 	Deadline    *float64 `json:"deadline,omitempty"`
 	Reservation string   `json:"reservation,omitempty"`
+	// Caps has the max_nodes of its user and its accounts.
+	Caps map[string]int `json:"caps,omitempty"`
 	// Array is the id of a task's array, which has no line of its own.
 	Array string `json:"array,omitempty"`
 	trace.Gates

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"tutti/internal/contract/site"
 	"tutti/internal/lab/trace"
 )
 
@@ -35,4 +36,16 @@ func (f *finisher) addReserves(r *Record) {
 		line.Answer, line.Error = o.answer()
 		r.Reserves = append(r.Reserves, line)
 	}
+}
+
+func capsOn(s *site.Site, job *trace.Line) (nodes map[string]int) {
+	for _, c := range s.Caps(job.User, cmp.Or(job.Account, s.HomeAccount(job.User))) {
+		if c.Nodes > 0 && nodes == nil {
+			nodes = map[string]int{}
+		}
+		if c.Nodes > 0 {
+			nodes[c.Holder()] = c.Nodes
+		}
+	}
+	return nodes
 }

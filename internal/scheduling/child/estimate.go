@@ -74,12 +74,15 @@ func (c *Child) estimateExactly(e *planner.Entry, use func(estimate)) {
 // answerEstimates tells the parent about those of its waiting workflows that are queued here.
 func (c *Child) answerEstimates(m *wire.AskEstimates) {
 	var entries []*planner.Entry
+	answer := &wire.Estimates{Id: m.Id}
 	for _, job := range m.Jobs {
-		if e := c.planner.Part(job); e != nil {
+		if e := c.planner.Part(job); e != nil && e.WhyCapped() != "" {
+			answer.Quotes = append(answer.Quotes, &wire.Quote{Job: job, Reason: e.WhyCapped()})
+		} else if e != nil {
 			entries = append(entries, e)
 		}
 	}
-	c.estimateParts(entries, &wire.Estimates{Id: m.Id}, c.link.session)
+	c.estimateParts(entries, answer, c.link.session)
 }
 
 // estimateParts adds to an answer, and sends it once it is whole. The parent cannot wait for a

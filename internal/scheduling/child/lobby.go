@@ -43,7 +43,7 @@ func (c host) Live(id uint64) (lobby.Job, bool) {
 func (j *job) forLobby() lobby.Job {
 	row := j.row
 	return lobby.Job{
-		User: j.spec.User, Priority: j.spec.Priority, Ticket: row.Ticket, State: row.State, Attempt: row.Attempt, Begun: row.Until != 0,
+		User: j.spec.User, Account: j.spec.Account, Priority: j.spec.Priority, Ticket: row.Ticket, State: row.State, Attempt: row.Attempt, Begun: row.Until != 0,
 		Placed: row.Until != 0, Fenced: row.Fence != 0, Limit: j.spec.Limit, NoRequeue: j.spec.NoRequeue, Scripted: row.HasScript,
 		Started: core.Time(row.Run.GetStarted()), Ended: core.Time(row.Ended), ExitCode: row.Run.GetExitCode(),
 	}

@@ -91,6 +91,7 @@ func (l listener) RunChanged(run *fleet.Run) {
 func (y *occupancy) occupy(o *occupant, limit time.Duration, until core.Time) {
 	o.cost = fairshare.Cost(o.machines(), limit)
 	o.owner.AddRunning(o.cost)
+	y.planner.CountNodes(o.owner, o.nodes)
 	y.runs[o.run.ID] = o
 	y.forecaster.Started(o.run.ID.Job)
 	o.planned = until
@@ -144,6 +145,7 @@ func (y *occupancy) vacate(o *occupant) {
 	y.remove(o)
 	y.forecaster.ended(o, len(y.runs))
 	o.owner.AddRunning(-o.cost)
+	y.planner.CountNodes(o.owner, -o.nodes)
 	if used := jobspec.Used(o.nodes, o.run.Status); used > 0 {
 		y.spend(o.owner, used*y.rateOf(o.run))
 	}

@@ -74,6 +74,7 @@ func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 		p.stageLeft, p.inherited = time.Duration(task.PrepareLimit), take == nil
 		p.cost = fairshare.Cost(float64(p.want)*r.cluster.Portion(p.piece), time.Duration(task.Limit))
 		p.owner.AddRunning(p.cost)
+		r.planner.CountNodes(p.owner, p.want)
 	}
 	if take != nil {
 		r.fleet.Enlist(p.berth, take)
@@ -88,6 +89,7 @@ func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 // handOver follows the run's taking its nodes. The rest are its spares.
 func (r *preparer) handOver(p *preparation) {
 	p.owner.AddRunning(-p.cost)
+	r.planner.CountNodes(p.owner, -p.want)
 	p.want, p.spares, p.cost = 0, 0, 0
 	r.count(p)
 }
@@ -100,6 +102,7 @@ func (r *preparer) end(p *preparation) {
 	delete(r.open, p.id)
 	r.charge(p)
 	p.owner.AddRunning(-p.cost)
+	r.planner.CountNodes(p.owner, -p.want)
 	r.fleet.CloseBerth(p.berth)
 	r.timers.Stop(&p.timer)
 	r.timers.Stop(&p.telling)

@@ -68,6 +68,8 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case row.Preparation != nil:
 		v.reason = preparingReason
+	case j != nil && j.WhyCapped() != "":
+		v.reason = j.WhyCapped()
 	case j != nil:
 		v.queued, v.since = &j.Entry, j.Since
 	default:
@@ -97,6 +99,7 @@ func (v view) summary(o outlook) *tuttiv1.Summary {
 	if awaits := v.run.GetChanges().GetAwaits(); awaits != "" && v.state == tuttiv1.State_STATE_RUNNING {
 		s.Reason = "it waits for " + awaits
 	}
+	jobspec.ShowCapped(s)
 	if v.fenced != "" {
 		s.Reason, s.Cause = v.fenced, tuttiv1.Cause_CAUSE_UNAVAILABLE
 	}

@@ -18,7 +18,10 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 	}
 	placed, why := 0, "is starting, running or finished, so it is "+jobspec.TooLateForLimit+"; an admin may lengthen that of a running job"
 	for _, id := range ids {
-		job, _ := l.host.Live(id)
+		job, live := l.host.Live(id)
+		if err := jobspec.OverCap(l.site, &tuttiv1.JobSpec{User: job.User, Account: job.Account, Limit: *request.Limit}); live && err != nil {
+			return err
+		}
 		if job.Urgent {
 			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is urgent, so its limit counts against its account's right: cancel it, and submit it again", request.Id)
 		}

@@ -90,8 +90,8 @@ type Host interface {
 
 // A Job is what the lobby needs to know of one.
 type Job struct {
-	User     string
-	Priority int32
+	User, Account string
+	Priority      int32
 	// Ticket may be nil. It is replaced, never changed.
 	Ticket *rows.Ticket
 	State  tuttiv1.State

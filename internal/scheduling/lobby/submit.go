@@ -91,7 +91,8 @@ func (l *Lobby) Plan(call *core.Call, spec *tuttiv1.JobSpec) (queues bool, err e
 
 // refusal returns what keeps a checked spec from becoming a new job, or nil.
 func (l *Lobby) refusal(spec *tuttiv1.JobSpec) error {
-	err := cmp.Or(jobspec.Hopeless(spec, l.env.Now()), jobspec.OverQuota(l.site, l.group, spec, l.unfinished(spec.User)), l.overweight(spec), l.backlog(spec))
+	err := cmp.Or(jobspec.Hopeless(spec, l.env.Now()), jobspec.OverCap(l.site, spec),
+		jobspec.OverQuota(l.site, l.group, spec, l.unfinished(spec.User)), l.overweight(spec), l.backlog(spec))
 	if err == nil && jobspec.Crosses(spec.Pieces) {
 		err = l.MayCross(spec)
 	}

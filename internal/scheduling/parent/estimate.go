@@ -10,6 +10,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // A waiting workflow's start changes with every job on its clusters, and the parent hears
@@ -29,6 +30,10 @@ func (o outlook) shownWith(summary *tuttiv1.Summary) *tuttiv1.Summary {
 	summary.Start, summary.Forecast = o.start.Seconds(), o.forecast()
 	if summary.Cause != tuttiv1.Cause_CAUSE_UNAVAILABLE {
 		summary.Reason = cmp.Or(o.reason, summary.Reason)
+		if summary.Cause == tuttiv1.Cause_CAUSE_CAPPED {
+			summary.Cause = tuttiv1.Cause_CAUSE_PRIORITY
+		}
+		jobspec.ShowCapped(summary)
 	}
 	return summary
 }

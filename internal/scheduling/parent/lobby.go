@@ -85,7 +85,7 @@ func (p host) Live(id uint64) (lobby.Job, bool) {
 
 func (w *workflow) forLobby() lobby.Job {
 	job := lobby.Job{
-		User: w.spec.User, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State, Attempt: w.row.Attempt, NoRequeue: w.spec.NoRequeue,
+		User: w.spec.User, Account: w.spec.Account, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State, Attempt: w.row.Attempt, NoRequeue: w.spec.NoRequeue,
 		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Placed: w.decided(), Urgent: w.spec.Urgent, Limit: w.row.Limit,
 	}
 	if w.menu == nil && !slices.ContainsFunc(w.spec.Pieces, func(piece *tuttiv1.Piece) bool { return jobspec.LimitOf(w.spec, piece) != w.spec.Limit }) {

@@ -196,6 +196,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 		s.Cause = tuttiv1.Cause_CAUSE_PRIORITY
 	}
 	if s.State == tuttiv1.State_STATE_WAITING {
+		jobspec.ShowCapped(s)
 		s.Start = 0 // it would soon be out of date: see estimate.go
 	}
 	lobby.Explain(s, w.row.Ticket)

@@ -26,6 +26,8 @@ type Entry struct {
 	Since uint64
 
 	family *family
+	// seat is nil unless its owner has a cap.
+	seat *seat
 	// margins is nil if it has none.
 	margins *Margins
 	// part is nil for an ordinary job.

@@ -205,7 +205,7 @@ func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
 	p.layReservations()
 	view := p.quotedView(spec)
 	pt := p.partFor(spec)
-	if pt.hold != h {
+	if p.admit(); pt.hold != h || pt.capped() {
 		return nil
 	}
 	claim, way := p.chooseNodes(pt, view, start)

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"math"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fairshare"
@@ -61,6 +63,9 @@ type waiter struct {
 func (s *sweep) waiter() waiter { return waiterOf(s.item) }
 
 func waiterOf(item *fairshare.Item[*Entry]) waiter {
+	if item.Kind == kindCapped {
+		return waiter{Entry: item.Value, from: plan.Never, clout: math.MinInt32}
+	}
 	return waiter{Entry: item.Value, from: item.From, clout: cloutOf(item.Value, item.Priority)}
 }
 

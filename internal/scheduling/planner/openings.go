@@ -100,7 +100,7 @@ func (s *survey) list() (all bool) {
 		} else if pt := item.Value.part; pt != nil && !item.Held {
 			s.lineUp.add(len(s.found), item, tier)
 			s.found, last = append(s.found, surveyed{part: pt, item: item, tier: tier}), len(s.items)
-			if pt.isCoupled() && len(s.front) < core.FrontWorkflows {
+			if pt.isCoupled() && item.Kind != kindCapped && len(s.front) < core.FrontWorkflows {
 				s.front = append(s.front, item.ID)
 			}
 		}
@@ -122,7 +122,9 @@ func (s *survey) planPart(index int) {
 			return
 		}
 		f.openings = &wire.Openings{Job: w.ID, Distant: distant}
-		s.findOpenings(w.Entry, f.openings)
+		if f.item.Kind != kindCapped {
+			s.findOpenings(w.Entry, f.openings)
+		}
 		soonest, edges := w.StartFor(s.now, s.now), f.openings.Edges
 		f.digest, f.soon = digestOf(f.openings, soonest), len(edges) > 0 && edges[0] <= soonest+int64(s.horizon)
 	})

@@ -284,6 +284,7 @@ func (c *pace) rest(now core.Time, cost time.Duration) {
 func (p *Planner) Arrive(e *Entry, replan func()) {
 	before := p.version
 	p.Add(e)
+	p.admit()
 	replan()
 	p.pace.fresh.arrivals += p.version - before
 	p.spareLongPass(e, before)

@@ -157,6 +157,8 @@ func (p *Planner) refile(pt *part) {
 	// A narrowed pass may leave out any contender.
 	neverLeftOut := pt.saved && p.LacksParts() || p.lingers(pt)
 	switch {
+	case pt.capped():
+		kind, from = kindCapped, plan.Never
 	case pt.hold != nil && pt.hold.isFixed() && pt.state == watching && !neverLeftOut:
 		kind, from = kindFixed, plan.Never
 	case pt.hold != nil || pt.state == asked || pt.state == pinned || neverLeftOut:
@@ -260,6 +262,7 @@ func (p *Planner) setHold(pt *part, h *Hold) {
 	p.unsavePart(pt)
 	pt.Dequeue()
 	pt.hold, pt.Held = h, h != nil
+	p.quotas.seat(&pt.Entry)
 	pt.Enqueue()
 	delete(p.parts.takes, pt.ID)
 	p.tellAgain(pt)

@@ -156,6 +156,7 @@ func (p *pass) run(until int) outcome {
 			p.evicting--
 		}
 		switch {
+		case e != nil && p.item.Kind == kindCapped:
 		case e != nil && p.item.Kind == kindFixed:
 			p.passFixed()
 		case e != nil:

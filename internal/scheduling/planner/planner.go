@@ -105,7 +105,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 	p.pace.divide(len(cluster.Classes))
 	p.Queue = &Queue{
 		Tree:    fairshare.NewTree[*Entry](s.Accounts, s.Policy.HalfLife),
-		cluster: cluster, planner: p,
+		cluster: cluster, planner: p, quotas: quotas{site: s, byHolder: map[site.Cap]*quota{}},
 		index: index{families: map[string]*family{}, priorities: map[int64]int{}},
 	}
 	return p
@@ -129,6 +129,7 @@ func (p *Planner) Age(now core.Time) {
 func (p *Planner) PlanIfDue(now core.Time) {
 	p.noteCapacity(now)
 	p.noteExpected()
+	p.admit()
 	p.reviewTenants()
 	p.passIfDue(now)
 	p.reviewTenants()

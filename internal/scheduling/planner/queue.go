@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/timers"
 	"tutti/internal/scheduling/fairshare"
+	"tutti/internal/scheduling/plan"
 )
 
 // A Queue has the ordinary jobs that may start, and the parts that are not yet armed.
@@ -17,6 +18,7 @@ type Queue struct {
 	cluster *site.Cluster
 	planner *Planner
 	index   index
+	quotas  quotas
 	// begins has the entries' timers. Very many may be due together, so they delay no others.
 	begins timers.Queue
 	// started is set once there is a clock. A follower loads its queue before that.
@@ -45,7 +47,8 @@ func (q *Queue) Own(e *Entry, account, user string) {
 
 // Add queues an entry. It asks for no pass.
 func (q *Queue) Add(e *Entry) {
-	e.Kind = e.family.kindOf(e.Nodes)
+	q.quotas.seat(e)
+	e.Kind = e.kindInLine()
 	e.Enqueue()
 	q.version++
 	e.Since = q.version
@@ -59,6 +62,7 @@ func (q *Queue) Remove(e *Entry) {
 	q.planner.ReplanFor(e)
 	q.planner.spareLongPass(e, before)
 	e.Dequeue()
+	q.quotas.unseat(e)
 	q.retract(e)
 	q.stopNearing(e)
 }
@@ -73,6 +77,10 @@ func (q *Queue) offer(e *Entry) {
 		begin = begin.Add(-partsLead)
 	}
 	q.index.unfile(e)
+	if e.capped() {
+		q.index.fileOther(e, plan.Never)
+		return
+	}
 	if begin <= 0 || q.started && begin <= p.env.Now() {
 		q.index.fileContender(e)
 		if due := core.Time(e.NotBefore); due > 0 && due > p.env.Now() {

@@ -12,6 +12,8 @@ import (
 func (p *Planner) Ask(m *wire.Ask) {
 	var pt *part
 	switch known := p.parts.byJob[m.Part.Job]; {
+	case m.Dry && known != nil && known.capped():
+		pt = known
 	case m.Dry && known != nil:
 		p.host.QuoteLater(&wire.Quote{Id: m.Id, Job: known.ID}, &known.Entry, false)
 		return
@@ -28,6 +30,12 @@ func (p *Planner) Ask(m *wire.Ask) {
 		return
 	default:
 		pt = p.partFor(m.Part)
+	}
+	if p.admit(); pt.capped() {
+		p.tellAgain(pt)
+		p.ReplanSoon()
+		p.host.Quote(&wire.Quote{Id: m.Id, Job: pt.ID, Reason: pt.WhyCapped()})
+		return
 	}
 	if pt.ask == nil && !pt.isTenant() {
 		p.parts.asks = append(p.parts.asks, pt)

@@ -63,7 +63,7 @@ func describe(walk *fairshare.Walk[*Entry], trail []visit, atRank map[uint64][]*
 		v := visit{e, item.From, leftOut}
 		if e == trail[0].entry {
 			v, trail = trail[0], trail[1:]
-		} else if item.Held {
+		} else if item.Held || item.Kind == kindCapped {
 			continue
 		}
 		listed := v.at != unplanned && v.from != plan.Never

@@ -11,6 +11,7 @@ const (
 	kindIdle    = iota // it reserves nothing, so always
 	kindVisited        // it awaits an answer or has a hold, so never
 	kindFixed          // it has a hold that cannot move, so never either
+	kindCapped         // it waits for its owner's cap, so always
 	firstKind
 	// Other entries have a kind for their family and their size, up to sizeKinds.
 	sizeKinds = 32
@@ -27,7 +28,7 @@ type skipTable struct{ longest []int64 }
 func (s *skipTable) reset(x *index) []int64 {
 	kinds := firstKind + len(x.families)*sizeKinds
 	s.longest = slices.Grow(s.longest[:0], kinds)[:kinds]
-	s.longest[kindIdle], s.longest[kindVisited], s.longest[kindFixed] = 0, plan.Never, plan.Never
+	s.longest[kindIdle], s.longest[kindVisited], s.longest[kindFixed], s.longest[kindCapped] = 0, plan.Never, plan.Never, 0
 	for _, f := range x.active {
 		sizes := s.sizes(f, 1)
 		for i := range sizes {

@@ -1,0 +1,210 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// A cap on an owner's nodes admits entries to the plan, like a throttle. The invariants:
+//  1. The owner's runs, holds and admitted entries fit the cap together, so no plan need heed it.
+//  2. Any other entry is capped: no plan sees it, so it keeps no nodes here or, having no joint start, on its other clusters.
+//  3. Entries are admitted in an order that all clusters share, so no two workflows wait for each other.
+//
+// Parts that are booked or evict have rights of their own. They are always admitted, and count only once they run.
+
+// A quota is one cap on this cluster.
+type quota struct {
+	site.Cap
+	// busy counts the nodes of its runs and holds.
+	busy int
+	// line is in order, and passed of its seats have passed.
+	line   []*seat
+	passed int
+	stale  bool
+}
+
+// A seat is an entry under some quotas. It is in the line of each that it has passed, and of the next.
+type seat struct {
+	*Entry
+	quotas       []*quota
+	stage, nodes int
+	// These fix its place in the lines.
+	priority, since int64
+	// held is set if it is in no line, and counts as busy. over is a quota that it can never pass, or nil.
+	held bool
+	over *quota
+}
+
+type quotas struct {
+	site     *site.Site
+	byHolder map[site.Cap]*quota
+	stale    []*quota
+}
+
+func (all *quotas) of(owner *Member) (list []*quota) {
+	for _, c := range all.site.Caps(owner.User, owner.Account) {
+		if c.Nodes > 0 && all.byHolder[c] == nil {
+			all.byHolder[c] = &quota{Cap: c}
+		}
+		if c.Nodes > 0 {
+			list = append(list, all.byHolder[c])
+		}
+	}
+	return list
+}
+
+// count adds to the busy nodes of some quotas, and has them reviewed.
+func (all *quotas) count(nodes int, list ...*quota) {
+	for _, q := range list {
+		if q.busy += nodes; !q.stale {
+			q.stale, all.stale = true, append(all.stale, q)
+		}
+	}
+}
+
+// CountNodes adds to the nodes that an owner's runs and preparations have.
+func (q *Queue) CountNodes(owner *Member, nodes int32) {
+	q.quotas.count(int(nodes), q.quotas.of(owner)...)
+}
+
+func (s *seat) compare(other *seat) int {
+	return cmp.Or(cmp.Compare(other.priority, s.priority), cmp.Compare(s.since, other.since), cmp.Compare(s.ID, other.ID))
+}
+
+func (e *Entry) capped() bool {
+	return e.seat != nil && !e.seat.held && e.seat.stage < len(e.seat.quotas)
+}
+
+// WhyCapped is empty unless a queued entry is.
+func (e *Entry) WhyCapped() string {
+	if !e.capped() {
+		return ""
+	}
+	return jobspec.WhyCapped(cmp.Or(e.seat.over, e.seat.quotas[e.seat.stage]).Cap)
+}
+
+// seat takes an entry that is joining the queue, or whose hold has come or gone.
+func (all *quotas) seat(e *Entry) {
+	all.unseat(e)
+	pt, list := e.part, all.of(e.Owner)
+	if list == nil || pt != nil && (pt.spec.Booked || pt.spec.Evicts || pt.ID != pt.spec.Job) {
+		return
+	}
+	s := &seat{Entry: e, quotas: list, nodes: int(e.Nodes), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}
+	if e.seat = s; pt != nil {
+		s.nodes, s.since = s.nodes+int(Total(pt.extras())), max(pt.spec.Submitted, pt.spec.Begin)
+	}
+	if i := slices.IndexFunc(list, func(q *quota) bool { return q.Nodes < s.nodes }); s.held {
+		all.count(s.nodes, list...)
+	} else if i >= 0 {
+		s.over = list[i]
+	} else {
+		all.join(s, list[0])
+	}
+}
+
+func (all *quotas) unseat(e *Entry) {
+	switch s := e.seat; {
+	case s == nil, s.over != nil:
+	case s.held:
+		all.count(-s.nodes, s.quotas...)
+	default:
+		all.putBack(s, 0)
+		all.leave(s, s.quotas[0])
+	}
+	e.seat = nil
+}
+
+func (all *quotas) join(s *seat, q *quota) {
+	i, _ := slices.BinarySearchFunc(q.line, s, (*seat).compare)
+	q.line = slices.Insert(q.line, i, s)
+	all.count(0, q)
+}
+
+// leave moves the shorter end of the line.
+func (all *quotas) leave(s *seat, q *quota) {
+	i, _ := slices.BinarySearchFunc(q.line, s, (*seat).compare)
+	if i += slices.Index(q.line[i:], s); i < len(q.line)/2 {
+		copy(q.line[1:], q.line[:i])
+		q.line[0], q.line = nil, q.line[1:]
+	} else {
+		q.line = slices.Delete(q.line, i, i+1)
+	}
+	all.count(0, q)
+}
+
+// putBack undoes a seat's passing of its quotas, from one on.
+func (all *quotas) putBack(s *seat, stage int) {
+	for ; s.stage > stage; s.stage-- {
+		if s.quotas[s.stage-1].passed--; s.stage < len(s.quotas) {
+			all.leave(s, s.quotas[s.stage])
+		}
+	}
+}
+
+// admit brings the capped entries up to date. It must not be called during a pass.
+func (p *Planner) admit() {
+	for all := &p.quotas; len(all.stale) > 0; all.stale = all.stale[1:] {
+		p.reviewQuota(all.stale[0])
+		all.stale[0].stale = false
+	}
+}
+
+// reviewQuota lets the front of its line pass, as far as that fits. An alternative takes nothing, and stops no other.
+func (p *Planner) reviewQuota(q *quota) {
+	left, open, unseen := q.Nodes-q.busy, true, q.passed
+	for i := 0; i < len(q.line) && (open && left > 0 || unseen > 0); i++ {
+		s := q.line[i]
+		stage, was := slices.Index(s.quotas, q), s.capped()
+		if s.stage > stage {
+			unseen--
+		}
+		if !s.Queued() { // It has started.
+			p.quotas.unseat(s.Entry)
+			i--
+			continue
+		}
+		fits := open && s.nodes <= left
+		if s.part == nil || !s.part.isAlternative() {
+			open, left = fits, left-s.nodes
+		}
+		if !fits {
+			p.quotas.putBack(s, stage)
+		} else if s.stage == stage {
+			if s.stage, q.passed = stage+1, q.passed+1; s.stage < len(s.quotas) {
+				p.quotas.join(s, s.quotas[s.stage])
+			}
+		}
+		if s.capped() != was {
+			p.followCap(s.Entry)
+		}
+	}
+}
+
+func (p *Planner) followCap(e *Entry) {
+	if pt := e.part; pt == nil {
+		e.SetKind(e.kindInLine())
+		p.retract(e)
+		p.offer(e)
+	} else {
+		if pt.state == asked {
+			p.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.ID, Reason: e.WhyCapped()})
+		}
+		p.tellAgain(pt)
+		p.become(pt, watching)
+	}
+	p.weighDeferral(e)
+	p.ReplanFor(e)
+	e.Since = p.version
+}
+
+func (e *Entry) kindInLine() int32 {
+	if e.capped() {
+		return kindCapped
+	}
+	return e.family.kindOf(e.Nodes)
+}
