@@ -41,7 +41,7 @@ type Conn struct {
 	changed *sync.Cond
 
 	window int
-	out    []byte
+	out    bytes.Buffer
 	taken  uint64
 	in     bytes.Buffer
 	read   uint64
@@ -102,8 +102,9 @@ func (c *Conn) Write(data []byte) (written int, err error) {
 		if c.stopped() {
 			return written, net.ErrClosed
 		}
-		if n := min(len(data)-written, c.window-len(c.out)); n > 0 {
-			c.out, written = append(c.out, data[written:written+n]...), written+n
+		if n := min(len(data)-written, c.window-c.out.Len()); n > 0 {
+			c.out.Write(data[written : written+n])
+			written += n
 			c.changed.Broadcast()
 		} else {
 			c.changed.Wait()
@@ -156,7 +157,7 @@ func (c *Conn) resume(wire io.Writer, in io.Reader) (next uint64, err error) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if next < c.taken || next > c.taken+uint64(len(c.out)) {
+	if next < c.taken || next > c.taken+uint64(c.out.Len()) {
 		return 0, errFraming
 	}
 	return next, nil
@@ -187,10 +188,11 @@ func (c *Conn) receive(in io.Reader) error {
 }
 
 func (c *Conn) take(read uint64, data []byte) error {
-	if read < c.taken || read > c.taken+uint64(len(c.out)) || c.in.Len()+len(data) > c.window {
+	if read < c.taken || read > c.taken+uint64(c.out.Len()) || c.in.Len()+len(data) > c.window {
 		return errFraming
 	}
-	c.out, c.taken = c.out[read-c.taken:], read
+	c.out.Next(int(read - c.taken))
+	c.taken = read
 	c.in.Write(data)
 	return nil
 }

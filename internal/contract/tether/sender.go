@@ -1,7 +1,7 @@
 package tether
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/binary"
 	"net"
 	"time"
@@ -19,34 +19,49 @@ type sender struct {
 func (s *sender) run(wire net.Conn) {
 	quiet := time.AfterFunc(beat, func() { s.update(func() { s.due = true }) })
 	defer quiet.Stop()
-	for out := bufio.NewWriterSize(wire, 2*largestFrame); ; quiet.Reset(beat) {
-		h, data := s.await()
-		if h == nil {
+	for frame := make([]byte, 0, largestFrame); ; quiet.Reset(beat) {
+		frame, final := s.await(frame)
+		if frame == nil {
 			return
 		}
-		// Flush tells of any error.
-		_ = binary.Write(out, binary.BigEndian, h)
-		_, _ = out.Write(data)
-		if out.Flush() != nil || h.Length == last {
+		if _, err := wire.Write(frame); err != nil || final {
 			return
 		}
 	}
 }
 
-// await returns the next frame, or nil if the meeting has failed.
-func (s *sender) await() (*header, []byte) {
+// await adds the next frame to an empty buffer, which it may fill. It returns nil if the meeting has failed.
+func (s *sender) await(buffer []byte) (frame []byte, final bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for ; !s.cut; s.changed.Wait() {
 		s.next = max(s.next, s.taken)
-		data := s.out[s.next-s.taken:]
-		switch data = data[:min(len(data), largestFrame)]; {
+		data := s.out.Bytes()[s.next-s.taken:]
+		switch data = data[:min(len(data), cap(buffer)-headerSize)]; {
 		case s.ended, s.closed && len(data) == 0:
-			return &header{s.read, last}, nil
+			return header{s.read, last}.appendTo(buffer), true
 		case len(data) > 0, s.due, s.read-s.told >= window/4:
+			if s.due {
+				s.shrink()
+			}
 			s.next, s.told, s.due = s.next+uint64(len(data)), s.read, false
-			return &header{s.read, uint32(len(data))}, data
+			return append(header{s.read, uint32(len(data))}.appendTo(buffer), data...), false
 		}
 	}
-	return nil, nil
+	return nil, false
+}
+
+// shrink gives back the memory of a burst.
+func (c *Conn) shrink() {
+	for _, b := range []*bytes.Buffer{&c.out, &c.in} {
+		if b.Len() == 0 {
+			*b = bytes.Buffer{}
+		}
+	}
+}
+
+const headerSize = 12
+
+func (h header) appendTo(frame []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(frame, h.Read), h.Length)
 }
