@@ -85,14 +85,14 @@ func (e *End) join(conn *net.TCPConn, stream *yamux.Stream) {
 	defer done()
 	go func() {
 		defer done()
-		_, err := io.Copy(writerOnly{conn}, stream)
+		err := pump(conn, stream)
 		if _, deaf := errors.AsType[*net.OpError](err); err == nil {
 			_ = conn.CloseWrite() // Reading fails too.
 		} else if !deaf { // Otherwise what the script wrote before it left is still to be read.
 			reset(conn)
 		}
 	}()
-	if _, err := io.Copy(stream, conn); err != nil && !errors.Is(err, yamux.ErrStreamReset) {
+	if err := pump(stream, conn); err != nil && !errors.Is(err, yamux.ErrStreamReset) {
 		_ = stream.Reset() // It fails only if the session has.
 	} else {
 		_ = stream.CloseWrite() // As above.
@@ -103,8 +103,23 @@ func (e *End) join(conn *net.TCPConn, stream *yamux.Stream) {
 	conn.Close()
 }
 
-// writerOnly keeps a TCPConn from putting its own name on a reader's error.
-type writerOnly struct{ io.Writer }
+// pump is io.Copy with a buffer that grows while reads fill it, since most connections say little.
+func pump(to io.Writer, from io.Reader) error {
+	for buffer := make([]byte, 4<<10); ; {
+		n, err := from.Read(buffer)
+		if _, err := to.Write(buffer[:n]); err != nil && n > 0 {
+			return err
+		}
+		switch {
+		case err == io.EOF: // A reset may wrap the tether's own.
+			return nil
+		case err != nil:
+			return err
+		case n == len(buffer) && n < 256<<10:
+			buffer = make([]byte, 4*n)
+		}
+	}
+}
 
 func reset(conn *net.TCPConn) {
 	_ = conn.SetLinger(0) // It fails only if it is closed.
