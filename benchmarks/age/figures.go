@@ -69,8 +69,8 @@ func (s *site) crowd(workflows int, scripted float64) {
 	s.submit(workflows, math.MaxInt32, func(dice *rand.Rand) *tuttiv1.JobSpec { return draw(dice, dice.Float64() < scripted, "c1", "c2") })
 	fmt.Printf("%d workflows, %.0f a second. MB of the parent's replicas, 10 s later and at most:", workflows, float64(workflows)/time.Since(began).Seconds())
 	time.Sleep(10 * time.Second)
-	if int(must(s.Status(s.ctx, "parent")).Queued) != workflows {
-		panic("some workflows do not wait")
+	if status := must(s.Status(s.ctx, "parent")); int(status.Queued+status.Held) != workflows {
+		panic(fmt.Sprint("some workflows neither wait nor are promised: ", status))
 	}
 	for _, replica := range s.replicas("parent") {
 		status := must(replica.NewStatus())
