@@ -1,0 +1,35 @@
+# Stowing scripts
+
+## The problem
+
+A finished job with a 4 KB script and a 4 KB environment took 5 KB of disk, though a campaign's are nearly alike. The parent also kept each waiting workflow's in memory.
+
+The floor on disk is what differs between two jobs: some times, a key, a name, a folder and a few numbers, or about 150 bytes. In memory a script needs nothing until its workflow gets holds.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Larger blocks in the store, or one row for many finished jobs | Not built. With 1,800 users taking turns, neighbouring jobs have nothing in common |
+| Equal texts share a row | Not built. One changed number defeats it |
+| A difference from a like text, made once the job has finished | Not built. The whole text would still go through every replica's log |
+| The same, made at the submission | Chosen |
+
+The environment and the rest of a script have a base each, since campaigns share a login. A leader picks among a user's last 16 bases by a sketch, which spares trying each. Users share none.
+A count of uses frees a base with its last job. Until then it has the text of the job that first brought it, even if that has expired.
+
+Two codecs were timed, by `go test -bench Difference ./internal/scheduling/stowage`:
+
+| one number differs in | Zstandard, chosen | S2 |
+| --- | --- | --- |
+| 4 KB | 34 bytes, 25 us | 27 bytes, 12 us |
+| 200 KB | 77 bytes, 243 us | 200,015 bytes, 146 us |
+
+S2 is better on small scripts, but its dictionary ends at 64 KB. Stowing a job takes 53 us of the leader's loop, before any read of the disk.
+
+Scripts that earlier formats stored stay as they are.
+
+## What is left in the parent's memory
+
+A heap profile of 100,000 waiting workflows has no script in it, and about 5 KB for each workflow: 1.8 KB in its parts, 1 KB in its spec, 0.6 KB in the stubs, and the rest in its own record, row and summary.
+The collector adds 40%. Reaching 0.5 GB needs about 3.3 KB. The first things to try are one shared stub, with the paths on disk as a cluster has them, which would also spare a copy of each piece.
