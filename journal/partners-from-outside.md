@@ -26,13 +26,14 @@ The median of 100 ms is two round trips, and 10 ms for everything else. The gap 
 The single site's judge reasons about one parent and its majorities. Teaching it three would have touched every rule, so whole sites have a smaller judge that shares its rules' names and its spans.
 Each site's folder is an ordinary record. 35 forgeries show that the rules can fire. Privacy is judged only by what an admin can read through the API, and not on the wire.
 
-Seeds 1 to 3 were fixed beforehand. All runs shared four cores of a crowded machine, two or three at a time.
+Seeds 1 to 3 were fixed beforehand. All runs but the last shared four cores of a crowded machine, two or three at a time.
 
 | Runs | Result |
 | --- | --- |
 | 1, 2, 3 | All failed. The machine's disk stood still for 65 s, which cost answers and starts, and one piece began 5.5 s late. Beneath that was the bug below |
 | 1, 2, with its fix, and disks in memory | 1 passed. 2 lost a start to a killed watchdog, 2 s after 1 began to stop: both had the same path, by which the check finds watchdogs. Restores took 51 to 204 s, and we do not know why |
 | 1, 2, 3, with separate paths | Each had 10 faults and about 1,200 jobs, and kept promises 2, 3 and 5, every joint start, the quota and privacy. All three failed. 1 and 2 each had five answers of 2 to 3 s. In 1 two promises stopped moving, and in 3 a workflow passed its twin |
+| 1 alone, with a second fix | It passed, with 1,310 jobs and 11 faults. 2 and 3 have not run since |
 
 The check itself was wrong four times.
 
