@@ -1,0 +1,52 @@
+# How a hold evicts
+
+**Problem.** An urgent workflow must start on full clusters within its victims' grace, its prolog and 5 s. Nobody may be told to stop until every cluster
+has committed, the parent should gain no state, and a site with no urgent jobs should pay nothing.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Choose victims at the quote, and save them in the hold | They end, fail and are chosen twice before the commit, and each case needs a repair. |
+| Shorten the victims' spans when the hold is placed | Other jobs would be promised the rest of a victim's nodes, before anyone had been told. |
+| **Lay the hold over the runs, and choose victims only when they are told** | Chosen. The plan is overbooked meanwhile, so nothing new starts there, and a node that comes free spares a victim. |
+
+The order to evict is the commit, sent again with a flag once every child has reported its own. Nobody saves it: a new session repeats it. Clearing is looked
+at again every half second until the hold has its nodes, so a failed node only costs one more victim. With `URGENT`, the model has 6.7 million states and no violation.
+
+Other choices:
+
+- **An urgent job takes no hold's room,** even a preemptible workflow's. Promised starts stand, and so a wide promise can make it wait.
+- **Every urgent job is the parent's,** so an account's right is counted in one place. A cancel after an eviction leaves a lien, which is the parent's one new kind of row.
+- **A victim is safe once it has lost its limit's worth of runs.** A count alone would let a long job lose ten times its length. Each run counts as a tenth at least.
+- **Any exit in the grace is a requeue.** Scripts that save their state commonly exit with 0. One that had really finished runs again.
+- **The lower rate and the charge for lost work touch only fair-share.** The history keeps true node-seconds. A victim workflow's parts on other clusters are charged to nobody urgent.
+
+## Numbers
+
+The simulator at 32d65646, on Harrowgate with one account that has the right, from `tutti gen --preemptible 0.4` and these flags. No seed had been used before.
+In the last two rows each urgent workflow ran for a minute, under a limit of five, and a leader was killed within a minute of each.
+
+| Flags | Seed | On time | Emptied for each node asked | Busy |
+| --- | --- | --- | --- | --- |
+| `--duration 12h --urgent-starts 6/h` | 41 | 62 of 62 | 0.95 | 97.9–98.9% |
+| and `--prolog 10,140` | 44 | 66 of 66 | 1.02 | 95.0–95.8% |
+| `--duration 45m --urgent-starts 80/h --urgent-kills` | 42 | **47 of 49** | 0.74 | 97.9–98.7% |
+| and `--prolog 10,140` | 43 | 65 of 65 | 0.81 | **85.4**–94.7% |
+
+"On time" allows only the grace that victims really used. One late workflow had no victims, and was promised a start 10.9 s away, which it kept. The other, of 576 nodes, was first
+promised a start in 277 s, and started after 25 s. The last row's 45 minutes begin with a prolog on every node.
+
+With 30 an hour at their drawn lengths (seeds 32 and 33, an hour each, with kills, on an earlier build), 50 of 55 were on time. Four of the five late ones had 576 nodes,
+and all five were first promised starts 6 to 20 minutes away.
+
+## What failed
+
+| Symptom | Cause |
+| --- | --- |
+| 84% on time with prologs | The move to now waited for the prologs of spares that had joined late. |
+| 4 to 8% started after 8 s, although their victims had left at once | A cluster that needed no victims put off its next pass by up to 4 s, and so offered to move too late. It now plans when it may evict. |
+| After a cut of 10 s, a workflow sat for a minute on empty nodes | Clearing reset the part's state, which dropped an ask that had come in the same batch. The explorer had not noticed, since the workflow did start. |
+| The audit found an appointment broken by a cut of 10 s, well before T | Victims are told only after every commit, and have their whole grace, so a delayed order delays T. [The promises](../docs/promises.md#appointments) now say so, and the audit excuses it. |
+
+The explorer does not catch a parent that orders eviction once the start is promised and only that child has committed: the other's commit is nearly always ahead of it. The model does.
