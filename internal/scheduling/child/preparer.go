@@ -165,8 +165,9 @@ func (r *preparer) charge(p *preparation) {
 	now := r.env.Now()
 	if took := min(now.Sub(p.chargedUntil), p.stageLeft); took > 0 && p.census.Staging > 0 && (!p.inherited || !p.ready()) {
 		p.stageLeft -= took
-		p.charged(float64(p.census.Staging) * took.Seconds())
-		r.occupancy.spend(p.owner, float64(p.census.Staging)*r.cluster.Portion(p.piece)*took.Seconds())
+		used := float64(p.census.Staging) * r.cluster.Portion(p.piece) * took.Seconds()
+		p.charged(used)
+		r.occupancy.spend(p.owner, used)
 	}
 	p.chargedUntil = now
 }
