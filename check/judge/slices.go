@@ -20,6 +20,11 @@ var (
 // small reports whether the job is meant for slices. It then leaves no notes, by which the other rules go.
 func (o *order) small() bool { return o.Pieces[0].Small }
 
+// ranUnnoted reports whether a small job ran near a call, by the times that it was given in the end.
+func (j *job) ranUnnoted(call *record.Call) bool {
+	return j.small() && j.end.Started-slack <= call.Back && call.Sent <= j.end.Ended+window
+}
+
 func isSlice(node string) bool { return strings.HasPrefix(node, record.SlicedMachine) }
 
 func (t *trial) judgeSlices() {

@@ -50,6 +50,9 @@ func (r *run) addSizes(d dice) {
 			if piece.CPUs = 1; int(piece.Nodes)*len(job.Pieces) <= whole*len(r.site.Clusters) && int(piece.Nodes) <= whole && d.chance(0.6) {
 				piece.CPUs, piece.Exclusive = pick[int32](d, 0, 0, 1, 8), d.chance(0.5)
 			}
+			if whole > 0 && nodesOn(job, piece.Cluster) > whole {
+				piece.CPUs, piece.Exclusive = 1, false
+			}
 			for i := range piece.Or {
 				size(&piece.Or[i])
 			}
@@ -58,6 +61,15 @@ func (r *run) addSizes(d dice) {
 			size(&job.Pieces[i])
 		}
 	}
+}
+
+func nodesOn(job *trace.Line, cluster string) (nodes int) {
+	for _, piece := range job.Pieces {
+		if piece.Cluster == cluster && piece.GPUs == 0 {
+			nodes += int(piece.Nodes)
+		}
+	}
+	return nodes
 }
 
 func (r *run) nodesOf(group, agent int) (names []string) {
