@@ -40,6 +40,8 @@ promised a start in 277 s, and started after 25 s. The last row's 45 minutes beg
 With 30 an hour at their drawn lengths (seeds 32 and 33, an hour each, with kills, on an earlier build), 50 of 55 were on time. Four of the five late ones had 576 nodes,
 and all five were first promised starts 6 to 20 minutes away.
 
+On real processes, 90 s of Harrowgate with `--compress 60` had 16 urgent workflows. All were on time, and they emptied 1.10 nodes for each.
+
 ## What failed
 
 | Symptom | Cause |
@@ -49,4 +51,5 @@ and all five were first promised starts 6 to 20 minutes away.
 | After a cut of 10 s, a workflow sat for a minute on empty nodes | Clearing reset the part's state, which dropped an ask that had come in the same batch. The explorer had not noticed, since the workflow did start. |
 | The audit found an appointment broken by a cut of 10 s, well before T | Victims are told only after every commit, and have their whole grace, so a delayed order delays T. [The promises](../docs/promises.md#appointments) now say so, and the audit excuses it. |
 
-The explorer does not catch a parent that orders eviction once the start is promised and only that child has committed: the other's commit is nearly always ahead of it. The model does.
+The explorer missed three planted bugs in 1,000 seeds each, so they are not in its list. Scenarios catch a child that evicts on its own commit, and a job that is preempted without end.
+Only the model catches a parent that orders eviction once the start is promised, before it has heard of every commit.
