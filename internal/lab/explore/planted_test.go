@@ -146,6 +146,12 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			if strings.HasPrefix(b.name, "keep: ") {
 				first, seeds = keepSeeds|gatedSeeds, 128
 			}
+			if strings.HasPrefix(b.name, "reserved: ") {
+				first, seeds = reservedSeeds, 500
+			}
+			if strings.HasPrefix(b.name, "capped: ") {
+				first, seeds = cappedSeeds, 500
+			}
 			if strings.HasPrefix(b.name, "urgent: ") {
 				first, seeds = urgentSeeds, 1000
 			}
