@@ -33,3 +33,16 @@ Scripts that earlier formats stored stay as they are.
 
 A heap profile of 100,000 waiting workflows has no script in it, and about 5 KB for each workflow: 1.8 KB in its parts, 1 KB in its spec, 0.6 KB in the stubs, and the rest in its own record, row and summary.
 The collector adds 40%. Reaching 0.5 GB needs about 3.3 KB. The first things to try are one shared stub, with the paths on disk as a cluster has them, which would also spare a copy of each piece.
+
+## Figures
+
+`benchmarks/age` ran once for each, with one replica, on 4 cores of a crowded machine. Disk includes the log.
+
+| | the last release | now |
+| --- | --- | --- |
+| jobs, and the share with scripts | 500,000, 90% | 400,000, all |
+| bytes of disk for each | 4,929 | 501 |
+| bytes written for each | 35,647 | 6,919 |
+| the parent's memory for 100,000 waiting workflows | | 1.35 GB, which misses the goal of 0.5 |
+
+That is twice what the heap profile and the collector's 40% account for. Our guess is pages that the burst of submissions left, which had not been returned 10 s later.
