@@ -16,7 +16,10 @@ With 500,000 finished jobs, or 287 MB of rows, three runs on 32 cores gave 42 to
 | backup | A message for each row, a file of raw rows, and then deflate on one core | Rows are encoded as they are read, and compressed with zstd on four cores as they arrive |
 | restore | Inflating, decoding and saving in turn | Each overlaps the others |
 
-The changes were timed only together. Earlier programs cannot read the new files, and the new one reads theirs.
+The changes were timed only together, and only once: 156, 250 and 111 MB/s on four cores, where the disk wrote 1,961 and the connection carried 1,141. That misses the goal.
+Those 854 MB were larger rows, from before scripts were kept as differences, so they cannot be compared with the figures above. In the runs that were meant to compare them, the new program never started, for a mistake in our script.
+
+Earlier programs cannot read the new files, and the new one reads theirs.
 
 **Two traps, found by reading.** An ingested table is ordered before its write's batch, so rows that follow a clearing of the spare shelf must stay in that batch.
 And the chain of writes cannot show that damage to the manifest has dropped a table, so each ingestion carries a number that the saved state repeats.
