@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
+	"strings"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -20,10 +20,9 @@ import (
 // mostShifts is enough for a century of summer times.
 const mostShifts = 256
 
-var reservationName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
-
 func checkReservationName(name string) error {
-	if !reservationName.MatchString(name) {
+	const first = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789"
+	if len(name) > 64 || strings.IndexAny(name, first) != 0 || strings.Trim(name, first+"._-") != "" {
 		return fmt.Errorf("a reservation's name is a letter or digit, and up to 63 more of those or of . _ and -, not %.80q", name)
 	}
 	return nil

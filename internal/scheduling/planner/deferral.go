@@ -9,14 +9,14 @@ import (
 )
 
 // An entry that will not start for a long time is deferred, so that it does not count in the rank of those that can. That is
-// one whose begin time is beyond the horizon for those, that needs nodes which are gone, or whose workflow has no joint start.
+// one whose begin time is beyond the horizon for those, that is capped or needs nodes which are gone, or whose workflow has no joint start.
 
 // weighDeferral takes a queued entry, and does so again when its begin time is no longer far.
 func (q *Queue) weighDeferral(e *Entry) {
 	p := q.planner
 	near := core.Time(e.NotBefore).Add(-p.beginHorizon())
 	far := q.started && near > p.env.Now()
-	stranded := e.From == plan.Never || !enough(e.Needs, q.expected)
+	stranded := e.From == plan.Never || e.capped() || !enough(e.Needs, q.expected)
 	e.SetDeferred(far || stranded && !e.Held)
 	switch {
 	case !q.started && near > 0:
