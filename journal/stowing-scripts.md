@@ -45,4 +45,7 @@ The collector adds 40%. Reaching 0.5 GB needs about 3.3 KB. The first things to 
 | bytes written for each | 35,647 | 6,919 |
 | the parent's memory for 100,000 waiting workflows | | 1.35 GB, which misses the goal of 0.5 |
 
-That is twice what the heap profile and the collector's 40% account for. Our guess is pages that the burst of submissions left, which had not been returned 10 s later.
+At 2 million jobs with scripts, each has 366 bytes of disk and 9,331 written. Under another such load with three replicas, the parent's leader had 1.43 GB and its followers 0.76, where the last release had 4 GB.
+The followers' is what the heap profile and the collector's 40% account for. Our guess for the leader's excess is pages that the burst of submissions left. We have not shown that.
+
+The two releases have not been timed in turn on a quiet machine.
