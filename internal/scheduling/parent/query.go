@@ -170,10 +170,8 @@ func (p *Parent) status() *tuttiv1.StatusResponse {
 		Queued:  p.counts[tuttiv1.State_STATE_WAITING],
 		Held:    p.counts[tuttiv1.State_STATE_PROMISED],
 		Running: p.counts[tuttiv1.State_STATE_RUNNING],
-
-		Warnings: p.shortSlots(),
 	}
-	status.Warnings = p.lobby.Warnings()
+	status.Warnings = slices.Concat(p.lobby.Warnings(), p.shortSlots())
 	for _, l := range p.links {
 		if l.unneeded() {
 			continue
