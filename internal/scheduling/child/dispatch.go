@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -59,7 +60,8 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 		}
 		j := c.jobs.get(s.Entry.ID)
 		c.planner.NoteOvertaken(s.Entry)
-		if j.standIn != nil || c.lobby.Stays(j.ID) || !c.start(j, s) {
+		overdue := c.env.Now() > jobspec.LastStart(j.spec) // It fails once the clock is no guess.
+		if overdue || j.standIn != nil || c.lobby.Stays(j.ID) || !c.start(j, s) {
 			left = append(left, s)
 		}
 	}
