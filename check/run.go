@@ -62,6 +62,7 @@ func loadCommand() *cobra.Command {
 	command.Flags().BoolVar(&config.Survivors, "survivors", false, "add jobs that outlive a node, in the plan survivors")
 	command.Flags().BoolVar(&config.HasSlices, "slices", false, "add small jobs, in the plan slices")
 	command.Flags().BoolVar(&config.Keep, "keep", false, "read jobs before they expire, in the plan keep")
+	command.Flags().BoolVar(&config.Reserved, "reserved", false, "add jobs in a reservation and under a cap, in the plan reserved")
 	command.Flags().BoolVar(&config.Urgent, "urgent", false, "add urgent and preemptible jobs, in the plan urgent")
 	command.Flags().StringVar(&config.SlurmConf, "slurm-conf", "", "the slurm.conf of a mixed site")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -76,7 +77,7 @@ func loadCommand() *cobra.Command {
 func runCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Start a site on this machine, load it, break it and judge it", Args: cobra.NoArgs}
 	config := playFlags(command)
-	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, partners, programs, keep, slices, survivors or urgent")
+	name := command.Flags().String("plan", "any", "the faults: none, single, any, lone, outage, machines, both, mixed, partners, programs, keep, reserved, slices, survivors or urgent")
 	alone := command.Flags().String("alone", "", "end by restoring only this scheduler")
 	port := command.Flags().Int("port", 17400, "the first of 33 loopback ports for the replicas and Slurm")
 	command.RunE = func(*cobra.Command, []string) error {
@@ -95,6 +96,7 @@ func runCommand() *cobra.Command {
 		}
 		config.Mixed = config.Mixed || *name == "mixed"
 		config.HasSlices = *name == "slices"
+		config.Reserved = *name == "reserved"
 		config.Survivors, config.Keep, config.Urgent = *name == "survivors", *name == "keep", *name == "urgent"
 		config.OwnAgents = config.OwnAgents || config.Mixed || config.Survivors || *name == "machines" || *name == "both"
 		if *name == "programs" {
@@ -137,6 +139,7 @@ func play(ctx context.Context, config *load.Config, site *faults.Site, plan faul
 	users := exec.CommandContext(ctx, config.Program, "load", "--tutti", config.Tutti, "--dir", site.Dir, "--out", config.Out,
 		"--seed", fmt.Sprint(config.Seed), "--for", config.For.String(), fmt.Sprint("--mixed=", config.Mixed), "--slurm-conf", site.SlurmConf(),
 		fmt.Sprint("--own-agents=", config.OwnAgents), fmt.Sprint("--relays=", config.Relays), "--programs="+config.Programs,
+		fmt.Sprint("--reserved=", config.Reserved),
 		fmt.Sprint("--survivors=", config.Survivors), fmt.Sprint("--slices=", config.HasSlices), fmt.Sprint("--keep=", config.Keep), fmt.Sprint("--urgent=", config.Urgent))
 	users.Stderr = os.Stderr
 	if err := users.Start(); err != nil {

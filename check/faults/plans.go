@@ -30,6 +30,9 @@ var Plans = map[string]Plan{
 	// Meanwhile urgent workflows preempt others.
 	"urgent": single,
 
+	// Meanwhile some jobs run in a reservation, and some under a cap.
+	"reserved": single,
+
 	// The same, on a site with a sliced machine.
 	"slices": single,
 	// Anything goes, and in the end the power fails.

@@ -110,6 +110,9 @@ func Judge(r *record.Record) *Verdict {
 	if r.Keep {
 		t.promises = append(slices.Clone(t.promises), expiring)
 	}
+	if r.Reserved {
+		t.promises = append(slices.Clone(t.promises), rationing)
+	}
 	if r.Urgent {
 		t.promises = append(slices.Clone(t.promises), preempting)
 	}
@@ -134,7 +137,7 @@ func Judge(r *record.Record) *Verdict {
 		}
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown, t.judgePreemptions,
-			t.judgeScripts, t.judgeRestarts, t.judgeChain, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence, t.judgeServices,
+			t.judgeRation, t.judgeScripts, t.judgeRestarts, t.judgeChain, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence, t.judgeServices,
 		} {
 			apply(j)
 		}

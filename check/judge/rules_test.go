@@ -350,7 +350,8 @@ func TestAnHonestRecordBreaksNoRule(t *testing.T) {
 
 func TestEachRuleCatchesItsForgeries(t *testing.T) {
 	forged := map[*rule]bool{}
-	for i, forgery := range slices.Concat(forgeries, survivorForgeries, sliceForgeries, expiryForgeries, choreForgeries, chainForgeries, urgentForgeries) {
+	for i, forgery := range slices.Concat(forgeries, rationForgeries,
+		survivorForgeries, sliceForgeries, expiryForgeries, choreForgeries, chainForgeries, urgentForgeries) {
 		f := honest()
 		forgery.forge(f)
 		if forged[forgery.rule] = true; len(Judge(&f.Record).failures[forgery.rule]) == 0 {

@@ -95,6 +95,9 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 	case record.Drain, record.Resume, record.Declare:
 		request := &tuttiv1.DrainRequest{Nodes: nodes, Resume: call.Op == record.Resume, Dead: call.Op == record.Declare, Key: key(call)}
 		return nil, c.Drain(ctx, call.Groups[0], request)
+	case record.Reserve:
+		_, err := c.Reserve(ctx, p.reservation(call))
+		return nil, err
 	case record.Book:
 		var err error
 		call.Overlapping, err = c.Maintain(ctx, call.Groups[0], &tuttiv1.MaintainRequest{
@@ -116,7 +119,7 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 		Key: ask.Name, Name: ask.Name, Account: ask.Account, Priority: int32(ask.Priority), Limit: ask.Limit,
 		FixedStart: ask.Fixed, Held: ask.Held, NoRequeue: ask.NoRequeue, Book: ask.Book, Urgent: ask.Urgent, Preemptible: ask.Preemptible,
 	}
-	if ask.Grace != 0 {
+	if spec.Reservation = ask.Reservation; ask.Grace != 0 {
 		spec.Grace = &ask.Grace
 	}
 	if ask.Begin != 0 {

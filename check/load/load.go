@@ -99,6 +99,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Survivors {
 		roles = append(roles, p.survivors)
 	}
+	if p.Reserved {
+		roles = append(roles, p.tenants)
+	}
 	if p.Urgent {
 		roles = append(roles, p.emergencies)
 	}

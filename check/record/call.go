@@ -64,6 +64,7 @@ const (
 	Declare  = "declare" // Drain, with the word that the nodes are dead
 	Resume   = "resume"
 	Book     = "book"
+	Reserve  = "reserve"
 	Nodes    = "nodes"
 	Status   = "status"
 	Plan     = "plan"
@@ -150,6 +151,7 @@ type Ask struct {
 	Place int `json:"place,omitempty"`
 	// Grace is the usual one if it is zero.
 	Grace       float64 `json:"grace,omitempty"`
+	Reservation string  `json:"reservation,omitempty"`
 	Urgent      bool    `json:"urgent,omitempty"`
 	Preemptible bool    `json:"preemptible,omitempty"`
 }

@@ -27,6 +27,10 @@ const (
 	MaxJobs = 12
 	MaxRate = 20
 
+	// The account Reserver reserves, and Capped is capped at, a Ration of nodes on each cluster.
+	Reserver = "reserver"
+	Capped   = "capped"
+	Ration   = 2
 	// OnShift is the account that may submit urgent jobs.
 	OnShift = "shift"
 	// BallastName is a held array of BallastTasks on Rank, which makes listings long.
@@ -72,6 +76,8 @@ type Layout struct {
 	Survivors bool `json:"survivors,omitempty"`
 	// HasSlices adds SlicedMachine, and jobs for it.
 	HasSlices bool `json:"slices,omitempty"`
+	// Reserved adds jobs in a reservation and under a cap.
+	Reserved bool `json:"reserved,omitempty"`
 	// Urgent adds urgent and preemptible jobs.
 	Urgent bool `json:"urgent,omitempty"`
 }
@@ -191,6 +197,10 @@ func (l Layout) SiteFile(address func(group string, n int) string, hosts []strin
 		add("\n[[account]]\nname = %q\nopen = true", account)
 	}
 	add("\n[[account]]\nname = %q\nopen = true\nurgent_node_hours = 1", OnShift)
+	if l.Reserved {
+		add("\n[[account]]\nname = %q\nopen = true\nbooking_node_hours = 100", Reserver)
+		add("\n[[account]]\nname = %q\nopen = true\nmax_nodes = %d", Capped, Ration)
+	}
 	if l.Mixed {
 		add("\n[[account]]\nname = %q\nopen = true\nbooking_node_hours = 100", Booker)
 	}
