@@ -88,3 +88,24 @@ Memory counts in what fits, so a job of one core and 8G needs half a machine. Th
 | 738, 200, 200 | 85,072 | 11,174 | 86% | 1,103 s |
 
 The mixes were chosen after a look at the log's sizes, as an admin would. Idle slices are not in the waste, and would show in the wait.
+
+## What it costs
+
+Each pair ran in turn, three times, on 32 cores. Harrowgate with no slices, before (d635354e) and after (54468641, which has four other commits too):
+
+| | Before | After |
+| --- | --- | --- |
+| CPU for an hour in the simulator, s | 21.7, 14.8, 18.2 | 17.9, 16.5, 16.3 |
+| answers at 400 workflows a second, p99 in ms | 11.4, 9.9, 10.6 | 10.2, 10.2, 11.2 |
+| `tutti --version`, median in ms | 10.0, 9.4, 9.0 | 9.6, 10.1, 9.4 |
+
+Harrowgate whole and in four slices, at 13415af9. `gen` scales its load to the nodes, so the second has four times the queue and six times the joint starts. The host kept CPUs from all but the first run, for
+110 to 490 s in each, so these overstate the cost. An hour of the same on a shared machine took 19.6 s and 59.1 s of CPU.
+
+| | 10,000 nodes, 40,000 jobs | 40,000 slices, 161,000 jobs |
+| --- | --- | --- |
+| CPU for ten minutes in the simulator (`benchmarks/slices cpu`), s | 2.6, 3.4, 4.2 | 14.5, 22.4, 22.8 |
+| answers at 400 workflows a second, p50/p99 in ms | 4/11, 14/39, 8/30 | 31/180, 17/338, 39/281 |
+| latest start after T, ms | 47, 185, 111 | 646, 294, 561 |
+
+Every audit passed, but in the second sliced run [a replica crashed](bugs/bug-3701-a-replica-crashed-under-load.md).
