@@ -61,7 +61,7 @@ func (p *Planner) quoteDeepMoves() {
 		deep.planning = false
 		for _, a := range asks {
 			q := quotes[a.part.ID]
-			if h := a.part.hold; q == nil || h == nil || h.spans[0].From != rooms[a.part.ID][0].From {
+			if h := a.part.hold; q == nil || h == nil || len(h.spans) == 0 || h.spans[0].From != rooms[a.part.ID][0].From {
 				q = &wire.Quote{Job: a.part.ID, Reason: "it has no room to move"}
 				if h != nil && h.Row.Committed != nil && a.part.state == offered {
 					p.MoveFailed(h)
