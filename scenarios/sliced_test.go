@@ -63,11 +63,11 @@ func TestFairShareCountsSlicesAsPartsOfAMachine(t *testing.T) {
 func TestAMachinesNameStandsForItsSlices(t *testing.T) {
 	s := slicedStage(t, sim.Options{Full: true})
 	s.RunUntil(5)
-	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: "a2", Reason: "fan"})
-	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: "a2-slice4", Resume: true})
-	s.Inject(fault(trace.Kill, "a", trace.Leader, 5))
-	if s.RunUntil(30); s.drainOf("a") != "a2-slice[1-3]: fan" {
-		t.Errorf("the drain is %q", s.drainOf("a"))
+	ask[*tuttiv1.DrainResponse](s, "b", &tuttiv1.DrainRequest{Nodes: "b2", Reason: "fan"})
+	ask[*tuttiv1.DrainResponse](s, "b", &tuttiv1.DrainRequest{Nodes: "b2-slice4", Resume: true})
+	s.Inject(fault(trace.Kill, "b", trace.Leader, 5))
+	if s.RunUntil(30); s.drainOf("b") != "b2-slice[1-3]: fan" {
+		t.Errorf("the drain is %q", s.drainOf("b"))
 	}
 }
 
