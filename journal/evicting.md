@@ -40,6 +40,11 @@ promised a start in 277 s, and started after 25 s. The last row's 45 minutes beg
 With 30 an hour at their drawn lengths (seeds 32 and 33, an hour each, with kills, on an earlier build), 50 of 55 were on time. Four of the five late ones had 576 nodes,
 and all five were first promised starts 6 to 20 minutes away.
 
+The first row's load on seed 51, at 97bc99d3, had 70 of 70 on time.
+
+A site with no urgent jobs pays nothing that can be measured. `sim --no-compare` of `gen --duration 3h --seed 77` took 42.6 s (37.9–42.8) at 2a98bdbc, and 41.6 s (37.3–44.9) with eviction,
+at 96576684. Those are three runs each, in turn, on an idle machine, with the same counts of starts and promises.
+
 On real processes, 90 s of Harrowgate with `--compress 60` had 16 urgent workflows. All were on time, and they emptied 1.10 nodes for each.
 
 ## What failed
