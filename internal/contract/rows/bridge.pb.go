@@ -187,7 +187,9 @@ type BridgeHold struct {
 	Kill   wire.Outcome `protobuf:"varint,11,opt,name=kill,proto3,enum=tutti.wire.Outcome" json:"kill,omitempty"`
 	Reason string       `protobuf:"bytes,12,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Fatal says that the reason is its owner's, so no other attempt would do better.
-	Fatal         bool `protobuf:"varint,260,opt,name=fatal,proto3" json:"fatal,omitempty"`
+	Fatal bool `protobuf:"varint,260,opt,name=fatal,proto3" json:"fatal,omitempty"`
+	// Emptied counts the nodes of the jobs that its pilots were sent to preempt.
+	Emptied       int32 `protobuf:"varint,620,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +313,13 @@ func (x *BridgeHold) GetFatal() bool {
 		return x.Fatal
 	}
 	return false
+}
+
+func (x *BridgeHold) GetEmptied() int32 {
+	if x != nil {
+		return x.Emptied
+	}
+	return 0
 }
 
 // Reservation is one in Slurm. It never changes, but another may replace it.
@@ -464,11 +473,13 @@ func (x *BridgeHold_Higher) GetStart() int64 {
 
 // Claim is a start. One that was brought forward at the gate keeps its reservation.
 type BridgeHold_Claim struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Revision      uint32                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Start         int64                   `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
-	Placed        int64                   `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
-	Reservation   *BridgeHold_Reservation `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	state       protoimpl.MessageState  `protogen:"open.v1"`
+	Revision    uint32                  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Start       int64                   `protobuf:"varint,2,opt,name=start,proto3" json:"start,omitempty"`
+	Placed      int64                   `protobuf:"varint,3,opt,name=placed,proto3" json:"placed,omitempty"`
+	Reservation *BridgeHold_Reservation `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// Retimed is how far a guest's start has been moved, as its home's clock drifted.
+	Retimed       int64 `protobuf:"varint,620,opt,name=retimed,proto3" json:"retimed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -529,6 +540,13 @@ func (x *BridgeHold_Claim) GetReservation() *BridgeHold_Reservation {
 		return x.Reservation
 	}
 	return nil
+}
+
+func (x *BridgeHold_Claim) GetRetimed() int64 {
+	if x != nil {
+		return x.Retimed
+	}
+	return 0
 }
 
 // Piece is a piece that is to have a pilot.
@@ -745,7 +763,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\xd3\v\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\x89\f\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -761,7 +779,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	" \x01(\v2\x13.tutti.wire.MeetingR\ameeting\x12'\n" +
 	"\x04kill\x18\v \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x16\n" +
 	"\x06reason\x18\f \x01(\tR\x06reason\x12\x15\n" +
-	"\x05fatal\x18\x84\x02 \x01(\bR\x05fatal\x1a\xce\x01\n" +
+	"\x05fatal\x18\x84\x02 \x01(\bR\x05fatal\x12\x19\n" +
+	"\aemptied\x18\xec\x04 \x01(\x05R\aemptied\x1a\xce\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x12\n" +
@@ -772,12 +791,13 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x06higher\x18\a \x03(\v2\x1d.tutti.rows.BridgeHold.HigherR\x06higher\x1a0\n" +
 	"\x06Higher\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\x03R\x05start\x1a\x97\x01\n" +
+	"\x05start\x18\x02 \x01(\x03R\x05start\x1a\xb2\x01\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
-	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x1a\x9d\x03\n" +
+	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x12\x19\n" +
+	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\x9d\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +

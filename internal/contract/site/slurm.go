@@ -15,6 +15,8 @@ type Slurm struct {
 	Conf string
 	// Partition is where pieces run, or empty for Slurm's default.
 	Partition string
+	// UrgentPartition and UrgentQOS are those with which Slurm preempts. Either may be empty.
+	UrgentPartition, UrgentQOS string
 	// Commands is the folder of Slurm's commands.
 	Commands string
 	// Program is the path of tutti on the nodes and the controller's machine, or empty
@@ -23,6 +25,9 @@ type Slurm struct {
 	// LeadTime is how long before T nodes are reserved, or zero if Slurm's settings are to say.
 	LeadTime time.Duration
 }
+
+// TakesUrgent reports whether the admin has said how an urgent piece preempts.
+func (s *Slurm) TakesUrgent() bool { return s.UrgentPartition != "" || s.UrgentQOS != "" }
 
 // maxLeadTime bounds how long held nodes may stand idle before a start.
 const maxLeadTime = 6 * time.Hour
@@ -40,11 +45,12 @@ func readSlurm(cluster tomlfile.Table) *Slurm {
 		}
 	}
 	t := cluster.Table("slurm")
-	t.Allow("conf", "partition", "commands", "program", "lead")
+	t.Allow("conf", "partition", "commands", "program", "lead", "urgent_partition", "urgent_qos")
 	t.Require("conf")
 	s := &Slurm{
 		Conf: readPath(t, "conf"), Partition: readName(t, "partition"), Commands: cmp.Or(readPath(t, "commands"), "/usr/bin"),
 		Program: readPath(t, "program"), LeadTime: t.Duration("lead").Round(time.Second),
+		UrgentPartition: readName(t, "urgent_partition"), UrgentQOS: readName(t, "urgent_qos"),
 	}
 	if t.Has("lead") && (s.LeadTime < 15*time.Second || s.LeadTime > maxLeadTime) {
 		t.Fail("lead", "lead must be from 15s to %s", units.FormatDuration(maxLeadTime))

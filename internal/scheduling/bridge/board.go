@@ -24,6 +24,8 @@ type board struct {
 	pauses map[int32]time.Duration
 	// repeating has the reservations that come again after all that is taken.
 	repeating []*Reservation
+	// prices, if there are any, has one for each node.
+	prices []price
 }
 
 func newBoard(s *Scan, now core.Time) *board {
@@ -176,7 +178,7 @@ func (b *board) earliestFrom(needs []plan.Need, notBefore core.Time, length time
 	return core.Never
 }
 
-// choose returns each need's nodes for a span, or nil. It takes those that would stand
+// choose returns each need's nodes for a span, or nil. It takes the cheapest, and then those that would stand
 // idle before it for the shortest time.
 func (b *board) choose(needs []plan.Need, s span) [][]int32 {
 	free, since := make([][]int32, b.classes), make([]core.Time, len(b.nodes))
@@ -188,6 +190,9 @@ func (b *board) choose(needs []plan.Need, s span) [][]int32 {
 	counts := make([]int32, b.classes)
 	for class, nodes := range free {
 		slices.SortStableFunc(nodes, func(m, n int32) int { return cmp.Compare(since[n], since[m]) })
+		if b.prices != nil {
+			slices.SortStableFunc(nodes, func(m, n int32) int { return b.prices[m].compare(b.prices[n]) })
+		}
 		counts[class] = int32(len(nodes))
 	}
 	takes, ok := plan.Assign(needs, counts)

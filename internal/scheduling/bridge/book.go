@@ -87,12 +87,12 @@ func (b *book) holdsAhead(user string, after core.Time) bool {
 	})
 }
 
-// board returns one with all that is running or reserved, but for what one workflow has.
-func (b *book) board(but uint64) *board {
-	board := b.view.board(b.env.Now(), func(label string) bool { return owns(but, label) })
+// board returns one with all that is running or reserved, but for what a part has or may preempt. The part may be nil.
+func (b *book) board(spec *wire.Part) *board {
+	board := b.view.board(b.env.Now(), spec)
 	for _, h := range inOrder(b.standing) {
 		for _, r := range h.reservations() {
-			if h.id.Job != but && !h.stands(r) {
+			if h.id.Job != spec.GetJob() && !h.stands(r) {
 				nodes, _ := b.view.find(r.Nodes...)
 				board.take(nodes, span{core.Time(r.From), core.Time(r.Until)})
 			}
@@ -198,7 +198,7 @@ func (b *book) Release(m *wire.Release) (found bool) {
 	switch {
 	case h == nil:
 	case h.row.Phase < going:
-		h.fallback = cmp.Or(m.Fallback, h.fallback)
+		h.fallback = cmp.Or(m.Fallback, h.fallback, h.keptRoom())
 		b.giveUp(h, "")
 	default:
 		h.row.Kill, h.reported = cmp.Or(h.row.Kill, m.Outcome), nil

@@ -24,7 +24,7 @@ func (b *book) stepCommitted(h *hold) {
 		b.answerTrouble(h, t)
 		return
 	}
-	if row.Phase == placed && row.Tentative == nil && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
+	if row.Phase == placed && row.Tentative == nil && h.mayLaunch() && b.reached(h, core.Time(r.From).Add(-launchAhead)) {
 		b.launch(h)
 	}
 	// Only a scan that began after the reservation was saved proves that no crash took it.
@@ -135,6 +135,7 @@ func (h *hold) lateness() trouble {
 // launch calls for the pieces' pilots.
 func (b *book) launch(h *hold) {
 	h.row.Phase = launched
+	h.countVictims()
 	for i := range h.row.Tasks {
 		h.row.Pieces = append(h.row.Pieces, b.newPiece(h, i))
 	}

@@ -44,6 +44,8 @@ type hold struct {
 	lease   int64
 	signals *wire.SignalPart
 	places  []*wire.Place
+	// evictsFor is the revision for which the parent has let it preempt. Each session repeats that too.
+	evictsFor uint32
 	// fallback is that of the last commit, until the parent settles it.
 	fallback *wire.Fallback
 	// reported is what the parent last heard.
@@ -83,8 +85,8 @@ func (h *hold) nodeTimeout() time.Duration {
 	return h.site.Policy.NodeTimeout
 }
 
-func (h *hold) size() (nodes int32) {
-	for _, piece := range h.row.Part.Pieces {
+func sizeOf(spec *wire.Part) (nodes int32) {
+	for _, piece := range spec.Pieces {
 		nodes += piece.Nodes
 	}
 	return nodes
@@ -144,7 +146,7 @@ func (h *hold) describe() *wire.Report {
 	row := h.row
 	r := &wire.Report{
 		Start: int64(h.start()),
-		Job:   h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Fatal: row.Fatal,
+		Job:   h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Fatal: row.Fatal, Emptied: row.Emptied,
 		Revision: row.Kept, Tentative: row.Tentative.GetRevision(),
 		// A first hold is not, since the parent would promise it before Slurm had saved it.
 		Lasting: row.Tentative != nil && row.Committed != nil,

@@ -40,6 +40,10 @@ func (b *book) inspect(h *hold) {
 	r := h.row.Committed.Reservation
 	if flaw := h.flaw(r); flaw != "" {
 		b.replaceNodes(h, flaw)
+	} else if h.outgrown() {
+		if !b.moveTo(h, b.view.spanFor(h.row.Part, h.start())) {
+			b.giveUp(h, "its start has drifted with its home's clock, to when its nodes are taken")
+		}
 	} else if delayed := b.delayedBy(h, r); delayed != 0 {
 		b.bar(h, fmt.Sprintf("its hold delayed Slurm's job %d, which ranks higher", delayed))
 	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.lead(h.row.Part)) {
@@ -87,7 +91,7 @@ func (h *hold) flawOf(r *reservation, n int32) string {
 // isTaken allows for a job that overruns, until that is the reason for a late start.
 func (h *hold) isTaken(r *reservation, n int32) bool {
 	s := span{max(core.Time(r.From), floor(h.view.at)), core.Time(r.Until)}
-	meets := func(c occupancy) bool { return !h.owns(c.label) && c.from < s.until && s.from < c.until }
+	meets := func(c occupancy) bool { return !h.owns(c.label) && c.from < s.until && s.from < c.against(h.row.Part).until }
 	return slices.ContainsFunc(h.view.occupancies[n], meets) || h.view.repeatsOn(n, s)
 }
 
@@ -106,17 +110,21 @@ func (b *book) replaceNodes(h *hold, flaw string) {
 // moveNodes keeps a promised start on other nodes. Like a running job, it need not give
 // way to higher jobs for that, but it does if it can.
 func (b *book) moveNodes(h *hold) (moved bool) {
+	old := h.row.Committed.Reservation
+	return b.moveTo(h, span{core.Time(old.From), core.Time(old.Until)})
+}
+
+// moveTo is moveNodes with a span for the new reservation.
+func (b *book) moveTo(h *hold, s span) (moved bool) {
 	if h.row.Tentative != nil {
 		b.dropTentative(h)
 	}
-	old := h.row.Committed.Reservation
-	s := span{core.Time(old.From), core.Time(old.Until)}
 	atRank, _, _ := b.line.boardAtRank(h.row.Part)
 	r := b.reserveOn(atRank, h.row.Part, s)
 	if r == nil {
-		r = b.reserveOn(b.board(h.id.Job), h.row.Part, s)
+		r = b.reserveOn(b.board(h.row.Part), h.row.Part, s)
 	}
-	if r == nil || h.start().Sub(b.env.Now()) < leastLeadTime {
+	if r == nil || h.start().Sub(b.env.Now()) < b.view.leastLead(h.row.Part, r) {
 		return false
 	}
 	h.number(r)
@@ -163,8 +171,8 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 		if !higher || w.Nodes == nil || w.Start <= start.Add(planGrain) {
 			continue
 		}
-		start = max(start, min(v.earliestFor(b.board(h.id.Job), place), w.Start))
-		if by := start.Add(planGrain); w.Start > by && v.earliestFor(b.board(0), place) > by {
+		start = max(start, min(v.earliestFor(b.board(h.row.Part), place), w.Start))
+		if by := start.Add(planGrain); w.Start > by && v.earliestFor(b.board(nil), place) > by {
 			return w.ID
 		}
 	}

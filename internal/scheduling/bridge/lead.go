@@ -127,6 +127,7 @@ func (v *view) lead(spec *wire.Part) (lead time.Duration) {
 	for _, piece := range spec.Pieces {
 		lead = max(lead, v.partitionOf(piece).leadWith(a))
 	}
+	lead += v.evictionTime(spec) + driftOf(spec)
 	return lead + stageTime(spec)
 }
 
@@ -139,9 +140,9 @@ func (v *view) longestLead() time.Duration {
 }
 
 // layoutsWithSpares returns a part's layouts with all the spares that its pieces should have, and then with one for each.
-// There are none if no prolog can fail.
+// There are none if no prolog can fail, and nobody is preempted for a spare.
 func (v *view) layoutsWithSpares(spec *wire.Part) [][][]plan.Need {
-	if v.Prologs == 0 {
+	if v.Prologs == 0 || spec.Evicts {
 		return nil
 	}
 	all, one := v.needs(spec), v.needs(spec)

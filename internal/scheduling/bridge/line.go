@@ -60,7 +60,7 @@ func (l *line) partFor(spec *wire.Part) *part {
 }
 
 func (l *line) Watch(spec *wire.Part) {
-	pt := l.partFor(spec)
+	pt := l.partFor(l.asSubmitted(spec))
 	pt.told, pt.openingsAt = false, 0
 	l.changed = true
 }
@@ -84,6 +84,7 @@ func (l *line) forgetParent() {
 }
 
 func (l *line) Ask(m *wire.Ask) {
+	m = &wire.Ask{Id: m.Id, Dry: m.Dry, Part: l.asSubmitted(m.Part)}
 	if !m.Dry {
 		l.partFor(m.Part)
 	}
@@ -195,6 +196,7 @@ func (l *line) answer(m *wire.Ask) {
 	}
 	if o.turn && l.view != nil {
 		q.Overhead = int64(max(0, l.view.lead(m.Part)-l.view.longestLead()))
+		q.ClearBy = l.view.clearBy(m.Part, o.start, l.env.Now())
 		q.Growth, q.Least = l.view.growth(m.Part, o.steps), l.view.leastOfRanges(m.Part)
 	}
 	l.link.Advise(&wire.ToParent{Body: &wire.ToParent_Quote{Quote: q}})

@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/plan"
 	"tutti/internal/text/units"
 )
@@ -46,7 +47,7 @@ func (l *line) look(spec *wire.Part) outlook {
 	if h == nil {
 		return l.lookFromLine(spec)
 	}
-	stay := outlook{turn: true, steps: []step{{h.start(), h.size()}}, start: h.start()}
+	stay := outlook{turn: true, steps: []step{{h.start(), sizeOf(h.row.Part)}}, start: h.start()}
 	switch {
 	case !h.mayMove() || l.obstacle() != "":
 	case h.row.Phase == launched:
@@ -63,7 +64,9 @@ func (l *line) look(spec *wire.Part) outlook {
 
 // lookFromLine is look for a part that has no hold.
 func (l *line) lookFromLine(spec *wire.Part) outlook {
-	if why := l.obstacle(); why != "" {
+	if spec.Evicts && !l.cluster.Slurm.TakesUrgent() {
+		return outlook{reason: jobspec.NoUrgency(l.cluster).Error(), refused: true}
+	} else if why := l.obstacle(); why != "" {
 		return outlook{reason: why}
 	}
 	now, err := l.env.Now(), l.view.admit(spec)
@@ -83,8 +86,8 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return wait("Slurm has yet to give its owner's priority")
 	case now < l.book.barred[spec.Job].until:
 		return wait("its last hold was given up: " + l.book.barred[spec.Job].reason)
-	case len(l.book.standing) >= maxHolds:
-		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", maxHolds))
+	case l.book.crowded(spec):
+		return wait(fmt.Sprintf("it holds nodes for %d workflows, which is the most", len(l.book.standing)))
 	case o.start > now.Add(l.view.lead(spec)+l.site.Policy.Horizon) && l.book.holdsAhead(spec.User, now.Add(l.site.Policy.Horizon)):
 		// A reservation keeps its place whatever becomes of its owner's priority.
 		return wait("its owner already has nodes reserved far ahead")
@@ -142,9 +145,11 @@ func (l *line) awaitedPlan(spec *wire.Part, higher []waiter, start core.Time) ui
 // part has its turn if it has room beside whatever those that have no plan may come to need.
 func (l *line) boardAtRank(spec *wire.Part) (b *board, higher []waiter, turn bool) {
 	v := l.view
-	b = l.book.board(spec.Job)
+	b = l.book.board(spec)
 	b.take(l.book.shunned(spec), span{0, core.Never})
-	higher = v.higher(core.Time(spec.Submitted), l.probeJob(spec))
+	if !spec.Evicts {
+		higher = v.higher(core.Time(spec.Submitted), l.probeJob(spec))
+	}
 	for _, s := range l.book.timesOverLimits(spec, higher) {
 		b.take(v.everyNode, s)
 	}

@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"slices"
-	"time"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -14,10 +13,10 @@ func (b *book) Hold(m *wire.Hold) {
 	h, made := b.find(m.Part.Job, m.Attempt), &claim{Revision: m.Revision, Start: m.Start, Placed: int64(b.env.Now())}
 	switch {
 	case b.obstacle() != "":
-	case h == nil && b.standing[m.Part.Job] == nil && len(b.standing) < maxHolds && len(m.Tasks) == len(m.Part.Pieces):
+	case h == nil && b.standing[m.Part.Job] == nil && !b.crowded(m.Part) && len(m.Tasks) == len(m.Part.Pieces):
 		made.Reservation = b.reserve(m)
 		if made.Reservation != nil {
-			h = b.add(&rows.BridgeHold{Part: m.Part, Attempt: m.Attempt, Tasks: m.Tasks})
+			h = b.add(&rows.BridgeHold{Part: b.asSubmitted(m.Part), Attempt: m.Attempt, Tasks: m.Tasks})
 			h.number(made.Reservation)
 		}
 	case h == nil || !h.mayMove() || core.Time(m.Start) >= h.start():
@@ -57,12 +56,12 @@ func (h *hold) number(r *reservation) {
 // reserve chooses nodes for a hold, or returns nil. They delay no higher job, unless they
 // are for a start that was promised before.
 func (b *book) reserve(m *wire.Hold) *reservation {
-	spec, start := m.Part, core.Time(m.Start)
+	spec, start := b.asSubmitted(m.Part), core.Time(m.Start)
 	left, lead := start.Sub(b.env.Now()), b.view.lead(spec)
-	s := span{floor(start.Add(-lead)), ceil(start.Add(wholeMinutes(time.Duration(spec.Limit)) + tailOf(spec)))}
+	s := b.view.spanFor(spec, start)
 	switch {
 	case m.FallsBack && left >= leastLeadTime:
-		return b.reserveOn(b.board(spec.Job), spec, s)
+		return b.reserveOn(b.board(spec), spec, s)
 	case left < lead-core.TentativeLife:
 		return nil
 	}
@@ -78,7 +77,7 @@ func (b *book) reserve(m *wire.Hold) *reservation {
 
 func (b *book) reserveOn(board *board, spec *wire.Part, s span) *reservation {
 	var chosen [][]int32
-	board = b.view.byIsland(board.withRepeats(s.from))
+	board = b.view.priced(b.view.byIsland(board.withRepeats(s.from)), spec, max(s.from, board.now))
 	for _, needs := range slices.Concat(append(b.view.layoutsWithSpares(spec), b.view.layouts(spec))...) {
 		if chosen = board.choose(needs, s); chosen != nil {
 			break
@@ -117,6 +116,9 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 		b.Settle(m.Job)
 		h.fallback = m.Fallback
 		b.line.reconsider(m.Job)
+	}
+	if m.Evict {
+		h.evictsFor = m.Revision
 	}
 	h.reported = nil
 	b.wake(h)

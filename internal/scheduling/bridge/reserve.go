@@ -13,7 +13,7 @@ const twinSuffix = "-twin"
 // toMake returns a reservation as Slurm is asked for it.
 func (h *hold) toMake(r *reservation) Reservation {
 	return Reservation{
-		Label: h.label(r), Names: strings.Join(r.Nodes, ","), Overlap: r.Overlap,
+		Label: h.label(r), Names: strings.Join(r.Nodes, ","), Overlap: r.Overlap, OverJobs: h.row.Part.Evicts,
 		From: max(core.Time(r.From), floor(h.env.Now())), Until: core.Time(r.Until),
 	}
 }

@@ -61,6 +61,8 @@ type Scan struct {
 	Members [][]string
 	// Islands, if there are any, are sets of nodes that no switch joins. No job spans two, and one on a node of none has only that.
 	Islands [][]int32
+	// LongestGrace is the most that any job's Grace can be.
+	LongestGrace time.Duration
 	// Warnings name the states that the bridge does not know, and say what it does about them.
 	Warnings []string
 }
@@ -137,6 +139,9 @@ type Job struct {
 	Eligible core.Time
 	// Suspended marks a Running job whose end Slurm will reckon afresh from its limit.
 	Suspended bool
+	// Preemptible, unless it is zero, is from when an urgent piece would end this Running job. Grace is how long Slurm may put that off.
+	Preemptible core.Time
+	Grace       time.Duration
 	// Start and Nodes are backfill's plan for a pending job, if it has one.
 	Start, End core.Time
 	Nodes      []int32
@@ -205,6 +210,8 @@ type Reservation struct {
 	Names string
 	// Overlap lets it be made beside another. Slurm then checks it only against running jobs.
 	Overlap bool
+	// OverJobs lets it be made on the nodes of running jobs, which run on.
+	OverJobs bool
 }
 
 // A Submission is a job for Slurm to take as its owner's.

@@ -46,6 +46,8 @@ type view struct {
 type occupancy struct {
 	span
 	label string
+	// victim is the job, if an urgent part may preempt it.
+	victim *Job
 }
 
 // A waiter is a pending job, and where it is expected to run.
@@ -70,7 +72,7 @@ func newView(s *Scan, name string, at core.Time, learned learned) *view {
 	}
 	for i := range s.Reservations {
 		r := &s.Reservations[i]
-		v.occupy(r.Nodes, occupancy{span{r.From, r.Until}, r.Label})
+		v.occupy(r.Nodes, occupancy{span{r.From, r.Until}, r.Label, nil})
 		if r.Every != 0 {
 			v.repeating = append(v.repeating, r)
 		}
@@ -109,11 +111,13 @@ func (v *view) addJob(j *Job) {
 		}
 	}
 	switch {
+	case j.State == Running && j.Label == "" && j.Preemptible != 0:
+		v.occupy(j.Nodes, occupancy{span{0, j.End}, "", j})
 	case j.State == Running:
-		v.occupy(j.Nodes, occupancy{span{0, j.End}, j.Label})
+		v.occupy(j.Nodes, occupancy{span{0, j.End}, j.Label, nil})
 	case j.State == Completing && j.End.Add(v.longestLead()) < v.at:
 		// It is stuck, and may be for any time.
-		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label})
+		v.occupy(j.Nodes, occupancy{span{0, core.Never}, j.Label, nil})
 	case j.State == Queued && j.Label == "":
 		for task := range min(j.Count, 2*maxGuesses+2) {
 			w := waiter{Job: j}
@@ -240,14 +244,14 @@ func (v *view) blocked(waiters []waiter) []core.Time {
 	return from
 }
 
-// board returns one with the occupancies, but for those that leave picks by their labels.
-func (v *view) board(now core.Time, leave func(label string) bool) *board {
+// board returns one with the occupancies, as far as they are in the way of a part, which may be nil.
+func (v *view) board(now core.Time, spec *wire.Part) *board {
 	b := newBoard(v.Scan, now)
 	b.pauses, b.repeating = v.pauses, v.repeating
 	for n, occupancies := range v.occupancies {
 		for _, c := range occupancies {
-			if c.label == "" || leave == nil || !leave(c.label) {
-				b.take([]int32{int32(n)}, c.span)
+			if c.label == "" || !owns(spec.GetJob(), c.label) {
+				b.take([]int32{int32(n)}, c.against(spec))
 			}
 		}
 	}
@@ -318,5 +322,11 @@ func (v *view) ageBonus(age time.Duration) int64 {
 // length is how long a part's reservation lasts. Its pilot may start as late as T,
 // and Slurm starts no job whose limit reaches into the next reservation.
 func (v *view) length(spec *wire.Part) time.Duration {
-	return v.lead(spec) + wholeMinutes(time.Duration(spec.Limit)) + tailOf(spec)
+	return v.lead(spec) + wholeMinutes(time.Duration(spec.Limit)) + tailOf(spec) + driftOf(spec)
+}
+
+// spanFor returns that of a part's reservation for a start.
+func (v *view) spanFor(spec *wire.Part, start core.Time) span {
+	from := start.Add(-v.lead(spec))
+	return span{floor(from), ceil(from.Add(v.length(spec)))}
 }

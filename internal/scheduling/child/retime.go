@@ -5,10 +5,10 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/uplink"
 )
 
-// Retime needs no new room: a plan leaves seconds between one run's limit and the next start. The bound keeps a
-// partner from walking a hold past the jobs that outrank it.
+// Retime needs no new room: a plan leaves seconds between one run's limit and the next start.
 func (b *book) Retime(m *wire.Retime) {
 	h := b.find(m.Job, m.Attempt)
 	if h == nil || !h.mayMove() || h.Row.Committed == nil {
@@ -16,10 +16,10 @@ func (b *book) Retime(m *wire.Retime) {
 	}
 	claim := h.Row.Committed
 	retimed := time.Duration(claim.Retimed + (m.Start - claim.Start))
-	switch {
+	switch jumped := uplink.Jumped(retimed, b.env.Now().Sub(core.Time(claim.Placed))); {
 	case claim.Revision != m.Revision || claim.Start == m.Start:
-	case retimed.Abs() > core.Slack+b.env.Now().Sub(core.Time(claim.Placed))/core.Parting:
-		b.giveUp(h, "the time at its home, or here, has jumped since its start was agreed")
+	case jumped != "":
+		b.giveUp(h, jumped)
 	default:
 		claim.Start, claim.Retimed = m.Start, int64(retimed)
 		b.lay(h)

@@ -53,6 +53,9 @@ func (l *link) vet(sent *wire.Part) (_ *wire.Part, err error) {
 		piece.Cluster = l.cluster.Name
 	}
 	part.Slack, part.Priority = min(part.Slack, int64(core.Slack)), l.granted(part.Priority, part.Evicts)
+	if l.cluster.Slurm != nil {
+		part.Order = cmp.Or(part.Order, &wire.SharedOrder{}) // A bridge bounds the holds of such parts.
+	}
 	badLimit := func(limit int64) bool { return limit <= 0 || limit > part.Limit }
 	switch {
 	case part.Way >= mostCandidates, badLimit(part.Limit), slices.ContainsFunc(part.Limits, badLimit), len(part.Limits) != 0 && len(part.Limits) != len(part.Pieces):

@@ -63,7 +63,7 @@ func (g *guest) hold(sent *wire.Hold) bool {
 		m.Part = part
 	}
 	m.ClearBy = clearBy(m, part)
-	a.tentative, a.overhead = m.Revision, max(a.overhead, time.Duration(quote.GetOverhead()))
+	a.tentative, a.overhead = m.Revision, max(a.overhead, time.Duration(quote.GetOverhead()+g.child.traits.GetOverhead()))
 	g.passAfter(g, &wire.ToChild{Body: &wire.ToChild_Hold{Hold: m}})
 	return true
 }

@@ -109,11 +109,11 @@ func (c *child) answer(m *wire.ToParent, id uint64, quotes ...*wire.Quote) *wire
 	}
 	m, id = l.forHome(m), id&(1<<homeIDBits-1)
 	if quote := m.GetQuote(); quote != nil {
-		quote.Id, quote.Reason = id, discreet(quote)
+		quote.Id, quote.Reason = id, l.discreet(quote)
 	} else {
 		m.GetEstimates().Id = id
 		for _, quote := range m.GetEstimates().Quotes {
-			quote.Id, quote.Reason = 0, discreet(quote)
+			quote.Id, quote.Reason = 0, l.discreet(quote)
 		}
 	}
 	l.carry(l.env.Advise, m)
@@ -121,8 +121,10 @@ func (c *child) answer(m *wire.ToParent, id uint64, quotes ...*wire.Quote) *wire
 }
 
 // discreet returns a quote's reason in words that say nothing of other jobs. A refusal is about the part alone.
-func discreet(quote *wire.Quote) string {
+func (l *link) discreet(quote *wire.Quote) string {
 	switch {
+	case quote.Refused && l.cluster.Slurm != nil:
+		return l.slurmsRefusal(quote.Reason)
 	case quote.Refused || quote.Reason == "":
 		return quote.Reason
 	case quote.Estimate == 0:
@@ -150,7 +152,7 @@ func nameNoJob(run *wire.RunStatus) {
 	}
 	for _, text := range texts {
 		before, after, _ := strings.Cut(*text, "job ")
-		if rest := strings.TrimLeft(after, "0123456789"); rest != after {
+		if rest := strings.TrimLeft(after, "0123456789"); rest != after && !namesOwnJob(before) {
 			*text = before + "another job" + rest
 		}
 	}

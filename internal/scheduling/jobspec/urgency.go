@@ -3,7 +3,6 @@ package jobspec
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"math"
 
 	"connectrpc.com/connect/v2"
@@ -16,7 +15,6 @@ import (
 
 // checkUrgency refuses a job that could not be urgent, or preemptible, as it asks.
 func checkUrgency(s *site.Site, spec *tuttiv1.JobSpec) error {
-	kind := "an urgent"
 	switch {
 	case !spec.Urgent && !spec.Preemptible:
 		return nil
@@ -26,12 +24,12 @@ func checkUrgency(s *site.Site, spec *tuttiv1.JobSpec) error {
 		return errors.New("a booking has its nodes at its begin time and keeps them, so it cannot be urgent or preemptible")
 	case spec.Preemptible && spec.NoRequeue:
 		return errors.New("a preemptible job is requeued when it is stopped, so it cannot have no_requeue")
-	case spec.Preemptible:
-		kind = "a preemptible"
 	}
 	for piece := range EveryOption(spec.Pieces) {
 		if c := s.Cluster(piece.Cluster); c != nil && c.Slurm != nil {
-			return fmt.Errorf("%s keeps its own Slurm, which decides what is preempted there, so %s job cannot use it", c.Name, kind)
+			if err := checkUrgencyOnSlurm(c, spec, piece); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -118,8 +118,6 @@ func (d *Desk) checkOffer(offer *tuttiv1.Offer) error {
 		switch c := d.site.Cluster(name); {
 		case c == nil:
 			return fmt.Errorf("unknown cluster %.80q%s", name, suggest.Hint(name, d.site.ClusterNames()))
-		case c.Slurm != nil:
-			return fmt.Errorf("%s keeps its own Slurm, and such a cluster cannot be offered yet", name)
 		case slices.Contains(offer.Clusters[:i], name):
 			return fmt.Errorf("the cluster %s is named twice", name)
 		}

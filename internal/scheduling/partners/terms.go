@@ -175,6 +175,8 @@ func (d *Desk) checkOption(spec *tuttiv1.JobSpec, option *tuttiv1.Piece) error {
 		return fmt.Errorf("the admin of %s has granted this site no urgent node-hours", name)
 	case r.cluster.Slurm == nil:
 		return cmp.Or(jobspec.Fits(r.cluster, option), jobspec.CheckSized(r.cluster, option, slices.ContainsFunc(spec.Pieces, func(p *tuttiv1.Piece) bool { return p.Script != nil })))
+	case spec.Preemptible:
+		return jobspec.NotPreemptible(r.cluster)
 	case len(spec.Pieces) == 1:
 		return jobspec.OnlyWorkflows(r.cluster)
 	}

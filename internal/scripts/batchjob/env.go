@@ -26,6 +26,12 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 	if jobenv.Value(script.Env, "SLURM_EXPORT_ENV") != "" {
 		env = append(env, "SLURM_EXPORT_ENV=ALL")
 	}
+	env = append(env, jobenv.SlurmsCommands+"="+commands)
+	if script.Guest {
+		// Its folder and its PATH are known only once they have been expanded, so these are added to its own variables.
+		script.Env = append(script.Env, "SLURM_SUBMIT_DIR=$PWD", "PATH=$PATH:"+commands)
+		return env
+	}
 	if jobenv.Value(script.Env, "SLURM_SUBMIT_DIR") == "" && script.Dir != "" {
 		env = append(env, "SLURM_SUBMIT_DIR="+script.Dir)
 	}
@@ -34,5 +40,5 @@ func batchEnv(order *wire.StartShare, commands string) []string {
 	if !slices.Contains(filepath.SplitList(path), commands) {
 		env = append(env, "PATH="+path+":"+commands)
 	}
-	return append(env, jobenv.SlurmsCommands+"="+commands)
+	return env
 }

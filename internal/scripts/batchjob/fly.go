@@ -89,6 +89,7 @@ func (f *flight) run() int {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT)
 	for {
 		if f.orphaned() && f.scripts != nil && f.scripts.stopped == 0 {
+			f.scripts.ended = true
 			f.terminate()
 		}
 		due := f.pilot.Advance()

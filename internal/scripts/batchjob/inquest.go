@@ -30,7 +30,7 @@ type inquest struct {
 	// answer. Counted is when the last such question began.
 	counting, recounting, answered bool
 	counted                        core.Time
-	// ended is set if an answer was that Slurm has ended the job.
+	// ended is set if an answer was that Slurm has ended the job, or if the batch script has died, after which it does.
 	ended bool
 	// looked is when the nodes were last looked at, and awake since when that has been done without a gap.
 	looked, awake core.Time

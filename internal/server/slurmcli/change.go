@@ -30,6 +30,9 @@ func (c *Client) Reserve(r bridge.Reservation, user string) error {
 	if r.Overlap {
 		flags += ",OVERLAP"
 	}
+	if r.OverJobs {
+		flags += ",IGNORE_JOBS"
+	}
 	return c.tell("scontrol", "create", "reservation", "ReservationName="+c.prefix+r.Label, fmt.Sprint("Users=", owner.Uid),
 		"Nodes="+slurmList(r.Names), "StartTime="+stamp(r.From), "EndTime="+stamp(r.Until), flags)
 }

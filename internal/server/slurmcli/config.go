@@ -48,6 +48,7 @@ type config struct {
 	trees []string
 	admission
 	accounting
+	preemption
 	// parse reads the same settings for another partition.
 	parse func(partition string) *config
 	// excluded has the nodes that pending jobs rule out, by their numbers. The scan's form of squeue has no field for them.
@@ -99,6 +100,9 @@ func (c *Client) readConfig() (*config, error) {
 	}
 	read.takeTopology(topology)
 	c.readQOSFlags(&read.accounting)
+	if c.TakesUrgent() {
+		read.preemption = readPreemption(&c.Slurm, readSettings(settings), partitions, c.askQOSes(settings, known))
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known != nil && known.booted != read.booted {
@@ -109,8 +113,7 @@ func (c *Client) readConfig() (*config, error) {
 	return read, nil
 }
 
-// parseConfig reads settings that were asked for at one time, and had come by another.
-func (c *Client) parseConfig(settings, partitions string, began, answered time.Time) *config {
+func readSettings(settings string) record {
 	all := record{}
 	for line := range strings.Lines(settings) {
 		if at, ok := strings.CutPrefix(line, "Configuration data as of "); ok {
@@ -119,6 +122,12 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 			all[strings.TrimSpace(key)] = strings.TrimSpace(value)
 		}
 	}
+	return all
+}
+
+// parseConfig reads settings that were asked for at one time, and had come by another.
+func (c *Client) parseConfig(settings, partitions string, began, answered time.Time) *config {
+	all := readSettings(settings)
 	var partition record
 	var names []string
 	nodes := record{}

@@ -64,7 +64,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	s := &bridge.Scan{Settings: config.Settings, Jobs: triggers.jobs}
+	s := &bridge.Scan{Settings: config.Settings, Jobs: triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
 	nodes = config.addPartitions(s, nodes, named)
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))
 	home := &partition{
@@ -77,6 +77,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 			if n, here := places[j.First]; here {
 				j.Address = nodes[n]["NodeAddr"]
 			}
+			config.markVictim(&j, r)
 			s.Jobs = append(s.Jobs, j)
 		}
 	}

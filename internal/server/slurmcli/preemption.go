@@ -1,0 +1,117 @@
+package slurmcli
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/bridge"
+)
+
+// preemption is whom Slurm ends for an urgent piece. Slurm cannot be asked that about some nodes, so this follows its rules.
+type preemption struct {
+	// by is the field of a job that decides, and graces has those of its values that are preempted.
+	by           string
+	graces       map[string]time.Duration
+	longestGrace time.Duration
+	// exempt is how long a job runs first, unless a QOS says otherwise. One over mostPriority is never preempted.
+	exempt       time.Duration
+	mostPriority int64
+	qoses        map[string]record
+	warnings     []string
+}
+
+var qosFields = []string{"Name", "Preempt", "PreemptMode", "GraceTime", "PreemptExemptTime"}
+
+// askQOSes returns those in the database, by name. While that is down, the last answer stands.
+func (c *Client) askQOSes(settings string, last *config) map[string]record {
+	if !strings.Contains(settings, "accounting_storage/slurmdbd") {
+		return nil
+	}
+	output, err := c.ask("sacctmgr", "--noheader", "--parsable2", "show", "qos", "format="+strings.Join(qosFields, ","))
+	if err != nil && last != nil {
+		return last.qoses
+	}
+	return readQOSes(output)
+}
+
+func readQOSes(output string) map[string]record {
+	all := map[string]record{}
+	for line := range strings.Lines(output) {
+		r := record{}
+		for i, value := range strings.SplitN(strings.TrimSpace(line), "|", len(qosFields)) {
+			r[qosFields[i]] = value
+		}
+		all[r["Name"]] = r
+	}
+	return all
+}
+
+func readPreemption(urgent *site.Slurm, all record, partitions string, qoses map[string]record) preemption {
+	p := preemption{
+		graces: map[string]time.Duration{}, exempt: all.limit("PreemptExemptTime"), qoses: qoses,
+		mostPriority: cmp.Or(readTuning(all.text("PreemptParameters")).number("min_exempt_priority"), math.MaxInt64),
+	}
+	add := func(name, mode string, grace time.Duration) {
+		// A job that is only suspended keeps its memory, and a piece has whole nodes.
+		if mode = strings.ToUpper(mode); !strings.Contains(mode, "REQUEUE") && !strings.Contains(mode, "CANCEL") {
+			return
+		}
+		if grace > 0 {
+			grace += all.seconds("KillWait") + all.seconds("MessageTimeout") // Slurm looks at its victims only so often.
+		}
+		p.graces[name], p.longestGrace = grace, max(p.longestGrace, grace)
+	}
+	switch all["PreemptType"] {
+	case "preempt/partition_prio":
+		p.by = "Partition"
+		for _, r := range partitionsBelow(urgent.UrgentPartition, partitions) {
+			add(r["PartitionName"], r["PreemptMode"], r.seconds("GraceTime"))
+		}
+	case "preempt/qos":
+		p.by = "QOS"
+		own := strings.ToLower(urgent.UrgentQOS)
+		for name := range strings.SplitSeq(qoses[own]["Preempt"], ",") {
+			if r := qoses[name]; r != nil && name != own {
+				add(name, strings.ReplaceAll(r["PreemptMode"], "cluster", all["PreemptMode"]), r.limit("GraceTime"))
+			}
+		}
+	}
+	if len(p.graces) == 0 {
+		p.warnings = []string{"Slurm is not known to requeue or cancel any job for its urgent_partition or urgent_qos, so urgent pieces wait for those that run"}
+	}
+	return p
+}
+
+// partitionsBelow returns those of a lower tier than one.
+func partitionsBelow(name, partitions string) (lower []record) {
+	var tier int64
+	for line := range strings.Lines(partitions) {
+		r := pairs(line)
+		if lower = append(lower, r); r["PartitionName"] == name {
+			tier = r.number("PriorityTier")
+		}
+	}
+	return slices.DeleteFunc(lower, func(r record) bool { return r.number("PriorityTier") >= tier })
+}
+
+// markVictim says from when a job may be preempted, if ever. A hetjob is left out, since any one component can exempt it.
+func (c *config) markVictim(j *bridge.Job, r record) {
+	grace, yields := c.graces[r[c.by]]
+	if !yields || r["State"] != "RUNNING" || r.number("HetJobID") != 0 || j.Priority > c.mostPriority {
+		return
+	}
+	exempt, order := c.exempt, []string{r["QOS"], c.partitionQOS[r["Partition"]]}
+	if slices.Contains(c.overriding, r["QOS"]) {
+		slices.Reverse(order)
+	}
+	for _, name := range order {
+		if qos := c.qoses[name]; qos["PreemptExemptTime"] != "" {
+			exempt = qos.limit("PreemptExemptTime")
+		}
+	}
+	j.Preemptible, j.Grace = j.Start.Add(exempt), grace
+}
