@@ -14,6 +14,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/lab/facility"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/slurmsim"
 	"tutti/internal/lab/trace"
@@ -49,6 +50,7 @@ type bridgedRun struct {
 	mayLoseEnds bool
 	workflows   []*bridgedWorkflow
 	witnesses   []*wire.Witness
+	notices     []notice
 	// unanswered counts the submissions and cancellations that are yet to succeed.
 	unanswered int
 	wrong      []error
@@ -56,8 +58,9 @@ type bridgedRun struct {
 
 type slurmCluster struct {
 	*slurmsim.Cluster
-	pilots *slurmsim.Pilots
-	group  int
+	pilots   *slurmsim.Pilots
+	group    int
+	facility *facility.Facility
 	// returns has the times at which its whole bridge comes back from being down.
 	returns []float64
 }
@@ -65,6 +68,7 @@ type slurmCluster struct {
 type bridgedWorkflow struct {
 	spec *tuttiv1.JobSpec
 	id   uint64
+	home int
 	// cancelled is when that was first asked for, or zero.
 	cancelled core.Time
 	answers   []bridgedAnswer
@@ -113,7 +117,18 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	if seed&serviceSeeds != 0 {
 		r.addServices(dice{rand.New(rand.NewPCG(seed, 36))})
 	}
+	if seed&urgentSeeds != 0 {
+		r.addUrgency(dice{rand.New(rand.NewPCG(seed, 50))})
+	}
 	r.rough = r.chance(0.85)
+	if d := (dice{rand.New(rand.NewPCG(seed, 42))}); seed&facilitySeeds != 0 {
+		for _, w := range r.workflows {
+			w.home = pick(d, r.site.Facilities...).Group
+		}
+		if r.rough {
+			r.planBorders(d)
+		}
+	}
 	if r.rough {
 		r.planFaults()
 		r.planSickNodes(dice{rand.New(rand.NewPCG(seed, 10))})
@@ -141,14 +156,22 @@ func (r *bridgedRun) setUp(seed uint64, log io.Writer) (err error) {
 		if mixed && i == 0 {
 			text += "[[cluster.nodes]]\nnames = 'a[1-8]'\ncpus = 1\nmemory = '1G'\n"
 		} else {
-			text += "[cluster.slurm]\nconf = '/slurm.conf'\n"
+			text += "[cluster.slurm]\nconf = '/slurm.conf'\nurgent_partition = '" + slurmsim.Urgent + "'\n"
 		}
 	}
-	if r.site, err = site.Parse("site.toml", []byte(text)); err != nil {
+	if seed&urgentSeeds != 0 {
+		text += urgentAccountTable
+	}
+	var facilities string
+	var ahead map[string]time.Duration
+	if seed&facilitySeeds != 0 {
+		facilities, ahead = facilityTables(dice{rand.New(rand.NewPCG(seed, 41))}, clusters)
+	}
+	if r.site, err = site.Parse("site.toml", []byte(text+facilities)); err != nil {
 		return err
 	}
 	witness := func(w *wire.Witness) { r.witnesses = append(r.witnesses, w) }
-	options := sim.Options{Seed: seed, Full: true, Log: log, Witness: witness, Slurms: map[int]bridge.Slurm{}}
+	options := sim.Options{Seed: seed, Full: true, Log: log, Witness: witness, Slurms: map[int]bridge.Slurm{}, Ahead: ahead, OtherUsers: bridgedUsers}
 	for _, cluster := range r.site.Clusters {
 		if cluster.Slurm != nil {
 			// It does not answer until the simulator exists to give it a clock.
@@ -161,14 +184,21 @@ func (r *bridgedRun) setUp(seed uint64, log io.Writer) (err error) {
 	}
 	r.clock = simClock{r.sim}
 	for _, c := range r.slurms {
+		c.facility = r.sim.Facility(c.group)
+		clock := facilityClock{r.clock, c.facility.Ahead}
 		c.pilots = &slurmsim.Pilots{
-			Clock: r.clock, Random: r.Rand, Replicas: len(r.site.Replicas(c.group)), Witness: witness,
+			Clock: clock, Random: r.Rand, Replicas: len(r.site.Replicas(c.group)),
+			Witness: func(w *wire.Witness) {
+				w = c.facility.Witness(w)
+				w.At -= int64(clock.ahead)
+				witness(w)
+			},
 			Call: func(replica int, call *wire.PilotCall, done func(proto.Message, error)) {
 				r.sim.CallReplica(core.Addr{Peer: core.Peer{Group: c.group}, Replica: replica}, "", call, done)
 			},
 		}
 		c.Cluster = slurmsim.New(slurmsim.Config{
-			Name: r.site.GroupName(c.group), Nodes: pick(r.dice, 8, 12), Clock: r.clock, Seed: r.Uint64(), Pilot: c.pilots.Program, GuardsGiveUp: c.pilots.GuardsGiveUp,
+			Name: r.site.GroupName(c.group), Nodes: pick(r.dice, 8, 12), Clock: clock, Seed: r.Uint64(), Pilot: c.pilots.Program, GuardsGiveUp: c.pilots.GuardsGiveUp,
 			Priorities: pick(r.dice, nil, map[string]int64{"ann": 30, "bob": 20, "cyd": 10}),
 		})
 	}
@@ -176,7 +206,9 @@ func (r *bridgedRun) setUp(seed uint64, log io.Writer) (err error) {
 	return nil
 }
 
-func (r *bridgedRun) user() string { return pick(r.dice, "ann", "bob", "cyd") }
+var bridgedUsers = []string{"ann", "bob", "cyd"}
+
+func (r *bridgedRun) user() string { return pick(r.dice, bridgedUsers...) }
 
 // runOrdinaryJob gives Slurm a job. A quarter run to their limits, and half of those ignore SIGTERM.
 func (r *bridgedRun) runOrdinaryJob(c *slurmCluster) {
@@ -241,7 +273,7 @@ func (r *bridgedRun) decide(w *bridgedWorkflow, job *tuttiv1.Job) {
 // insist repeats a request to the parent until it succeeds.
 func (r *bridgedRun) insist(request proto.Message, done func(proto.Message)) {
 	r.unanswered++
-	r.sim.Call(core.ParentGroup, "admin", request, func(answer proto.Message, err error) {
+	r.sim.Call(r.homeOf(request), "admin", request, func(answer proto.Message, err error) {
 		if err == nil {
 			r.unanswered--
 			done(answer)
@@ -257,8 +289,9 @@ func (r *bridgedRun) insist(request proto.Message, done func(proto.Message)) {
 // poll keeps asking for a workflow's state, until that is final.
 func (r *bridgedRun) poll(w *bridgedWorkflow) {
 	asked := r.clock.Now()
-	r.sim.Call(core.ParentGroup, "admin", &tuttiv1.GetRequest{Id: w.id, SkipEstimates: true}, func(answer proto.Message, err error) {
+	r.sim.Call(w.home, "admin", &tuttiv1.GetRequest{Id: w.id, SkipEstimates: len(r.site.Facilities) == 0}, func(answer proto.Message, err error) {
 		if err == nil {
+			r.judgeDiscretion(answer.(*tuttiv1.GetResponse).Job)
 			state := answer.(*tuttiv1.GetResponse).Job.Summary.State
 			w.answers = append(w.answers, bridgedAnswer{asked, r.clock.Now(), state})
 			if jobspec.Finished(state) {
@@ -273,7 +306,7 @@ func (r *bridgedRun) poll(w *bridgedWorkflow) {
 func (r *bridgedRun) drain() (finals []*tuttiv1.Job, err error) {
 	for end := r.sim.Now() + bridgedDrain; len(finals) < len(r.workflows) || r.unanswered > 0; r.sim.RunUntil(r.sim.Now() + 10) {
 		w := r.workflows[min(len(finals), len(r.workflows)-1)]
-		answer, err := sim.Ask[*tuttiv1.GetResponse](r.sim, core.ParentGroup, &tuttiv1.GetRequest{Id: w.id})
+		answer, err := sim.Ask[*tuttiv1.GetResponse](r.sim, w.home, &tuttiv1.GetRequest{Id: w.id})
 		switch summary := answer.GetJob().GetSummary(); {
 		case r.sim.Err() != nil || r.sim.Now() > end:
 			return nil, fmt.Errorf("workflow %d never finished: %v (%w)", w.id, summary, err)

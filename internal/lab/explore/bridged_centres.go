@@ -32,7 +32,7 @@ func (r *bridgedRun) planCentres(d dice, choices bool) {
 		for at := d.seconds(0, 20); at < 1000; at += 20 {
 			r.sim.At(at, func() {
 				// A controller that has just come back has yet to run its triggers.
-				if robbed := c.Suspend(); robbed != "" && c.UpSince() < r.clock.Now().Add(-newsTime) {
+				if robbed := c.Suspend(); robbed != "" && c.UpSince() < c.Clock.Now().Add(-newsTime) {
 					r.fail("a suspension has left the job %s past its end, within its limit", robbed)
 				}
 			})

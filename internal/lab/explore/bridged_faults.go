@@ -132,7 +132,7 @@ func (r *bridgedRun) strikeSlurm(c *slurmCluster, outage time.Duration) {
 // cut off from the parent and its pilots keeps its pulse. That holds no node, and nor does a receipt,
 // or a cancelled job that Slurm lists until it has missed its dead node.
 func (r *bridgedRun) checkReaped(c *slurmCluster, alive bool) {
-	if c.UpSince() > r.clock.Now().Add(-30*time.Second) {
+	if c.UpSince() > c.Clock.Now().Add(-30*time.Second) {
 		return
 	}
 	for _, left := range c.Leftovers() {
@@ -140,7 +140,7 @@ func (r *bridgedRun) checkReaped(c *slurmCluster, alive bool) {
 		if c.PreparedLately(label, slurmSaves+newsTime) {
 			continue
 		}
-		if !r.ranLately(label) && !c.OnlyOnADeadNode(label) && !strings.HasSuffix(label, pilot.ReceiptSuffix) && (!alive || label != bridge.Pulse) {
+		if !r.ranLately(c, label) && !c.OnlyOnADeadNode(label) && !strings.HasSuffix(label, pilot.ReceiptSuffix) && (!alive || label != bridge.Pulse) {
 			r.fail("%s still had the %s, 30 s after its bridge went down", c.Name, left)
 		}
 	}

@@ -53,10 +53,10 @@ func (r *bridgedRun) runsOf(id uint64) (runs []*pieceRun, starts map[uint32]*wir
 }
 
 // ranLately reports whether a label is that of a workflow with a piece that runs, or has just ended.
-func (r *bridgedRun) ranLately(label string) bool {
+func (r *bridgedRun) ranLately(c *slurmCluster, label string) bool {
 	return slices.ContainsFunc(r.workflows, func(w *bridgedWorkflow) bool {
 		runs, _ := r.runsOf(w.id)
-		return strings.HasPrefix(label, fmt.Sprint(w.id, "-")) &&
+		return c.isOf(w, label) &&
 			slices.ContainsFunc(runs, func(run *pieceRun) bool { return run.until > r.clock.Now().Add(-run.timeToLeave()) })
 	})
 }
@@ -74,7 +74,7 @@ func (run *pieceRun) timeToLeave() time.Duration {
 func (r *bridgedRun) checkReleased(w *bridgedWorkflow) {
 	for _, c := range r.slurms {
 		for _, left := range c.Leftovers() {
-			if _, label, _ := strings.Cut(left, " "); strings.HasPrefix(label, fmt.Sprint(w.id, "-")) {
+			if _, label, _ := strings.Cut(left, " "); c.isOf(w, label) {
 				r.fail("%s still had the %s, 30 s after its workflow was cancelled", c.Name, left)
 			}
 		}
@@ -134,6 +134,7 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 	}
 	r.judgeAnswers(w, runs)
 	r.judgeServices(w, runs)
+	r.judgeNotices(w)
 }
 
 func (r *bridgedRun) allOnSlurm(w *bridgedWorkflow) bool {

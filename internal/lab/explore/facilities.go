@@ -12,7 +12,7 @@ import (
 )
 
 // facilitySeeds is a bit of the seed. With it the clusters belong to two or three partners, which are far apart and whose
-// clocks differ by minutes. It goes with all but the narrow cases, and Slurm.
+// clocks differ by minutes. It goes with all but the narrow cases.
 const facilitySeeds = 1 << 41
 
 func (r *run) hasFacilities() bool { return r.seed&facilitySeeds != 0 }
@@ -26,13 +26,24 @@ func (r *run) addFacilities(text string) string {
 	if strings.Contains(text, "cedar") {
 		clusters = pick(r.dice, [][]string{{"ash"}, {"beech"}, {"cedar"}}, [][]string{{"ash", "cedar"}, {"beech"}}, [][]string{{"ash"}, {"beech", "cedar"}})
 	}
-	r.ahead = map[string]time.Duration{}
-	for i, own := range clusters {
-		name := []string{"north", "south", "west"}[i]
-		text += fmt.Sprintf("\n[[facility]]\nname = %q\nclusters = [\"%s\"]\nround_trip = \"%dms\"\n", name, strings.Join(own, `", "`), pick(r.dice, 0, 17, 45, 150))
-		r.ahead[name] = core.DurationOf(r.sign() * pick(r.dice, 0, r.scale(0.001, 2), r.seconds(60, 600)))
+	var lists []string
+	for _, own := range clusters {
+		lists = append(lists, `"`+strings.Join(own, `", "`)+`"`)
 	}
-	return text
+	tables, ahead := drawFacilities(r.dice, lists)
+	r.ahead = ahead
+	return text + tables
+}
+
+// drawFacilities returns the tables of facilities that have some lists of clusters.
+func drawFacilities(d dice, lists []string) (text string, ahead map[string]time.Duration) {
+	ahead = map[string]time.Duration{}
+	for i, own := range lists {
+		name := []string{"north", "south", "west"}[i]
+		text += fmt.Sprintf("\n[[facility]]\nname = %q\nclusters = [%s]\nround_trip = \"%dms\"\n", name, own, pick(d, 0, 17, 45, 150))
+		ahead[name] = core.DurationOf(d.sign() * pick(d, 0, d.scale(0.001, 2), d.seconds(60, 600)))
+	}
+	return text, ahead
 }
 
 // addHomes sends some jobs to another facility than their first piece's. A job can depend only on those of its own home.

@@ -27,6 +27,9 @@ func global(f *facility.Facility, addr core.Addr) core.Addr {
 	return addr
 }
 
+// Facility returns the one that a group is in.
+func (s *Sim) Facility(group int) *facility.Facility { return s.facilities.Of(group) }
+
 // call puts a request to a group, as an admin, and calls done once.
 func (s *Sim) call(group int, user string, request proto.Message, done func(proto.Message, error)) {
 	f := s.facilities.Of(group)

@@ -55,7 +55,13 @@ func (c *Cluster) Scan(_ map[bridge.JobID]string, partitions ...string) (*bridge
 			s.Nodes[n].Class, s.Classes[n].Count, s.Classes[n].Features = n, 1, []string{node.Name}
 		}
 	}
+	if s.LongestGrace = c.longestGrace(); slices.Contains(partitions, Urgent) {
+		c.addUrgent(s)
+	}
 	for _, j := range c.jobs {
+		if j.yields && j.State == bridge.Running {
+			j.Preemptible, j.Grace = j.Start.Add(c.ExemptTime), s.LongestGrace
+		}
 		if j.State == bridge.Queued && !c.withinLimits(&j) {
 			j.State = bridge.Deferred
 		}
@@ -104,7 +110,7 @@ func (c *Cluster) reserve(name string, r bridge.Reservation, user string) error 
 	switch {
 	case c.reservationNamed(name) != nil:
 		return errors.New("duplicate reservation name")
-	case slices.ContainsFunc(c.jobs, func(j job) bool { return j.State == bridge.Running && j.End > r.From && meets(j.Nodes) }):
+	case !r.OverJobs && slices.ContainsFunc(c.jobs, func(j job) bool { return j.State == bridge.Running && j.End > r.From && meets(j.Nodes) }):
 		return errors.New("requested nodes are busy")
 	case !r.Overlap && slices.ContainsFunc(c.reservations, func(o reservation) bool { return !o.Overlap && o.From < r.Until && r.From < o.Until && meets(o.Nodes) }):
 		return errors.New("requested reservation overlaps with another reservation")
@@ -165,7 +171,7 @@ func (c *Cluster) Submit(s bridge.Submission) error {
 	return c.command(func() error {
 		j := job{
 			Job:   bridge.Job{Label: s.Label, User: s.User, Size: int(s.Size), Limit: s.Limit},
-			owner: s.User, reservation: s.Reservation, named: within(s.Partition, c.places(s.Names)),
+			owner: s.User, reservation: s.Reservation, named: within(s.Partition, c.places(s.Names)), urgent: s.Partition == Urgent,
 		}
 		switch r := c.reservationNamed(s.Reservation); {
 		case s.User == Stranger:

@@ -94,6 +94,8 @@ func (c *Cluster) startInOrder() {
 		if r := c.reservationNamed(j.reservation); j.State == bridge.Deferred && r != nil && c.withinLimits(j) {
 			if free := slices.DeleteFunc(slices.Clone(j.named), func(n int32) bool { return !c.mayStartOn(j, r, n) }); len(free) >= j.Size {
 				c.start(j, free[:j.Size])
+			} else {
+				c.preemptFor(j, r)
 			}
 		}
 	}

@@ -72,6 +72,9 @@ type Config struct {
 	BarsRoot bool
 	// MaxJobs, unless it is zero, is how many jobs one user may run.
 	MaxJobs int
+	// GraceTime and ExemptTime are those of preemptible jobs. OnNotice is told of each one that a pilot preempts.
+	GraceTime, ExemptTime time.Duration
+	OnNotice              func(pilot string, nodes int)
 	// Pilot returns the program of a job with a ticket.
 	Pilot func(ticket *wire.PilotTicket, job Surroundings) Program
 }
@@ -93,7 +96,8 @@ type Cluster struct {
 	random *rand.Rand
 	state
 	// saved is what the controller would have after a crash.
-	saved state
+	saved     state
+	everSaved []string
 	// upSince is core.Never while the controller is down.
 	upSince core.Time
 	// CutOff keeps the bridge from Slurm, and Mute only keeps Slurm's answers from it.
@@ -128,6 +132,9 @@ type job struct {
 	small       bool
 	program     Program
 	ticket      *wire.PilotTicket
+	// An urgent job preempts one that yields. Preempted is when it last did so, or when it was given notice.
+	urgent, yields bool
+	preempted      core.Time
 	// owed is the last end that the bridge gave it.
 	owed core.Time
 }
@@ -198,7 +205,7 @@ func (c *Cluster) tick(second int) {
 		c.reap()
 	}
 	if every(savePeriod, 0) {
-		c.saved = c.clone()
+		c.save()
 	}
 }
 

@@ -91,7 +91,9 @@ func (h *hold) flawOf(r *reservation, n int32) string {
 // isTaken allows for a job that overruns, until that is the reason for a late start.
 func (h *hold) isTaken(r *reservation, n int32) bool {
 	s := span{max(core.Time(r.From), floor(h.view.at)), core.Time(r.Until)}
-	meets := func(c occupancy) bool { return !h.owns(c.label) && c.from < s.until && s.from < c.against(h.row.Part).until }
+	meets := func(c occupancy) bool {
+		return !h.owns(c.label) && c.from < s.until && s.from < c.against(h.row.Part).until
+	}
 	return slices.ContainsFunc(h.view.occupancies[n], meets) || h.view.repeatsOn(n, s)
 }
 

@@ -38,7 +38,7 @@ func TestThePiecesOfAPartMayBeOnDifferentIslands(t *testing.T) {
 			part.Pieces = append(part.Pieces, &tuttiv1.Piece{Cluster: "a", Nodes: size})
 		}
 		r.wantQuote(part, true, 86)
-		for i, list := range r.book.reserveOn(r.book.board(0), part, span{at(20), at(200)}).Nodes {
+		for i, list := range r.book.reserveOn(r.book.board(nil), part, span{at(20), at(200)}).Nodes {
 			if sizes[i] == 2 && list != "n[0,2]" && list != "n[1,3]" {
 				t.Errorf("of %v, one is on %s", sizes, list)
 			}

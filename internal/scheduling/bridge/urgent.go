@@ -93,7 +93,9 @@ func (v *view) priced(b *board, spec *wire.Part, from core.Time) *board {
 }
 
 // mayLaunch reports whether the pilots would stop nobody without leave.
-func (h *hold) mayLaunch() bool { return !h.row.Part.Evicts || h.evictsFor == h.row.Committed.Revision && h.fresh() }
+func (h *hold) mayLaunch() bool {
+	return !h.row.Part.Evicts || h.evictsFor == h.row.Committed.Revision && h.fresh()
+}
 
 // victimsOf returns the jobs that a part's pilots would preempt in a reservation.
 func (v *view) victimsOf(spec *wire.Part, r *reservation) (victims []*Job) {
