@@ -47,7 +47,7 @@ func TestBridgeRunsAGuestAsItsAccountAndTellsItsHomeNothingElse(t *testing.T) {
 	refused(4, "petrel has 3")
 	refused(11, "quota of 10")
 
-	spec := home.across(coast, stamp, stamp+`echo $(id -un) $HOME $DATA ${PATH%%:*} $SLURM_JOB_ACCOUNT $(cat given) $(srun printenv SLURMD_NODENAME | sort) $SLURM_SUBMIT_DIR > seen; sleep 1`)
+	spec := home.across(coast, stamp, stamp+`echo $(id -un) $HOME $DATA ${PATH%%:*} $SLURM_JOB_ACCOUNT $(cat $TUTTI_INPUTS/given) $(srun printenv SLURMD_NODENAME | sort) $SLURM_SUBMIT_DIR > seen; sleep 1`)
 	script := spec.Pieces[1].Script
 	spec.Pieces[1].Nodes, script.Dir, script.Env = 2, "$BASE", []string{"BASE=" + coast.work, "DATA=~/in/$USER", "PATH=~/bin:$PATH"}
 	script.Inputs = []*tuttiv1.Script_File{{Name: "given", Data: []byte("input")}}
@@ -78,7 +78,7 @@ func TestBridgeCarriesAGuestsTunnelsUntilThePartnershipEnds(t *testing.T) {
 	check(t, isEchoed(there, 1<<20))
 	check(t, isEchoed(back, 1<<20))
 	coast.run(0, "partner", "end", "home")
-	s.within("freeing the nodes", time.Now(), s.nothingLeft(), aloneLimit)
+	s.within("freeing the nodes", time.Now(), s.nothingLeft(), 2*toldLimit)
 	home.finish(both.id, tuttiv1.State_STATE_CANCELLED)
 }
 

@@ -60,7 +60,7 @@ func fly(dir string) (int, error) {
 	err = f.prepare(dir)
 	if f.scripts != nil {
 		f.scripts.UseBoards(f.boards)
-		defer f.scripts.DrainTunnels()
+		defer f.deliverLastWords()
 		f.pilot = pilot.New(f, ticket, node, f.scripts)
 	} else {
 		f.pilot = pilot.New(f, ticket, node, nil)

@@ -21,7 +21,7 @@ var jobFields = []string{
 	"JobID", "ArrayTaskID", "State", "PriorityLong", "SubmitTime", "StartTime", "EndTime", "TimeLimit", "NumNodes",
 	"NodeList", "SchedNodes", "Partition", "exit_code", "UserName", "Reason", "Name", "Comment", "ReqNodes",
 	"admin_comment", "BatchHost", "Reservation", "Feature", "MinCpus", "MinMemory", "tres-per-node", "tres-per-job", "tres-per-task",
-	"EligibleTime", "QOS", "HetJobID",
+	"EligibleTime",
 }
 
 // forEver is what Slurm plans for a job that has no limit.

@@ -98,6 +98,14 @@ func partitionsBelow(name, partitions string) (lower []record) {
 	return slices.DeleteFunc(lower, func(r record) bool { return r.number("PriorityTier") >= tier })
 }
 
+// victimFields returns those that a scan needs for markVictim alone.
+func (p *preemption) victimFields() []string {
+	if len(p.graces) == 0 {
+		return nil
+	}
+	return []string{"QOS", "HetJobID"}
+}
+
 // markVictim says from when a job may be preempted, if ever. A hetjob is left out, since any one component can exempt it.
 func (c *config) markVictim(j *bridge.Job, r record) {
 	grace, yields := c.graces[r[c.by]]
