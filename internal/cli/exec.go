@@ -38,16 +38,21 @@ It ends with the job, or with this command. The exit code is the command's.`,
 		request.Stdin, request.Stdout, request.Stderr = v.stdin, v.stdout, v.stderr
 		ctx, cancel := v.timed(ctx)
 		defer cancel()
-		switch code, err := inside.Run(ctx, v.Client, request); {
-		case err != nil && code == exitFailure:
-			return err
-		case err != nil:
-			return exitError{err, code}
-		case code != 0:
-			return exitError{errSilent, code}
-		}
-		return nil
+		return endAs(inside.Run(ctx, v.Client, request))
 	})
 	cmd.Flags().Lookup("json").Hidden = true
 	return cmd
+}
+
+// endAs passes on the end of a command in a job.
+func endAs(code int, err error) error {
+	switch {
+	case err != nil && code == exitFailure:
+		return err
+	case err != nil:
+		return exitError{err, code}
+	case code != 0:
+		return exitError{errSilent, code}
+	}
+	return nil
 }

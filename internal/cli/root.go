@@ -35,6 +35,7 @@ var verbs = []verb{
 	{"priority", newPriorityCommand},
 	{"wait", newWaitCommand},
 	{"output", newOutputCommand},
+	{"alloc", newAllocCommand},
 	{"exec", newExecCommand},
 	{"run", newRunCommand},
 	{"pieces", newPiecesCommand},

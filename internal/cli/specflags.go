@@ -40,6 +40,8 @@ type specFlags struct {
 	// given has what was typed for the flags with a syntax of their own, and the files that have been read.
 	given []string
 	trail sbatch.Trail
+	// interactive gives every piece a script, for its folder and variables.
+	interactive bool
 }
 
 // pieceFlags describe the only piece, so they do not go with several.
@@ -236,6 +238,11 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 
 // placeScripts gives each script its folder, output file and environment.
 func (f *specFlags) placeScripts(v *userVerb, spec *tuttiv1.JobSpec) error {
+	for _, piece := range spec.Pieces {
+		if f.interactive && piece.Script == nil {
+			piece.Script = &tuttiv1.Script{Text: ":"}
+		}
+	}
 	scripted := func(piece *tuttiv1.Piece) bool { return piece.Script != nil }
 	options := slices.Collect(jobspec.EveryOption(spec.Pieces))
 	if !slices.ContainsFunc(options, scripted) {

@@ -1,4 +1,4 @@
-// Package inside runs a command in a running job, from any machine that has a credential.
+// Package inside runs a command in a job, which may be made for it, from any machine that has a credential.
 package inside
 
 import (
@@ -23,6 +23,8 @@ type Request struct {
 	// Node is one of the piece's, or "" for its script's.
 	Node     string
 	Terminal bool
+	// Spare, if it is set, says whether the command goes on after an interrupt.
+	Spare func() bool
 	step.Command
 }
 
@@ -33,7 +35,11 @@ func Run(ctx context.Context, c *client.Client, r Request) (int, error) {
 	if err != nil {
 		return 1, err
 	}
-	conn, node, err := c.Visit(ctx, &tuttiv1.VisitRequest{Id: id, Piece: int32(max(piece, 0)), Node: r.Node})
+	return r.run(ctx, c, id, max(piece, 0))
+}
+
+func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece int) (int, error) {
+	conn, node, err := c.Visit(ctx, &tuttiv1.VisitRequest{Id: id, Piece: int32(piece), Node: r.Node})
 	if err != nil {
 		return 1, err
 	}
@@ -76,7 +82,7 @@ func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int,
 		case s := <-signals:
 			if s == syscall.SIGWINCH {
 				go visit.Resize(r.window())
-			} else if s != syscall.SIGPIPE { // A connection to a replica may have caused that.
+			} else if s != syscall.SIGPIPE && (s != syscall.SIGINT || r.Spare == nil || !r.Spare()) { // A connection to a replica may cause the first.
 				visit.Close()
 				<-ended
 				return signalled(s.(syscall.Signal)), nil

@@ -1,6 +1,7 @@
 package sbatch
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -174,7 +175,11 @@ func (r *reader) environment() part {
 	s := scanner{reader: r, source: fromEnvironment, parts: []part{{}}}
 	variables := map[string]string{}
 	for _, entry := range r.Env {
-		if name, value, _ := strings.Cut(entry, "="); strings.HasPrefix(name, "SBATCH_") || strings.HasPrefix(name, "SLURM_") {
+		name, value, _ := strings.Cut(entry, "=")
+		if rest, own := strings.CutPrefix(name, cmp.Or(r.Interactive, "SBATCH_")); own {
+			variables["SBATCH_"+rest] = value
+		}
+		if strings.HasPrefix(name, "SLURM_") {
 			variables[name] = value
 		}
 	}

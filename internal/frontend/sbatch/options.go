@@ -183,6 +183,9 @@ func findOption(match func(*option) bool) *option {
 	return nil
 }
 
+// Has reports whether sbatch has an option of this name.
+func Has(name string) bool { return exactOption(name) != nil }
+
 func exactOption(name string) *option {
 	return findOption(func(o *option) bool { return o.name == name })
 }

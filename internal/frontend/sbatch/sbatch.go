@@ -26,7 +26,9 @@ type Request struct {
 	Stdin io.Reader
 	// Name is set if the call is not sbatch's but Tutti's, and names what Stdin reads.
 	Name string
-	Env  []string
+	// Interactive is set if a command follows the options, and no script. It begins the variables that stand for SBATCH_*.
+	Interactive string
+	Env         []string
 	// Process is the caller. Without one, the script gets the usual umask and the node's limits.
 	Process *jobenv.Process
 	// Dir is the current folder, as an absolute path.
@@ -54,6 +56,8 @@ type Job struct {
 	Spec *tuttiv1.JobSpec
 	// Warnings may quote control characters from the script.
 	Warnings []string
+	// Command is that of an interactive job, if it has one.
+	Command []string
 
 	Parsable, Wait, Quiet, TestOnly, Help, Version bool
 	// NamedCluster is set if --clusters was given.
@@ -69,6 +73,10 @@ func Read(request Request) (*Job, error) {
 	given, rest := r.scan(wordsOf(r.Args), fromCommandLine)
 	if first := given[0]; r.err == nil && (first.has("help") || first.has("version")) {
 		return &Job{Help: first.has("help"), Version: first.has("version")}, nil
+	}
+	var command []string
+	for ; r.Interactive != "" && len(rest) > 0; rest = rest[1:] {
+		command = append(command, rest[0].text)
 	}
 	name, script := r.load(given, rest)
 	if r.err != nil {
@@ -91,7 +99,7 @@ func Read(request Request) (*Job, error) {
 	if r.err != nil {
 		return job, r.err
 	}
-	job.Spec, job.Warnings = spec, r.warnings
+	job.Spec, job.Warnings, job.Command = spec, r.warnings, command
 	return job, nil
 }
 
@@ -107,6 +115,10 @@ func (r *reader) load(given []part, rest []word) (name string, script *tuttiv1.S
 	}
 	switch {
 	case r.err != nil:
+	case r.Interactive != "" && wrap.option != nil:
+		r.fail("", "--wrap is for sbatch; give the command after the options")
+	case r.Interactive != "":
+		name, script.Text = "interactive", "#!/bin/sh\n"
 	case wrap.option != nil && len(rest) > 0:
 		r.fail("", "--wrap does not go with a script or arguments, such as %.40q; quote the whole command", rest[0].text)
 	case wrap.option != nil:

@@ -44,7 +44,7 @@ type command struct {
 var programs = map[string]func(*command, context.Context) error{
 	"sbatch": (*command).sbatch, "squeue": (*command).squeue, "scancel": (*command).scancel, "sacct": (*command).sacct,
 	"sinfo": (*command).sinfo, "scontrol": (*command).scontrol, "sacctmgr": (*command).sacctmgr, "sshare": (*command).sshare,
-	"srun": (*command).srun,
+	"srun": (*command).srun, "salloc": (*command).salloc,
 }
 
 // Answers reports whether name is one of the programs that Main can be.

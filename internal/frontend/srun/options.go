@@ -38,7 +38,7 @@ var passedOver = []option{
 	{names: "pty? x11?", refusal: "a script has no terminal or display"},
 	{names: "multi-prog", refusal: "choose the program in a script, by SLURM_PROCID"},
 	{names: "C,constraint=", refusal: "name the nodes with --nodelist"},
-	{names: "M,clusters= b,begin= d,dependency= H,hold I,immediate? test-only", refusal: "a step runs in its own job, in its turn"},
+	{names: "M,clusters= b,begin= d,dependency= H,hold I,immediate? test-only deadline= urgent", refusal: "a step runs in its own job, in its turn"},
 	{names: "bcast? container= epilog= prolog= task-epilog= task-prolog= signal= uid= gid=", refusal: "Tutti has no such thing"},
 }
 

@@ -14,14 +14,19 @@ import (
 
 // FromOutside returns what runs a command line in the job that its --jobid names, unless this process
 // is in that job, or the line names none. The job's own srun then does the rest. A terminal is for one task, and needs no srun.
+// It always comes from outside.
 func FromOutside(args []string) (*inside.Request, error) {
 	w := &words{}
 	flags := newFlags(w)
-	if flags.Parse(withPlainK(args)) != nil || w.job == "" || flags.Changed("version") {
+	if flags.Parse(withPlainK(args)) != nil || flags.Changed("version") {
 		return nil, nil //nolint:nilerr // The usual reading says what is wrong.
 	}
+	own := os.Getenv("TUTTI_JOB_ID")
+	if w.job == "" && own != "" && flags.Changed("pty") {
+		w.job = own + "+" + os.Getenv("TUTTI_PIECE")
+	}
 	id, _, _ := strings.Cut(w.job, "+")
-	if os.Getenv(step.MarkName) != "" && id == os.Getenv("TUTTI_JOB_ID") {
+	if id == "" || os.Getenv(step.MarkName) != "" && id == own && !flags.Changed("pty") {
 		return nil, nil
 	}
 	options, command := args[:len(args)-flags.NArg()], args[len(args)-flags.NArg():]

@@ -1,0 +1,105 @@
+package slurm
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/frontend/inside"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/frontend/srun"
+	"tutti/internal/scripts/jobenv"
+)
+
+// salloc runs its command on the job's first node, as Slurm runs a shell with use_interactive_step.
+func (c *command) salloc(ctx context.Context) error {
+	job, err := c.readInteractive(ctx, c.args, "SALLOC_")
+	if err != nil {
+		return err
+	}
+	a := inside.Allocation{}
+	a.Stdin, a.Stdout, a.Stderr = c.stdin, c.stdout, c.stderr
+	a.Choose(job.Command)
+	a.Waiting = c.teller(job, "job %d queued and waiting for resources")
+	a.Granted = c.teller(job, "Granted job allocation %d")
+	return c.allocate(ctx, job, a)
+}
+
+// solo is srun outside a job.
+func (c *command) solo(ctx context.Context, line *srun.Solo) error {
+	job, err := c.readInteractive(ctx, line.Options, "SLURM_")
+	if err != nil {
+		return err
+	}
+	a := inside.Allocation{Patience: line.Patience, Request: line.Request}
+	a.Stdin, a.Stdout, a.Stderr = c.stdin, c.stdout, c.stderr
+	var waited atomic.Bool
+	a.Waiting = func(s *tuttiv1.Summary) {
+		waited.Store(true)
+		c.teller(job, "job %d queued and waiting for resources")(s)
+	}
+	a.Granted = func(s *tuttiv1.Summary) {
+		if waited.Load() {
+			c.teller(job, "job %d has been allocated resources")(s)
+		}
+	}
+	var last time.Time
+	a.Spare = func() bool {
+		if line.Quits || time.Since(last) < time.Second {
+			return false
+		}
+		last = time.Now()
+		fmt.Fprintln(c.stderr, "srun: interrupt (one more within 1 sec to abort)")
+		return true
+	}
+	return c.allocate(ctx, job, a)
+}
+
+// readInteractive reads options, and those variables with a prefix that stand for sbatch's.
+func (c *command) readInteractive(ctx context.Context, args []string, prefix string) (*sbatch.Job, error) {
+	dir, err := os.Getwd()
+	if err != nil {
+		return nil, err
+	}
+	var job *sbatch.Job
+	err = c.connected(ctx, func(ctx context.Context) (err error) {
+		job, err = sbatch.Read(sbatch.Request{
+			Args: args, Interactive: prefix, Env: os.Environ(), Process: jobenv.Self(), Dir: dir, Now: c.now, Site: sbatch.Live(ctx, c.Client),
+		})
+		switch {
+		case err != nil:
+			return c.unreadable(err)
+		case job.Help:
+			c.printf("Usage: salloc [options] [COMMAND...]\n\nIt takes sbatch's options.\n%s", sbatch.Usage())
+		case job.Version:
+			c.printVersion()
+		case job.TestOnly:
+			if err := c.testOnly(ctx, job.Spec); err != nil {
+				return err
+			}
+		default:
+			return nil
+		}
+		return errAnswered
+	})
+	return job, err
+}
+
+func (c *command) teller(job *sbatch.Job, format string) func(*tuttiv1.Summary) {
+	return func(s *tuttiv1.Summary) {
+		if !job.Quiet {
+			fmt.Fprintf(c.stderr, c.name+": "+format+"\n", s.Id)
+		}
+	}
+}
+
+func (c *command) allocate(ctx context.Context, job *sbatch.Job, a inside.Allocation) error {
+	for _, warning := range job.Warnings {
+		c.say("warning", warning)
+	}
+	a.Spec = job.Spec
+	return c.endAs(inside.Allocate(ctx, c.Client, a))
+}

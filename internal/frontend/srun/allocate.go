@@ -1,0 +1,90 @@
+package srun
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"tutti/internal/frontend/inside"
+	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scripts/step"
+)
+
+// Outside a job, an option goes to the job that srun makes if sbatch has it, and also to the step in that job. These are the exceptions.
+var (
+	onlyForJob  = strings.Fields("clusters begin dependency hold constraint exclude immediate test-only time mem mem-per-cpu mem-per-gpu cpus-per-gpu pty deadline urgent")
+	onlyForStep = strings.Fields("output error input open-mode export wait verbose propagate jobid cpu-freq hint mem-bind no-kill oversubscribe")
+)
+
+// A Solo is a command line outside any job, which needs one of its own.
+type Solo struct {
+	// Options describe that job, as they would to salloc.
+	Options []string
+	// Patience is that of an [inside.Allocation].
+	Patience time.Duration
+	// Quits is set if one interrupt is to end it.
+	Quits bool
+	inside.Request
+}
+
+// OnItsOwn returns nil in a job, or if the line needs none, or cannot be read.
+func OnItsOwn(args []string) (*Solo, error) {
+	if os.Getenv(step.MarkName)+os.Getenv("TUTTI_JOB_ID")+os.Getenv("SLURM_JOB_ID") != "" {
+		return nil, nil
+	}
+	s := &Solo{}
+	s.Args = []string{"srun"}
+	for {
+		flags := newFlags(&words{})
+		if flags.ParseAll(withPlainK(args), s.take) != nil || flags.NArg() == 0 {
+			return nil, nil //nolint:nilerr // The usual reading says what is wrong.
+		}
+		args = args[len(args)-flags.NArg():]
+		next := slices.Index(args, ":")
+		if next < 0 {
+			break
+		}
+		s.Options, s.Args, args = append(s.Options, ":"), append(s.Args, args[:next+1]...), args[next+1:]
+	}
+	s.Options, s.Args = slices.Insert(s.Options, 0, "--job-name="+filepath.Base(args[0])), append(s.Args, args...)
+	if _, err := parseLines(s.Args[1:]); err != nil {
+		return nil, err
+	}
+	if s.Terminal {
+		s.Args, s.Env = args, []string{"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0"}
+	}
+	return s, nil
+}
+
+func (s *Solo) take(flag *pflag.Flag, value string) error {
+	word := "--" + flag.Name
+	if flag.NoOptDefVal == "" || value != flag.NoOptDefVal {
+		word += "=" + value
+	}
+	if sbatch.Has(flag.Name) && !slices.Contains(onlyForStep, flag.Name) {
+		s.Options = append(s.Options, word)
+	}
+	if !slices.Contains(onlyForJob, flag.Name) {
+		s.Args = append(s.Args, word)
+	}
+	switch flag.Name {
+	case "version":
+		return ErrVersion
+	case "pty":
+		s.Terminal = true
+	case "disable-status", "quit-on-interrupt":
+		s.Quits = true
+	case "immediate":
+		seconds, err := strconv.ParseUint(value, 10, 20)
+		if s.Patience = time.Duration(max(seconds, 1)) * time.Second; err != nil {
+			return errors.New("give a number of seconds")
+		}
+	}
+	return nil
+}
