@@ -17,7 +17,7 @@ func (t *Timeline) Growth(needs []Need, wanted []int32, notBefore, notAfter, len
 		return nil
 	}
 	more := make([]int32, len(needs))
-	t.replay(&d, t.windows(&d, notBefore, notAfter, length), func(at int64, free []int32, surplus int32) bool {
+	t.replay(&d, t.windows(&d, exactly, notBefore, notAfter, length), func(at int64, free []int32, surplus int32) bool {
 		clear(more)
 		goOn := d.split.work <= mostRoomWork && len(steps)*len(needs) < mostGrowths
 		if goOn && d.fits(free, surplus) {

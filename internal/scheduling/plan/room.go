@@ -41,7 +41,11 @@ func (t *Timeline) RoomFor(needs []Need, wanted int32, notBefore, notAfter, leng
 			steps = append(steps, Step{at, room})
 		}
 	}
-	t.replay(&d, t.windows(&d, notBefore, notAfter, length), func(at int64, free []int32, surplus int32) bool {
+	level := exactly
+	if len(d.classes) == 1 && d.split == nil {
+		level = func(free int32) int32 { return d.room(nil, free-d.nodes, wanted) }
+	}
+	t.replay(&d, t.windows(&d, level, notBefore, notAfter, length), func(at int64, free []int32, surplus int32) bool {
 		if d.split != nil && d.split.work > mostRoomWork {
 			add(at, 0)
 			return false
@@ -55,10 +59,15 @@ func (t *Timeline) RoomFor(needs []Need, wanted int32, notBefore, notAfter, leng
 	return steps
 }
 
+// A rounding lowers a count to its level. It keeps their order, so the minimum of the levels is the level of the minimum.
+type rounding func(free int32) int32
+
+func exactly(free int32) int32 { return free }
+
 // windows describes what each of a demand's classes gives for length, by the start.
-func (t *Timeline) windows(d *demand, notBefore, notAfter, length int64) (changes []change) {
+func (t *Timeline) windows(d *demand, level rounding, notBefore, notAfter, length int64) (changes []change) {
 	for _, class := range d.classes {
-		changes = t.columns[class].appendWindows(changes, class, max(notBefore, t.start), notAfter, max(length, 1))
+		changes = t.columns[class].appendWindows(changes, class, level, max(notBefore, t.start), notAfter, max(length, 1))
 	}
 	return changes
 }
@@ -101,15 +110,15 @@ func (d *demand) room(free []int32, spare, wanted int32) int32 {
 }
 
 // appendWindows describes the column's minimum over length, for starts from start to notAfter.
-func (c *column) appendWindows(changes []change, class int32, start, notAfter, length int64) []change {
+func (c *column) appendWindows(changes []change, class int32, level rounding, start, notAfter, length int64) []change {
 	var w window
 	first := len(changes)
 	head, enters := c.locate(start), start // the next step to enter the window, and its time
 	for start <= notAfter && start != Never {
 		for end := End(start, length); enters < end; {
-			after, ends := c.next(head)
-			w.push(c.count(head), ends)
-			head, enters = after, ends
+			free := level(c.count(head))
+			head, enters = c.nextLevel(head, free, level, End(notAfter, length))
+			w.push(free, enters)
 		}
 		low := w.lowest(start)
 		if len(changes) == first || changes[len(changes)-1].free != low.free {
@@ -121,6 +130,20 @@ func (c *column) appendWindows(changes []change, class int32, start, notAfter, l
 		}
 	}
 	return changes
+}
+
+// nextLevel returns the first later step whose level is not at's own, and its time, which is Never if there is none.
+// It may stop at any step that begins from until on.
+func (c *column) nextLevel(at cursor, own int32, level rounding, until int64) (cursor, int64) {
+	for {
+		var begins int64
+		if at, begins = c.next(at); begins >= until || level(c.count(at)) != own {
+			return at, begins
+		}
+		if b := c.bounds[at.block]; at.step == 0 && level(b.low) == own && level(b.high) == own {
+			at.step = c.blocks[at.block].steps - 1
+		}
+	}
 }
 
 // A window is the minimum of one class over a sliding interval. It keeps only
