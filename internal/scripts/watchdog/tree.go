@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/scripts/lineage"
 )
@@ -178,6 +180,9 @@ func identities(processes []stat) (all []identity) {
 // glimpse lists the processes below this one, parents first, at a cost that does not depend
 // on the machine's others. It may miss any while one of them starts or ends.
 func glimpse() (found []stat) {
+	if childless() {
+		return nil
+	}
 	pids, known := lineage.Below(os.Getpid())
 	if !known {
 		return descendants()
@@ -204,6 +209,9 @@ func (t *tree) thaw() {
 
 // descendants lists the processes below this one, parents first.
 func descendants() []stat {
+	if childless() {
+		return nil
+	}
 	children := map[int][]stat{}
 	all, _ := procfs.AllProcs() // SIGKILL does not depend on this list.
 	for _, process := range all {
@@ -217,6 +225,11 @@ func descendants() []stat {
 		delete(children, found[i].pid)
 	}
 	return found
+}
+
+// childless reports whether no process at all is below this one, as after most scripts. Unlike a list, the kernel's answer is exact.
+func childless() bool {
+	return errors.Is(unix.Waitid(unix.P_ALL, 0, &unix.Siginfo{}, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil), syscall.ECHILD)
 }
 
 // isBelow reports whether a process descends from this one.
