@@ -14,6 +14,9 @@ import (
 // spaceInterval is how often free space is measured.
 const spaceInterval = 250 * time.Millisecond
 
+// rowPatience is how long writes may pass applied rows over. Most rows of a short job come and go within it.
+const rowPatience = 500 * time.Millisecond
+
 // disk is the state of the write pipeline. One write is under way at a time, and
 // whatever gathers meanwhile goes in the next.
 type disk struct {
@@ -26,6 +29,8 @@ type disk struct {
 	waiting []*raftpb.Message
 	full    bool
 	checked core.Time
+	// rowsDue is when the rows that have been passed over must be saved, or zero if there are none.
+	rowsDue core.Time
 }
 
 // drain carries out whatever Raft has decided.
@@ -93,6 +98,9 @@ func (n *Node) write() {
 	}
 	waiting := n.disk.waiting
 	n.disk.waiting = nil
+	if n.disk.rowsDue != 0 && n.now() >= n.disk.rowsDue {
+		n.store.Hurry()
+	}
 	if !n.store.NeedsWrite() {
 		n.release(waiting)
 		return
@@ -100,6 +108,11 @@ func (n *Node) write() {
 	n.compact()
 	write := n.store.TakeWrite()
 	n.disk.writing, n.disk.began = true, n.now()
+	if !write.PassesRowsOver() {
+		n.disk.rowsDue = 0
+	} else if n.disk.rowsDue == 0 {
+		n.disk.rowsDue = n.disk.began.Add(rowPatience)
+	}
 	var err error
 	var ended core.Time
 	n.world.Background(func() {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,6 +17,12 @@ import (
 // An entry is stored under its index as its term, its offset, and its data.
 // The offset is the size of the whole log up to the entry's end.
 const entryHeader = 16
+
+// Data of leastPacked bytes or more is stored compressed, and its term then has the bit packed.
+const (
+	leastPacked = 512
+	packed      = 1 << 63
+)
 
 // entryOverhead is roughly what an entry costs beyond its data.
 const entryOverhead = 128
@@ -61,12 +68,16 @@ func (s *Store) Append(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		s.state.LastOffset += sizeOf(e)
 		s.recent.add(entry{e, s.state.LastOffset})
-		key := logKey(e.GetIndex())
-		op := s.pending.SetDeferred(len(key), entryHeader+len(e.Data))
+		key, term, data := logKey(e.GetIndex()), e.GetTerm(), e.Data
+		if len(data) >= leastPacked {
+			s.packing = s2.Encode(s.packing, data)
+			term, data = term|packed, s.packing
+		}
+		op := s.pending.SetDeferred(len(key), entryHeader+len(data))
 		copy(op.Key, key)
-		binary.BigEndian.PutUint64(op.Value, e.GetTerm())
+		binary.BigEndian.PutUint64(op.Value, term)
 		binary.BigEndian.PutUint64(op.Value[8:], s.state.LastOffset)
-		copy(op.Value[entryHeader:], e.Data)
+		copy(op.Value[entryHeader:], data)
 		s.Fail(op.Finish())
 	}
 	s.state.Last, s.urgent = PositionOf(entries[len(entries)-1]), true
@@ -108,10 +119,15 @@ func (s *Store) entry(index uint64) entry {
 		return e
 	}
 	e := entry{Entry: &raftpb.Entry{Index: &index}}
-	found, err := read(s.db, logKey(index), func(value []byte) error {
-		e.Term, e.offset = new(binary.BigEndian.Uint64(value)), binary.BigEndian.Uint64(value[8:])
-		e.Data = slices.Clone(value[entryHeader:])
-		return nil
+	found, err := read(s.db, logKey(index), func(value []byte) (err error) {
+		term := binary.BigEndian.Uint64(value)
+		e.Term, e.offset = new(term&^packed), binary.BigEndian.Uint64(value[8:])
+		if term&packed == 0 {
+			e.Data = slices.Clone(value[entryHeader:])
+		} else {
+			e.Data, err = s2.Decode(nil, value[entryHeader:])
+		}
+		return err
 	})
 	if !found && err == nil {
 		err = fmt.Errorf("log entry %d: %w", index, pebble.ErrNotFound)

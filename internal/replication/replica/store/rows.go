@@ -18,7 +18,7 @@ func (s *Store) SavedApplied() uint64 { return s.saved.Applied.GetIndex() }
 
 // Apply makes the changes of a committed batch, which ends at the given entry.
 func (s *Store) Apply(at *wire.LogPosition, changes []*wire.RowChange) {
-	s.change(s.state.Shelf, changes)
+	s.applied.add(s.state.Applied, changes)
 	s.state.Applied = at
 	if s.watcher != nil {
 		s.watcher.Applied(at.Index, changes)
@@ -78,7 +78,7 @@ func (s *Store) Install(at *wire.LogPosition) {
 	s.state.Shelf ^= 1
 	s.Unstage()
 	s.dropEntries(0, math.MaxUint64)
-	s.recent = recentEntries{}
+	s.recent, s.applied = recentEntries{}, appliedRows{}
 	s.state.Applied, s.state.Dropped, s.state.Last = at, at, at
 	s.state.DroppedOffset, s.urgent = s.state.LastOffset, true
 	if s.watcher != nil {
@@ -86,14 +86,14 @@ func (s *Store) Install(at *wire.LogPosition) {
 	}
 }
 
-func (s *Store) change(shelf uint32, changes []*wire.RowChange) {
+func (s *Store) change(batch *pebble.Batch, shelf uint32, changes []*wire.RowChange) {
 	var key []byte
 	for _, change := range changes {
 		key = rowKey(key[:0], shelf, change.Key)
 		if change.Remove {
-			s.Fail(s.pending.Delete(key, nil))
+			s.Fail(batch.Delete(key, nil))
 		} else {
-			s.Fail(s.pending.Set(key, change.Value, nil))
+			s.Fail(batch.Set(key, change.Value, nil))
 		}
 	}
 }

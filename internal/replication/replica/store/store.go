@@ -55,6 +55,7 @@ type Store struct {
 	state, saved *rows.ReplicaState
 	pending      *pebble.Batch
 	staged       staged
+	applied      appliedRows
 	// writes is the number of the last write that was taken.
 	writes uint64
 	// tally is nil until Rejoin, and tallied is what it said when the store was opened.
@@ -67,6 +68,8 @@ type Store struct {
 	recent  recentEntries
 	views   map[*View]bool
 	watcher Watcher
+	// packing is where each entry is compressed.
+	packing []byte
 	// finder serves Get until the next write finishes.
 	finder *pebble.Iterator
 }

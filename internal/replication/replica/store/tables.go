@@ -52,7 +52,7 @@ func (s *Store) Stage(changes []*wire.RowChange) {
 	for i, row := range changes {
 		if s.staged.barred || row.Remove || bytes.Compare(row.Key, s.staged.last) <= 0 {
 			s.barTables()
-			s.change(s.state.Shelf^1, changes[i:])
+			s.change(s.pending, s.state.Shelf^1, changes[i:])
 			return
 		}
 		s.staged.shelf = s.state.Shelf ^ 1
@@ -66,7 +66,7 @@ func (s *Store) Sated() bool { return s.staged.bytes >= mostStaged || s.pending.
 // barTables has any further rows of this write go into its batch. If those so far are few, they go there too.
 func (s *Store) barTables() {
 	if st := s.staged; len(st.tables) > 0 && st.bytes < tableBytes/4 {
-		s.change(st.shelf, st.tables[0])
+		s.change(s.pending, st.shelf, st.tables[0])
 		s.staged = staged{}
 	}
 	s.staged.barred = true

@@ -17,21 +17,34 @@ type Write struct {
 	batch  *pebble.Batch
 	state  *rows.ReplicaState
 	staged staged
+	// applied is empty if they are passed over.
+	applied        appliedRows
+	passesRowsOver bool
 	// tally is what the tally says afterwards, or nil if that is not kept yet.
 	tally []byte
 }
 
 // NeedsWrite reports whether there are changes that should not wait.
-func (s *Store) NeedsWrite() bool { return s.urgent || s.pending.Len() > lazyBytes }
+func (s *Store) NeedsWrite() bool {
+	return s.urgent || max(s.pending.Len(), s.applied.bytes) > lazyBytes
+}
 
 // Hurry makes the applied rows urgent, if they are not all on disk.
-func (s *Store) Hurry() { s.urgent = s.urgent || !s.pending.Empty() || s.Applied() > s.SavedApplied() }
+func (s *Store) Hurry() {
+	s.urgent = s.urgent || !s.pending.Empty() || s.Applied() > s.SavedApplied()
+	s.applied.hurried = s.urgent
+}
 
 // TakeWrite gathers the changes so far. The caller commits and finishes one
 // write before it takes the next.
 func (s *Store) TakeWrite() *Write {
 	tables := s.takeTables()
 	w := &Write{store: s, staged: tables, batch: s.pending, state: proto.CloneOf(s.state)}
+	if w.passesRowsOver = s.applied.mayWait(); w.passesRowsOver {
+		w.state.Applied = s.applied.since
+	} else {
+		w.applied, s.applied = s.applied, appliedRows{}
+	}
 	s.setMessage(w.batch, stateKey, w.state)
 	s.link(w.batch)
 	if s.tally != nil {
@@ -49,6 +62,7 @@ func (w *Write) Commit() error {
 			return err
 		}
 	}
+	w.store.putApplied(w.batch, w.state.Shelf, w.applied)
 	if err := w.store.commit(w.batch); err != nil {
 		return err
 	}
