@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 	sitefile "tutti/internal/contract/site"
@@ -12,7 +14,8 @@ import (
 	"tutti/internal/upkeep/folder"
 )
 
-func TestBridgeKeepsNothingInSlurmForWorkflowsThatARestoreHolds(t *testing.T) {
+// newOperatedBridgedSite is started as an admin would.
+func newOperatedBridgedSite(t *testing.T) (*bridgedSite, *shell) {
 	t.Parallel()
 	s, sh := emptyBridgedSite(t), newShell(t)
 	s.slurms[ash], s.slurms[birch] = startSlurm(t, "ash"), startSlurm(t, "birch")
@@ -20,6 +23,36 @@ func TestBridgeKeepsNothingInSlurmForWorkflowsThatARestoreHolds(t *testing.T) {
 	sh.up("--site", writeFile(t, "site.toml", text))
 	s.Site = &launch.Site{Config: must(sitefile.Parse("site.toml", []byte(text)))(t), Folder: folder.Folder(filepath.Join(sh.home, ".tutti"))}
 	s.client = s.open(s.Folder.Credential())
+	return s, sh
+}
+
+func TestBridgeAndItsParentAreEachRestoredAlone(t *testing.T) {
+	s, sh := newOperatedBridgedSite(t)
+	sh.run(0, "backup", "old.zip")
+	restore := func(group string) {
+		s.loseDisks(group)
+		sh.run(0, "restore", "--group", group, "old.zip")
+		sh.run(0, "up")
+	}
+	const script = "flock -n lock-$TUTTI_PIECE sh -c 'echo run >>runs-$TUTTI_PIECE; until [ -e done-$TUTTI_JOB_ID ]; do sleep 0.1; done'"
+	id := s.running(s.workflow(script, script)).Summary.Id
+	time.Sleep(2 * time.Second) // Its lease grows.
+	restore("parent")
+	s.await(id, "its return", inState(tuttiv1.State_STATE_RUNNING))
+	s.touch(fmt.Sprint("done-", id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+
+	id = s.running(s.workflow(script, script)).Summary.Id
+	restore("ash")
+	s.awaitText("runs-0", "run\nrun\nrun")
+	s.touch(fmt.Sprint("done-", id))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	sh.shows(s.read("runs-0"), "^run\nrun\nrun$")
+	s.nothingLeft()
+}
+
+func TestBridgeKeepsNothingInSlurmForWorkflowsThatARestoreHolds(t *testing.T) {
+	s, sh := newOperatedBridgedSite(t)
 	const script = "flock -n lock-$TUTTI_PIECE sh -c 'echo run >>runs-$TUTTI_PIECE; until [ -e done ]; do sleep 0.1; done'"
 	running := s.running(s.workflow(script, script)).Summary.Id
 	promised := s.submit(s.workflow("true", "true")).Id

@@ -63,7 +63,7 @@ func (c *slurmCluster) isOf(w *bridgedWorkflow, label string) bool {
 func (r *bridgedRun) planBorders(d dice) {
 	facilities := r.site.Facilities
 	if d.chance(0.5) {
-		line := &trace.Line{Fault: sim.Drift, By: d.sign() * 900, For: bridgedArrivals, Target: pick(d, facilities...).Name, Who: trace.WholeCluster}
+		line := &trace.Line{Fault: trace.Skew, By: d.sign() * 20, For: bridgedArrivals + 100, Target: pick(d, facilities...).Name, Who: trace.WholeCluster}
 		r.sim.At(d.seconds(0, 60), func() { r.sim.Inject(line) })
 	}
 	order, seconds := d.Perm(len(facilities)), pick(d, d.seconds(0.1, 5), d.seconds(5, 65))

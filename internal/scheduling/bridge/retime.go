@@ -22,7 +22,7 @@ func crosses(spec *wire.Part) bool { return spec.Order != nil }
 // Retime moves only the start. Its reservation follows after a scan, if it must.
 func (b *book) Retime(m *wire.Retime) {
 	h := b.find(m.Job, m.Attempt)
-	if h == nil || h.row.Phase >= going || h.near() || h.row.Committed.Revision != m.Revision || h.row.Committed.Start == m.Start {
+	if h == nil || h.row.Committed == nil || h.row.Phase >= going || h.near() || h.row.Committed.Revision != m.Revision || h.row.Committed.Start == m.Start {
 		return
 	}
 	claim := h.row.Committed
