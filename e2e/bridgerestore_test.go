@@ -5,6 +5,7 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -44,6 +45,8 @@ func TestBridgeAndItsParentAreEachRestoredAlone(t *testing.T) {
 
 	id = s.running(s.workflow(script, script)).Summary.Id
 	restore("ash")
+	s.await(id, "a hold", func(job *tuttiv1.Job) bool { return strings.Contains(job.Summary.Reason, "may have completed") })
+	sh.run(0, "release", "--rerun", fmt.Sprint(id))
 	s.awaitText("runs-0", "run\nrun\nrun")
 	s.touch(fmt.Sprint("done-", id))
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)

@@ -10,3 +10,6 @@ The pilot asks Slurm about the job after any such signal anyway. If the answer i
 that record too, a real shutdown that an admin followed at once with `scontrol update state=down` holds the job, which is the safe error.
 
 Having swept guards report their signals was the other choice. It only narrows the race, since the pilot decides as soon as all have swept.
+
+A second reading agreed with that order: Slurm signals the guards only after it has ended the job, and the question begins after the signal. But it may get no answer, on a busy machine or
+once the job is forgotten, and the signal was then still read as a shutdown. A pilot whose batch script has died now takes the job as ended without being told.

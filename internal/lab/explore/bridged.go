@@ -41,6 +41,8 @@ type bridgedRun struct {
 	clock  simClock
 	slurms []*slurmCluster
 	aimed  map[sim.Step]int
+	// tables are added to its site file.
+	tables string
 	// rough is set if the seed has faults.
 	rough bool
 	// plain keeps Slurm's default settings. Limited is set if some Slurm limits its users' jobs, and crashed once one has crashed.
@@ -124,6 +126,9 @@ func (r *bridgedRun) play(seed uint64, log io.Writer) error {
 	if d := (dice{rand.New(rand.NewPCG(seed, 42))}); seed&facilitySeeds != 0 {
 		for _, w := range r.workflows {
 			w.home = pick(d, r.site.Facilities...).Group
+			if first := w.spec.Pieces[0]; first.Partition != "" {
+				w.home = r.site.FacilityOf(r.site.Cluster(first.Cluster).Group).Group // A guest may name none.
+			}
 		}
 		if r.rough {
 			r.planBorders(d)
@@ -167,7 +172,7 @@ func (r *bridgedRun) setUp(seed uint64, log io.Writer) (err error) {
 	if seed&facilitySeeds != 0 {
 		facilities, ahead = facilityTables(dice{rand.New(rand.NewPCG(seed, 41))}, clusters)
 	}
-	if r.site, err = site.Parse("site.toml", []byte(text+facilities)); err != nil {
+	if r.site, err = site.Parse("site.toml", []byte(text+facilities+r.tables)); err != nil {
 		return err
 	}
 	witness := func(w *wire.Witness) { r.witnesses = append(r.witnesses, w) }

@@ -26,8 +26,8 @@ func TestSeedsWithSlurmAmongPartnersAndUrgentWorkflows(t *testing.T) {
 }
 
 // quietWith is quietBridgedRun for some bits of a seed. With facilities, the cluster is a partner's.
-func quietWith(t *testing.T, bits uint64) (*bridgedRun, *slurmCluster) {
-	r := &bridgedRun{dice: dice{rand.New(rand.NewPCG(1, 1))}}
+func quietWith(t *testing.T, bits uint64, tables ...string) (*bridgedRun, *slurmCluster) {
+	r := &bridgedRun{dice: dice{rand.New(rand.NewPCG(1, 1))}, tables: strings.Join(tables, "")}
 	if err := r.setUp(1|bits, nil); err != nil {
 		t.Fatal(err)
 	}
@@ -126,14 +126,34 @@ func TestAGuestOnSlurmKeepsItsStartWhileItsHomesClockDrifts(t *testing.T) {
 	}
 }
 
+func TestAWorkflowOnSlurmExpiresAndIsStillBilled(t *testing.T) {
+	r, c := quietWith(t, facilitySeeds, "[policy]\nkeep = '1m'\n")
+	job, _ := r.runOne(t, c, nil)
+	r.sim.RunUntil(r.sim.Now() + 300)
+	_, err := sim.Ask[*tuttiv1.GetResponse](r.sim, core.ParentGroup, &tuttiv1.GetRequest{Id: job.Summary.Id})
+	if r.checkNothingIsLeft(); jobspec.ExpiredIn(err) == nil || r.wrong != nil {
+		t.Errorf("it gets %v: %v", err, r.wrong)
+	}
+	for parent, want := range map[int]float64{core.ParentGroup: 20, c.facility.Parent(): 15} {
+		bill, err := sim.Ask[*tuttiv1.UsageResponse](r.sim, parent, &tuttiv1.UsageRequest{})
+		for _, line := range bill.GetLines() {
+			want -= line.NodeSeconds
+		}
+		if want*want > 0.1 {
+			t.Errorf("the bill is %v (%v)", bill, err)
+		}
+	}
+}
+
 func TestASlurmClusterRefusesWhatItCannotDoWithAReason(t *testing.T) {
-	r, c := quietWith(t, urgentSeeds|facilitySeeds)
+	r, c := quietWith(t, urgentSeeds|facilitySeeds, "[[account]]\nname = 'small'\nopen = true\nmax_job_nodes = 1\n")
 	for _, test := range []struct {
 		want, cluster string
 		change        func(*tuttiv1.JobSpec)
 	}{
 		{"a preemptible job cannot use it", "a", func(spec *tuttiv1.JobSpec) { spec.Preemptible = true }},
 		{"a preemptible job cannot use it", "b", func(spec *tuttiv1.JobSpec) { spec.Preemptible = true }},
+		{"max_job_nodes", "a", func(spec *tuttiv1.JobSpec) { spec.Account = "small" }},
 		{"cannot name another", "a", func(spec *tuttiv1.JobSpec) { urgently(spec); spec.Pieces[0].Partition = slurmsim.Upper }},
 		{"named no urgent_partition", "a", func(spec *tuttiv1.JobSpec) { urgently(spec); r.site.Cluster("a").Slurm.UrgentPartition = "" }},
 	} {
@@ -142,6 +162,11 @@ func TestASlurmClusterRefusesWhatItCannotDoWithAReason(t *testing.T) {
 		if _, err := sim.Ask[*tuttiv1.SubmitResponse](r.sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: spec}); err == nil || !strings.Contains(err.Error(), test.want) {
 			t.Errorf("on %s it got %v, want %q", test.cluster, err, test.want)
 		}
+	}
+	shift := &tuttiv1.Reservation{Name: "shift", User: "ann", Account: "beamline", Begin: r.clock.Now().Seconds() + 600, Length: 600, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}}}
+	_, err := sim.Ask[*tuttiv1.ReserveResponse](r.sim, core.ParentGroup, &tuttiv1.ReserveRequest{Key: "r", Change: &tuttiv1.ReserveRequest_Add{Add: shift}})
+	if err == nil || !strings.Contains(err.Error(), "keeps its own Slurm") {
+		t.Errorf("a reservation got %v", err)
 	}
 	r.site.Cluster("a").Slurm.UrgentPartition, r.site.Cluster("b").Slurm.UrgentPartition = slurmsim.Urgent, ""
 	if job, _ := r.runOne(t, c, urgently); !strings.Contains(job.Summary.Reason, "named no urgent_partition") {

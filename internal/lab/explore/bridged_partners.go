@@ -91,4 +91,4 @@ func (r *bridgedRun) judgeDiscretion(job *tuttiv1.Job) {
 	}
 }
 
-var indiscreet = regexp.MustCompile(`/[abc]\b[^:]*: [^:]*(behind \d+ job|ranks higher|MaxJobs of)`)
+var indiscreet = regexp.MustCompile(`/[abc]\b[^:]*: [^:]*(behind \d+ job|Slurm's job \d|its job \d+, which|MaxJobs of)`)

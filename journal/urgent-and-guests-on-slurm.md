@@ -1,0 +1,54 @@
+# Urgent pieces and guests on a cluster that keeps its Slurm
+
+Both were refused there. A centre that would lend a cluster is the least likely to give up its Slurm, so that left out most partners.
+
+## Holding nodes without stopping anyone
+
+Nobody may be told to stop until every cluster's hold is committed. So a hold must keep busy nodes, and must not yet empty them.
+
+| option | what is wrong with it |
+| --- | --- |
+| No reservation: submit to the preempting partition after the commits | Nothing is held, so the commit promises nothing. Slurm picks the victims, and their grace is not known when T is agreed. |
+| The bridge requeues victims itself, as root | It would touch jobs that are not its own, and replace the site's rules with ours. |
+| A reservation with `MaxStartDelay` | It preempts only jobs that asked for that with `--signal=R:`. |
+| **A reservation with `IGNORE_JOBS`, and a pilot in the urgent partition or QOS** | The bridge must work out whom Slurm would preempt. |
+
+Only the last was built. A reservation stops nobody, a pending job does, and the pilot is submitted on the parent's word that all have committed.
+The rest is one rule: to an urgent part, a victim's occupancy ends when its exemption does. Quotes, holds, moves and the check after each scan all read that.
+
+These rules come from Slurm's manual and its `preempt.c`:
+
+- `GraceTime` and `PreemptMode` are the victim's. `SUSPEND` leaves its memory on the node, so such a job is no victim.
+- `PreemptExemptTime` is the QOS's, or else the cluster's. One exempt component exempts a hetjob, so none is counted.
+- After giving notice, Slurm does not look at a job's victims again for `KillWait` + `MessageTimeout`, which is 40 s by default. That is added to each grace.
+
+A wrong "yes" would preempt on other clusters in vain, and a wrong "no" only waits, so every doubt is a no.
+
+FIGURES
+
+About 9 s of each pass before the victims hear: 6 s for Slurm to save the reservation, and up to 3 s of `batch_sched_delay`. Another 8 s follow the pilot's start, for Slurm
+to save that and for the gate. So a start within the grace and 5 s, as on Tutti's own clusters, cannot be had here.
+
+An urgent part has no spares, since each would cost a victim. Victims are ranked by one sort, on grace and then on lost work for each useful node. That is not the least
+loss in every case: a piece of 5 nodes may take a job of 4, and then one of 100.
+
+## A preemptible piece stays refused
+
+It could have gone to a partition that Slurm preempts. But it runs in a reservation, whose nodes no other job can ask for, so it would never be preempted: a discount for nothing.
+Dropping the reservation after the start is not possible while the job is in it.
+
+## Guests
+
+The host's code for a child with traits worked on its first run. What did not:
+
+| found by | fault | now |
+| --- | --- | --- |
+| reading | Slurm's refusals name partitions, QOSes and parent accounts, and count others' jobs. Refusals crossed as they were. | Only those that are known to speak of the part alone cross. |
+| reading | The pilot set `PATH` and `SLURM_SUBMIT_DIR` from the guest's words before those were expanded. | They are expanded with the rest. |
+| reading | A partner could fill all 128 holds with 128 node-hours of quota. | Workflows that span sites have half. One partner can still crowd out another. |
+| real Slurm | After `partner end`, a pilot waited for its tunnels to drain, and kept its nodes for 26 s. | One whose script was stopped leaves at once: 0.5 s. |
+
+**Drift.** A bridge ignored a home's new name for T, so a drift of 0.25 s cost the start. Making a new reservation each time would be a write to Slurm for each 40 ms of drift, and fails when
+the next reservation follows at once. So one that may span sites has 10 s to spare at each end, and is replaced only when the start has used that up. That keeps its nodes idle for up to 10 s more.
+
+The first test of it moved nothing: site time leans toward the wall clocks, so a drift of the monotonic ones alone came to 0.00 s in 15 minutes. The test now skews the wall clocks, and checks that the time has moved.
