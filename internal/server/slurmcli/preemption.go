@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 )
@@ -96,6 +97,26 @@ func partitionsBelow(name, partitions string) (lower []record) {
 		}
 	}
 	return slices.DeleteFunc(lower, func(r record) bool { return r.number("PriorityTier") >= tier })
+}
+
+// dateRequeues gives an end to each job that is leaving its nodes to be requeued. Backfill clears such a job's times, and
+// it would then pass for one that has been stuck for ever. The last scan may be nil.
+func dateRequeues(s, last *bridge.Scan, now core.Time) {
+	var ends map[uint64]core.Time
+	for i, j := range s.Jobs {
+		if j.State != bridge.Completing || j.End != 0 {
+			continue
+		}
+		if ends == nil {
+			ends = map[uint64]core.Time{}
+			for _, before := range cmp.Or(last, s).Jobs {
+				if before.State == bridge.Completing {
+					ends[before.ID] = before.End
+				}
+			}
+		}
+		s.Jobs[i].End = min(cmp.Or(ends[j.ID], now), now)
+	}
 }
 
 // victimFields returns those that a scan needs for markVictim alone.

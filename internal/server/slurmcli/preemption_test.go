@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 )
@@ -42,5 +43,16 @@ PartitionName=safe PriorityTier=1 PreemptMode=OFF GraceTime=0
 		if got != test.want || (c.warnings != nil) != (test.plugin == "none") {
 			t.Errorf("under %s, %s is %q, want %q; the warnings are %q", test.plugin, test.job, got, test.want, c.warnings)
 		}
+	}
+}
+
+func TestARequeuedJobWithNoEndIsDatedFromWhenItWasFirstSeenLeaving(t *testing.T) {
+	var last *bridge.Scan
+	for i, j := range []bridge.Job{{State: bridge.Running, End: 1}, {State: bridge.Completing}, {State: bridge.Completing}} {
+		s := &bridge.Scan{Jobs: []bridge.Job{j}}
+		if dateRequeues(s, last, core.Time(100+i)); i > 0 && s.Jobs[0].End != 101 {
+			t.Errorf("scan %d has its end at %d", i, s.Jobs[0].End)
+		}
+		last = s
 	}
 }

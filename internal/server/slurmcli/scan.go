@@ -27,6 +27,7 @@ func (c *Client) Scan(known map[bridge.JobID]string, partitions ...string) (*bri
 		c.config, c.reaperAt = nil, time.Time{}
 		return nil, err
 	}
+	dateRequeues(s, c.last, core.Time(time.Now().UnixNano()))
 	c.last, c.pulse = s, nil
 	for _, j := range s.Jobs {
 		if j.Label == bridge.Pulse && j.State < bridge.Running {
