@@ -97,7 +97,7 @@ func (r *bridgedRun) completions(w *bridgedWorkflow, job *tuttiv1.Job) (complete
 	runs, starts := r.runsOf(w.id)
 	for attempt := uint32(1); attempt <= job.Attempt; attempt++ {
 		own := slices.DeleteFunc(slices.Clone(runs), func(run *pieceRun) bool { return run.attempt != attempt })
-		if r.judgeAttempt(w, own, core.Time(starts[attempt].GetStart())) {
+		if r.judgeAttempt(w, own, starts[attempt]) {
 			completed++
 		}
 	}
@@ -142,11 +142,12 @@ func (r *bridgedRun) allOnSlurm(w *bridgedWorkflow) bool {
 }
 
 // judgeAttempt applies promise 1, and reports whether every piece completed.
-func (r *bridgedRun) judgeAttempt(w *bridgedWorkflow, runs []*pieceRun, start core.Time) bool {
+func (r *bridgedRun) judgeAttempt(w *bridgedWorkflow, runs []*pieceRun, promise *wire.Witness) bool {
+	start := core.Time(promise.GetStart())
 	started, firstLoss := map[int32]bool{}, core.Never
 	for _, run := range runs {
 		started[run.piece] = true
-		if late := run.from.Sub(start); late.Abs() > core.StartWindow || !r.rough && late.Abs() > 100*time.Millisecond {
+		if late := run.from.Sub(start); late.Abs() > core.StartWindow || !r.rough && max(-late, late-r.transit(promise)) > 100*time.Millisecond {
 			r.fail("piece %d of workflow %d started %v after T", run.piece, w.id, late)
 		}
 		if run.outcome != wire.Outcome_OUTCOME_COMPLETED && !w.outlivedWork(run, runs) {

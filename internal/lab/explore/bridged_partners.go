@@ -76,6 +76,14 @@ func (r *bridgedRun) planBorders(d dice) {
 	})
 }
 
+// transit returns how late a start must be that was agreed too near for its commit, its readiness and its go to cross between sites.
+func (r *bridgedRun) transit(promise *wire.Witness) (late time.Duration) {
+	for _, f := range r.site.Facilities {
+		late = max(late, time.Duration(promise.GetAt()-promise.GetStart())+3*f.RoundTrip/2)
+	}
+	return late
+}
+
 // judgeDiscretion demands that no reason which is about a partner's cluster speaks of its Slurm's other jobs or its limits.
 func (r *bridgedRun) judgeDiscretion(job *tuttiv1.Job) {
 	texts := []string{job.Summary.Reason}
