@@ -6,7 +6,6 @@ package stowage
 
 import (
 	"cmp"
-	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,6 +23,9 @@ const (
 
 // stubText stands for a script's text, and for its commands.
 const stubText = "false"
+
+// lostText stands for that of a script which cannot be read. A panic would take every leader in turn, and all other jobs with it.
+const lostText = "#!/bin/sh\necho 'tutti: the saved script of this job cannot be read; submit it again' >&2\nexit 1\n"
 
 // A Stowage belongs to one scheduler.
 type Stowage struct {
@@ -106,7 +108,7 @@ func (s *Stowage) stowed(id uint64) []*rows.StowedScripts_Script {
 }
 
 // scripts returns a job's pieces as they were submitted, with nothing but their scripts and alternatives. It returns nil if none is stowed.
-func (s *Stowage) scripts(id uint64, count int) (pieces []*tuttiv1.Piece) {
+func (s *Stowage) scripts(id uint64, count int) (pieces []*tuttiv1.Piece, _ error) {
 	for _, stowed := range s.stowed(id) {
 		for len(pieces) < count {
 			pieces = append(pieces, &tuttiv1.Piece{})
@@ -122,16 +124,31 @@ func (s *Stowage) scripts(id uint64, count int) (pieces []*tuttiv1.Piece) {
 		env, envErr := s.unpack(stowed.Env)
 		rest, restErr := s.unpack(stowed.Rest)
 		if err := cmp.Or(envErr, restErr, proto.Unmarshal(append(env, rest...), option.Script)); err != nil {
-			panic(fmt.Sprintf("the saved script of job %d cannot be read: %v", id, err)) // Nothing else may run in its place.
+			return nil, err
 		}
 	}
-	return pieces
+	return pieces, nil
+}
+
+// lost returns a spec in which every piece says why it fails, and does nothing else.
+func lost(spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
+	spec = proto.CloneOf(spec)
+	for _, piece := range spec.Pieces {
+		piece.Script = cmp.Or(piece.Script, &tuttiv1.Script{})
+		piece.Script.Text, piece.Script.Append = lostText, true
+		for _, option := range piece.Or {
+			option.Script = nil
+		}
+	}
+	return spec
 }
 
 // Fill returns a spec as it was submitted, with whole scripts in place of its stubs.
 func (s *Stowage) Fill(id uint64, spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
-	whole := s.scripts(id, len(spec.Pieces))
-	if whole != nil {
+	whole, err := s.scripts(id, len(spec.Pieces))
+	if err != nil {
+		return lost(spec)
+	} else if whole != nil {
 		spec = proto.CloneOf(spec)
 	}
 	for piece := range whole {
@@ -144,8 +161,10 @@ func (s *Stowage) Fill(id uint64, spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
 
 // FillChosen is Fill for a spec in which any choice has been made.
 func (s *Stowage) FillChosen(id uint64, spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
-	whole := s.scripts(id, len(spec.Pieces))
-	if whole == nil {
+	whole, err := s.scripts(id, len(spec.Pieces))
+	if err != nil {
+		return lost(spec)
+	} else if whole == nil {
 		return spec
 	}
 	spec = proto.CloneOf(spec)

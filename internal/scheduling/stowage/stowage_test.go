@@ -3,6 +3,7 @@ package stowage
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -108,6 +109,40 @@ func TestEachChoiceGetsItsOwnScripts(t *testing.T) {
 			if got, want := s.FillChosen(1000, jobspec.Chosen(stubs, combination)), jobspec.Chosen(asked, combination); !proto.Equal(got, want) {
 				t.Errorf("got %v, want %v", got, want)
 			}
+		}
+	}
+}
+
+func TestAScriptThatCannotBeReadFailsOnlyItsOwnJob(t *testing.T) {
+	env, other := coretest.NewEnv(0), nth(2, 1, 4000)
+	s := New(env)
+	other.User = "bob"
+	stubs, others := s.Stow(1000, nth(1, 1, 4000)), s.Stow(2000, other)
+	env.Delete(core.NumberKey(baseTable, 1<<16+1))
+	for _, spec := range []*tuttiv1.JobSpec{s.Fill(1000, stubs), s.FillChosen(1000, stubs)} {
+		if script := spec.Pieces[1].Script; script.Text != lostText || !script.Append || script.Dir != "/run/1" {
+			t.Errorf("it would run %v", script)
+		}
+	}
+	if !proto.Equal(s.Fill(2000, others), other) {
+		t.Error("the other job has changed")
+	}
+}
+
+// Every base is given to the library under one id, so nothing of the last may linger there.
+func TestDifferencesFromBasesOfAllSizesInTurn(t *testing.T) {
+	var c codec
+	dice := rand.New(rand.NewPCG(3, 4))
+	for range 600 {
+		base := []byte(noise(dice.Uint64N(3), leastBase+dice.IntN(jobspec.MaxSize>>dice.IntN(16))))
+		text := slices.Clone(base)
+		for range dice.IntN(5) {
+			at := dice.IntN(len(text))
+			text = slices.Replace(text, at, at+dice.IntN(len(text)-at)>>dice.IntN(12), []byte(noise(dice.Uint64(), 1+dice.IntN(99)))...)
+		}
+		difference, err := c.subtract(base, text)
+		if back, addErr := c.add(base, difference, len(text)); err != nil || addErr != nil || !slices.Equal(back, text) {
+			t.Fatalf("%d bytes against %d: %v, %v", len(text), len(base), err, addErr)
 		}
 	}
 }
