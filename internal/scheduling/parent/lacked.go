@@ -29,7 +29,7 @@ func describedBy(finds []*find) (part *wire.Part, task *wire.Task) {
 // owner is archived as failed, and the result is nil.
 func (p *Parent) pieceTogether(id uint64, finds []*find) *workflow {
 	part, task := describedBy(finds)
-	if part == nil {
+	if part.GetAllPieces() == 0 { // Formats 1 to 5 have no count, so a later report could be of any piece.
 		return nil
 	}
 	spec := &tuttiv1.JobSpec{

@@ -1,0 +1,32 @@
+package parent
+
+import (
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+)
+
+// A hold from formats 1 to 5 does not say how many pieces its workflow has.
+func TestARestoredParentOutlivesAWorkflowFromBeforeAnUpgrade(t *testing.T) {
+	r := newRig(t)
+	r.env.Put(CounterKey, &rows.ParentCounter{Last: core.RestoredNumbers, RestoredAlone: true})
+	r.env.Put(SearchKey, NewRestorer().Search(core.RestoredNumbers, []int32{a, b, c}, false))
+	r.failOver()
+	for i, report := range []*wire.Report{running(a, core.LeaseStep), reportIn(wire.Phase_PHASE_COMMITTED)} {
+		r.open(i+1, report)
+		part := &wire.Part{User: "ann", Pieces: spec("a", "b").Pieces[i : i+1]}
+		r.hear(i+1, &wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: &wire.JobNews{Remnant: &wire.Remnant{Job: first, Attempt: 1, Part: part}}}})
+	}
+	r.open(c)
+	r.report(a, over(a, wire.Outcome_OUTCOME_KILLED_ALONE, 110))
+	r.report(b, over(b, wire.Outcome_OUTCOME_NOT_STARTED, 110))
+	if err := r.call("ann", &tuttiv1.GetRequest{Id: first}).Err; connect.CodeOf(err) != connect.CodeNotFound || strings.Count(r.transcript(), "release") != 2 {
+		t.Errorf("want it released and gone, got %v", err)
+	}
+}
