@@ -62,7 +62,7 @@ func TestClustersAreListedAndBackedUpWhileTheParentIsAway(t *testing.T) {
 	s.loseDisks("parent")
 	sh.shows(sh.run(0, "queue", "--ordinary", "--json"), fmt.Sprint(id))
 	sh.shows(sh.run(5, "queue", "--timeout", "2s"), fmt.Sprint(id), "workflows .* are missing")
-	sh.shows(sh.run(0, "backup", "part.zip"), "lacks 1 scheduler", "cannot back up parent")
+	sh.shows(sh.run(1, "backup", "part.zip"), "lacks 1 scheduler", "cannot back up parent")
 	sh.run(0, "down")
 	sh.shows(sh.run(2, "restore", "part.zip"), "lacks parent")
 	sh.shows(sh.run(2, "restore", "--group", "parent", "part.zip"), "lacks parent")

@@ -19,7 +19,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Copy a running site's jobs into a file",
 		Long: `Backup writes the queue, history, scripts and usage of every scheduler to a new file,
 while the site goes on working. It holds every job that was acknowledged before the
-command began. A scheduler that is away for 30 s is left out, and a warning names it.
+command began. A scheduler that is away for 30 s is left out: the others are still
+written, but the command names it and exits with 1.
 The file holds users' environments, but no key.
 
 The folder needs site.toml, roster.toml and an admin's credential.pem.`,
@@ -59,8 +60,8 @@ The folder needs site.toml, roster.toml and an admin's credential.pem.`,
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s, with %s of %s.\n", args[0], units.Count(rows, "row"), s.Name)
 		if lacks != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "Warning: it lacks %s, so keep your last whole backup. Only `tutti restore --group` takes this one.\n%v\n",
-				units.Count(len(lacks), "scheduler"), errors.Join(lacks...))
+			return exitError{fmt.Errorf("it lacks %s, so keep your last whole backup. Only `tutti restore --group` takes this one\n%w",
+				units.Count(len(lacks), "scheduler"), errors.Join(lacks...)), exitFailure}
 		}
 		return nil
 	}
