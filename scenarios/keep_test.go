@@ -118,3 +118,17 @@ func TestAJobStaysUntilItsSilentMachineHasCorrectedItsCharge(t *testing.T) {
 		})
 	}
 }
+
+func TestJobsExpireAndAreBilledOnceThoughOneSchedulerIsRestored(t *testing.T) {
+	s := keeping(t, job("old", "ann", 3, on("a", 1), on("b", 1)), job("named", "ann", 3, on("a", 1)))
+	s.send(10, gated(job("keeper", "ann", 1, on("a", 1), on("b", 1)), trace.Gates{Held: new(true), AfterOK: []string{"named"}}))
+	s.restore(parent, 15, 60, 100)
+	s.send(30, job("later", "ann", 40, on("a", 1), on("b", 1)))
+	s.wantExpired(50, true, "old")
+	s.wantExpired(110, false, "named", "later")
+	s.wantExpired(140, true, "old", "later")
+	s.wantExpired(140, false, "named")
+	if jobs, used := s.billed(parent, 0, 200); jobs != 2 || math.Abs(used-86) > 0.5 {
+		t.Errorf("%d workflows are billed %.1f node-seconds", jobs, used)
+	}
+}
