@@ -180,7 +180,9 @@ type ParentSubmission struct {
 	Spec      *tuttiv1.JobSpec       `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	Submitted int64                  `protobuf:"varint,3,opt,name=submitted,proto3" json:"submitted,omitempty"`
 	// HasSlack is unset if the row is from before format 5. Such a workflow may have been promised a gap with no room for slack.
-	HasSlack      bool `protobuf:"varint,4,opt,name=has_slack,json=hasSlack,proto3" json:"has_slack,omitempty"`
+	HasSlack bool `protobuf:"varint,4,opt,name=has_slack,json=hasSlack,proto3" json:"has_slack,omitempty"`
+	// Stowed is the bytes of the scripts for which the spec has stubs.
+	Stowed        int32 `protobuf:"varint,535,opt,name=stowed,proto3" json:"stowed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *ParentSubmission) GetHasSlack() bool {
 		return x.HasSlack
 	}
 	return false
+}
+
+func (x *ParentSubmission) GetStowed() int32 {
+	if x != nil {
+		return x.Stowed
+	}
+	return 0
 }
 
 // ParentProgress is what the parent has decided about an unfinished workflow.
@@ -1227,12 +1236,13 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\brestored\x18< \x01(\x04R\brestored\x12\x18\n" +
 	"\awatched\x18= \x01(\x03R\awatched\x12\x16\n" +
 	"\x06steady\x18> \x01(\x03R\x06steady\x12&\n" +
-	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\"\x86\x01\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\"\x9f\x01\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
-	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\"\xf4\n" +
+	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xf4\n" +
 	"\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +

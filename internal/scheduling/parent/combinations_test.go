@@ -58,11 +58,14 @@ func TestOneUsersAlternativesCannotFillTheMemory(t *testing.T) {
 func TestAWaitingWorkflowsScriptsStayOnDisk(t *testing.T) {
 	r, s, text := newRig(t), spec("a", "b"), strings.Repeat("#", 1_000_000)
 	s.Held, s.Pieces[0].Script, s.Pieces[1].Script = true, &tuttiv1.Script{Text: text, Dir: "/"}, &tuttiv1.Script{Text: text[1:], Dir: "/"}
-	if err := r.submit(s).Err; err != nil || proto.Size(r.live[first].asked) > 1000 || r.weights["ann"] > 20_000 {
-		t.Fatalf("it counts for %d bytes: %v", r.weights["ann"], err)
+	if err := r.submit(s).Err; err != nil || proto.Size(r.live[first].asked) > 1000 {
+		t.Fatalf("they are in memory, or: %v", err)
 	}
 	if pieces := r.job().Spec.Pieces; pieces[0].Script.Text != text || pieces[1].Script.Text != text[1:] {
 		t.Error("its scripts have changed")
+	}
+	if r.failOver(); r.weights["ann"] < 2*len(text) {
+		t.Errorf("it counts for %d bytes, though its clusters will have its scripts whole", r.weights["ann"])
 	}
 }
 

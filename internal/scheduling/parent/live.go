@@ -8,7 +8,7 @@ import (
 
 // admit adds a workflow to the indexes. The caller gives it a row and shows it.
 func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
-	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted), hasSlack: s.HasSlack}
+	w := &workflow{id: s.Job, asked: s.Spec, submitted: core.Time(s.Submitted), hasSlack: s.HasSlack, stowed: s.Stowed}
 	w.menu = p.agreeing.newMenu(w.id, w.asked, w.submitted)
 	if w.menu == nil {
 		w.parts = p.splitParts(w.id, w.asked, w.asked.Pieces, w.submitted)
@@ -22,7 +22,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 		p.byUser[w.spec.User] = map[uint64]*workflow{}
 	}
 	p.byUser[w.spec.User][w.id] = w
-	p.weights[w.spec.User] += lobby.Weight(core.ParentGroup, w.asked)
+	p.weights[w.spec.User] += w.memory()
 	for _, pt := range w.parts {
 		pt.link.parts[w.id] = pt
 	}
@@ -39,6 +39,9 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	return w
 }
 
+// memory is the most that w may take of any one scheduler's. Its clusters have its scripts whole while it is promised.
+func (w *workflow) memory() int { return max(lobby.Weight(core.ParentGroup, w.asked), int(w.stowed)) }
+
 // evict undoes admit and show.
 func (p *Parent) evict(w *workflow) {
 	p.timers.Stop(&w.timer)
@@ -51,7 +54,7 @@ func (p *Parent) evict(w *workflow) {
 	delete(p.active, w.id)
 	delete(p.unsure, w.id)
 	delete(p.byUser[w.spec.User], w.id)
-	p.weights[w.spec.User] -= lobby.Weight(core.ParentGroup, w.asked)
+	p.weights[w.spec.User] -= w.memory()
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)
 		delete(p.weights, w.spec.User)

@@ -24,6 +24,9 @@ func (p host) LastID() uint64 { return p.lastID() }
 
 func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, submitted core.Time) {
 	submission := &rows.ParentSubmission{Job: id, Spec: spec, Submitted: int64(submitted), HasSlack: true}
+	if lobby.HasScript(spec) {
+		submission.Stowed = int32(p.lobby.Scripts.Size(id))
+	}
 	p.env.Put(core.NumberKey(submissionTable, id), submission)
 	w := p.admit(submission)
 	w.row = &rows.ParentProgress{Job: id, Attempt: jobspec.FirstAttempt(id, p.counter.Restored), Reserved: 1, Ticket: ticket}

@@ -5,7 +5,6 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
-	"tutti/internal/scheduling/lobby"
 )
 
 // maxAsking bounds the tasks that are in a round at once. Separate submissions are
@@ -126,10 +125,7 @@ func (n *negotiator) giveSlots(ln *lane) {
 }
 
 func (n *negotiator) weigh(w *workflow) int {
-	bytes := 0
-	if lobby.HasScript(w.asked) {
-		bytes = n.lobby.Scripts.Size(w.id)
-	}
+	bytes := int(w.stowed)
 	for piece := range w.spec.Pieces {
 		task := n.task(w, piece)
 		bytes += proto.Size(task.Script) + len(task.Array.GetIndices())

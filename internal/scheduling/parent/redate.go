@@ -51,7 +51,7 @@ func (p *Parent) redate() {
 
 func (p *Parent) redateWorkflow(w *workflow, to core.Time, setback core.Setback) {
 	w.submitted = to
-	p.env.Put(core.NumberKey(submissionTable, w.id), &rows.ParentSubmission{Job: w.id, Spec: w.asked, Submitted: int64(to), HasSlack: w.hasSlack})
+	p.env.Put(core.NumberKey(submissionTable, w.id), &rows.ParentSubmission{Job: w.id, Spec: w.asked, Submitted: int64(to), HasSlack: w.hasSlack, Stowed: w.stowed})
 	for _, pt := range w.ways() {
 		pt.wire = proto.CloneOf(pt.wire)
 		pt.wire.Submitted = int64(to)

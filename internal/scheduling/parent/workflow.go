@@ -22,6 +22,7 @@ type workflow struct {
 	menu        *menu
 	submitted   core.Time
 	hasSlack    bool
+	stowed      int32
 	parts       []*part
 	// row changes only in a batch that calls save.
 	row *rows.ParentProgress
