@@ -49,7 +49,7 @@ linters:
           list-mode: strict
           allow: [
             bytes$, cmp$, crypto/sha256$, encoding/binary$, errors$, fmt$, io, log$, log/slog$, maps$, math$, slices$, strconv$, strings$, sync, time$,
-            connectrpc.com/connect/v2$, github.com/cockroachdb/pebble/v2, go.etcd.io/raft/v3, google.golang.org/protobuf,
+            connectrpc.com/connect/v2$, github.com/cockroachdb/pebble/v2, github.com/klauspost/compress/s2$, go.etcd.io/raft/v3, google.golang.org/protobuf,
             tutti/api/tuttiv1$, tutti/internal/contract/rows$, tutti/internal/contract/wire$, tutti/internal/contract/core$,
             tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/replication/clock$,
             tutti/internal/replication/detour$, tutti/internal/replication/relay$, tutti/internal/replication/replica/, tutti/internal/replication/session$]
