@@ -90,6 +90,7 @@ func (w *handle) spawn(endpoint, claim *os.File) error {
 	}
 	defer bell.Close()
 	cmd := step.Self("watchdog", string(w.folder))
+	cmd.Env = []string{oneThread}
 	cmd.ExtraFiles, cmd.SysProcAttr = []*os.File{bell, endpoint, claim}, &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
 		return err

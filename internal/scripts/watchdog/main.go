@@ -14,6 +14,8 @@ const (
 	launchWord = "launch"
 	// stopWord is for the service manager, which stops an agent's scripts as its machine shuts down.
 	stopWord = "stop"
+	// oneThread is for a process that mostly waits. More would spin, and each touch pages of its own.
+	oneThread = "GOMAXPROCS=1"
 )
 
 // Main is the program's watchdog verb. Its arguments come from this package.

@@ -298,6 +298,9 @@ func (w *watchdog) spawn() {
 	defer w.witness.file.Close()
 	w.outOfMemory = watchOOM(w.order, w.tree.cgroup)
 	cmd := step.Self("watchdog", string(w.folder), launchWord)
+	if !standsBy(w.order) {
+		cmd.Env = []string{oneThread}
+	}
 	cue, cueErr := w.openWait()
 	said, say, err := os.Pipe()
 	if err = cmp.Or(err, cueErr); err == nil {
