@@ -157,7 +157,17 @@ func (s *Store) options(readOnly bool) *pebble.Options {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Experimental.SpanPolicyFunc = logApart
 	return options
+}
+
+// logApart ends a table where the log begins. One that had both rows and new entries would
+// overlap all the old entries, and each compaction would write those again.
+func logApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if len(first) == 0 || first[0] < logPrefix {
+		end = []byte{logPrefix}
+	}
+	return pebble.SpanPolicy{}, end, nil
 }
 
 // Empty reports whether the replica has no log at all, as after a lost disk.
