@@ -68,9 +68,17 @@ func (n *negotiator) recordAim(b bid) {
 // spareAt returns how many more nodes than its part needs b has for a start.
 func (b *bid) spareAt(start core.Time) int32 {
 	spare := -b.part.nodes()
-	for _, c := range b.appendChanges(nil, 0, b.part.wire.Priority) {
-		if c.at <= start {
-			spare += c.room
+	var room int32
+	for i, from := range b.quote.From {
+		if core.Time(from) <= start {
+			spare += b.quote.Room[i] - room
+		}
+		room = b.quote.Room[i]
+	}
+	before, after := start.Add(b.holdLength()), start.Add(-b.slack())
+	for hold := b.seen.next; hold != nil; hold = hold.next {
+		if hold.start < before && hold.start.Add(hold.length) > after && b.overlooks(hold, b.part.wire.Priority) {
+			spare -= hold.nodes
 		}
 	}
 	return spare
@@ -109,8 +117,14 @@ type change struct {
 	room int32
 }
 
-// appendChanges describes the room that b really has: its quote, less the holds
-// that the child did not know of when it quoted, and that would not give way to some priority.
+// overlooks reports whether the child did not know of a later hold when it quoted, and that would not give way to some priority.
+func (b *bid) overlooks(hold *sentHold, priority int64) bool {
+	harmless := hold.nodes == 0 || hold.reservation != b.part.wire.Reservation ||
+		hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < priority || hold.aim && hold.keptAs > b.quote.Serial
+	return !harmless
+}
+
+// appendChanges describes the room that b really has: its quote, less the holds that it overlooks.
 func (b *bid) appendChanges(changes []change, index int, priority int64) []change {
 	var room int32
 	for i, from := range b.quote.From {
@@ -119,8 +133,7 @@ func (b *bid) appendChanges(changes []change, index int, priority int64) []chang
 	}
 	var last *sentHold
 	for hold := b.seen.next; hold != nil; hold = hold.next {
-		if hold.nodes == 0 || hold.reservation != b.part.wire.Reservation ||
-			hold.kept && hold.keptAs < b.quote.Serial || hold.firmness < priority || hold.aim && hold.keptAs > b.quote.Serial {
+		if !b.overlooks(hold, priority) {
 			continue
 		}
 		// An ensemble's holds are alike, and sorting them one by one is the main cost.
@@ -138,6 +151,9 @@ func (b *bid) appendChanges(changes []change, index int, priority int64) []chang
 
 // firstCommonStart returns the first time from now on at which every part fits.
 func firstCommonStart(bids []bid, now core.Time) (core.Time, bool) {
+	if every(bids, func(b bid) bool { return len(b.quote.From) > 0 && b.quote.From[0] <= int64(now) && b.spareAt(now) >= 0 }) {
+		return now, true
+	}
 	changes := []change{{at: now}}
 	spare := make([]int32, len(bids))
 	for i := range bids {
