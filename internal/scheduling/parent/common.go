@@ -1,7 +1,6 @@
 package parent
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -154,21 +153,67 @@ func firstCommonStart(bids []bid, now core.Time) (core.Time, bool) {
 	if every(bids, func(b bid) bool { return len(b.quote.From) > 0 && b.quote.From[0] <= int64(now) && b.spareAt(now) >= 0 }) {
 		return now, true
 	}
-	changes := []change{{at: now}}
+	l := bids[0].part.link
+	l.changes = append(l.changes[:0], change{at: now})
 	spare := make([]int32, len(bids))
 	for i := range bids {
-		changes = bids[i].appendChanges(changes, i, bids[i].part.wire.Priority)
+		l.changes = bids[i].appendChanges(l.changes, i, bids[i].part.wire.Priority)
 		spare[i] = -bids[i].part.nodes()
 	}
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
-	for i, c := range changes {
-		spare[c.bid] += c.room
-		lastAtThisTime := i+1 == len(changes) || changes[i+1].at > c.at
-		if lastAtThisTime && c.at >= now && slices.Min(spare) >= 0 {
-			return c.at, true
+	ahead := l.changes[:0]
+	for _, c := range l.changes {
+		if c.at < now {
+			spare[c.bid] += c.room
+		} else {
+			ahead = append(ahead, c)
 		}
 	}
+	return firstFit(ahead, spare, make([]int32, len(spare)))
+}
+
+// firstFit adds changes to each bid's spare nodes in order of time, until none lacks any, and returns that time.
+// It sorts as quicksort does, but only the stretches whose gains could be enough. most is its scratch.
+func firstFit(changes []change, spare, most []int32) (core.Time, bool) {
+	for len(changes) > 0 {
+		copy(most, spare)
+		for _, c := range changes {
+			most[c.bid] += max(0, min(c.room, -most[c.bid]))
+		}
+		var later []change
+		if slices.Min(most) >= 0 {
+			var earlier []change
+			earlier, changes, later = splitAt(changes, changes[len(changes)/2].at)
+			if at, ok := firstFit(earlier, spare, most); ok {
+				return at, true
+			}
+		}
+		for _, c := range changes {
+			spare[c.bid] += c.room
+		}
+		if slices.Min(spare) >= 0 {
+			return changes[0].at, true
+		}
+		changes = later
+	}
 	return 0, false
+}
+
+// splitAt reorders changes.
+func splitAt(changes []change, at core.Time) (earlier, then, later []change) {
+	first, end := 0, len(changes)
+	for i := 0; i < end; {
+		switch c := changes[i]; {
+		case c.at < at:
+			changes[i], changes[first] = changes[first], c
+			first, i = first+1, i+1
+		case c.at > at:
+			end--
+			changes[i], changes[end] = changes[end], c
+		default:
+			i++
+		}
+	}
+	return changes[:first], changes[first:end], changes[end:]
 }
 
 // soonerAsQuoted reports whether only holds that the quotes did not know of keep a start from being sooner.

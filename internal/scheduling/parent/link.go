@@ -44,6 +44,8 @@ type link struct {
 	workflows idSet
 	// lastHold ends the chain of holds sent to this child. All up to lastGone have left the parent.
 	lastHold, lastGone *sentHold
+	// changes is scratch for the search for a common start.
+	changes []change
 	// offers are in the order of their quotes.
 	offers []offer
 	// lastSerial is that of the latest quote that had one.
