@@ -52,7 +52,11 @@ func Pace(s *site.Site, addr core.Addr) {
 	if addr.Agent != 0 && cluster.Relayed() {
 		heapFloor = nil // Its garbage comes slowly, and the node's memory is its jobs'.
 	}
-	if os.Getenv("GOGC") == "" && addr.Agent == 0 && (cluster == nil || cluster.Relayed()) {
-		go paceCollector()
+	if os.Getenv("GOGC") == "" && addr.Agent == 0 {
+		share := uint64(smallShare)
+		if cluster == nil || cluster.Relayed() {
+			share = 1
+		}
+		go paceCollector(share)
 	}
 }
