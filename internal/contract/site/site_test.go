@@ -117,7 +117,7 @@ shares = 3
 users = ["ann", "cy"]
 `)
 	got := fmt.Sprint(s.Policy.Horizon, s.Parent, len(s.Replicas(1)), s.Accounts, s.HomeAccount("ann"), s.HomeAccount("cy"))
-	want := "1h0m0s [{h1:1} {h2:1} {[::1]:1}] 1 [{hep physics 1 map[ann:2.5 bob:1] false 0 0} {physics  3 map[ann:1 cy:1] false 0 0}]hepphysics"
+	want := "1h0m0s [{h1:1} {h2:1} {[::1]:1}] 1 [{hep physics 1 map[ann:2.5 bob:1] false 0 0 {  0 0s 0}} {physics  3 map[ann:1 cy:1] false 0 0 {  0 0s 0}}]hepphysics"
 	if got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}

@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -64,27 +65,12 @@ func (c *command) readInteractive(ctx context.Context, args []string, prefix str
 	if err != nil {
 		return nil, err
 	}
-	var job *sbatch.Job
-	err = c.connected(ctx, func(ctx context.Context) (err error) {
-		job, err = sbatch.Read(sbatch.Request{
-			Args: args, Interactive: prefix, Env: os.Environ(), Process: jobenv.Self(), Dir: dir, Now: c.now, Site: sbatch.Live(ctx, c.Client),
-		})
-		switch {
-		case err != nil:
-			return c.unreadable(err)
-		case job.Help:
-			c.printf("Usage: salloc [options] [COMMAND...]\n\nIt takes sbatch's options.\n%s", sbatch.Usage())
-		case job.Version:
-			c.printVersion()
-		case job.TestOnly:
-			if err := c.testOnly(ctx, job.Spec); err != nil {
-				return err
-			}
-		default:
-			return nil
-		}
-		return errAnswered
-	})
+	ctx, _, stop := timed(ctx)
+	defer stop()
+	job, err := c.readJob(ctx, sbatch.Request{Args: args, Interactive: prefix, Env: os.Environ(), Process: jobenv.Self(), Dir: dir, Now: c.now})
+	if err == nil && job.TestOnly {
+		err = cmp.Or(c.testOnly(ctx, job.Spec), errAnswered)
+	}
 	return job, err
 }
 

@@ -30,25 +30,9 @@ func (c *command) sbatch(ctx context.Context) error {
 	defer stop()
 	request := sbatch.Request{Args: c.args, Stdin: untimed{c.stdin, clock}, Env: os.Environ(), Process: jobenv.Self(), Dir: dir, Now: c.now}
 	request.Trail = &sbatch.Trail{}
-	closed := c.open()
-	if closed == nil {
-		request.Site = sbatch.Live(asking, c.Client)
-	} else {
-		// The help needs no site.
-		request.Site.Resolve = func(string) (uint64, error) { return 0, closed }
-	}
-	job, err := sbatch.Read(request)
-	switch {
-	case err == nil && job.Help:
-		c.printf("%s", sbatch.Usage())
-		return nil
-	case err == nil && job.Version:
-		c.printVersion()
-		return nil
-	case closed != nil:
-		return closed
-	case err != nil && (len(request.Trail.Schedulers) == 0 || errors.Is(err, client.ErrUnavailable)):
-		return c.unreadable(err)
+	job, err := c.readJob(asking, request)
+	if job == nil {
+		return err
 	}
 	try := once.Try{Spec: cmp.Or(job.Spec, &tuttiv1.JobSpec{}), Misfit: err, Trail: *request.Trail}
 	// PSI/J reads both streams as one, and takes the last word for the id.
@@ -69,6 +53,31 @@ func (c *command) sbatch(ctx context.Context) error {
 		return err
 	}
 	return c.await(ctx, submitted.Id)
+}
+
+// readJob returns no job if it has answered the request itself. It returns one beside an error if an earlier try may have made that job.
+func (c *command) readJob(ctx context.Context, request sbatch.Request) (*sbatch.Job, error) {
+	closed := c.open()
+	if closed == nil {
+		request.Site = sbatch.Live(ctx, c.Client)
+	} else {
+		// The help needs no site.
+		request.Site.Resolve = func(string) (uint64, error) { return 0, closed }
+	}
+	job, err := sbatch.Read(request)
+	switch {
+	case err == nil && job.Help:
+		c.printf("%s", sbatch.Usage())
+		return nil, errAnswered
+	case err == nil && job.Version:
+		c.printVersion()
+		return nil, errAnswered
+	case closed != nil:
+		return nil, closed
+	case err != nil && (request.Trail == nil || len(request.Trail.Schedulers) == 0 || errors.Is(err, client.ErrUnavailable)):
+		return nil, c.unreadable(err)
+	}
+	return job, err
 }
 
 // unreadable gives a bad request Slurm's exit code.
