@@ -79,7 +79,7 @@ var fields = map[protoreflect.FullName]string{
 		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss
 		prepare_limit account:barred partition:barred qos:barred`,
 	"tutti.v1.Script": `text env dir output error input args patterns append umask warning ready
-		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare:barred inputs`,
+		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare inputs`,
 	"tutti.v1.Script.File": `name data executable`,
 	"tutti.v1.Array":       `indices throttle`,
 	"tutti.v1.Warning":     `signal before`,

@@ -76,7 +76,7 @@ func stageOrder(chore *wire.Chore, batchEnv []string) *wire.StartShare {
 	}
 	order.Task.Limit, order.Task.Warning, order.Task.Script = chore.Limit, nil, &tuttiv1.Script{
 		Text: script.Prepare, Env: script.Env, Dir: script.Dir, Output: script.Output, Error: script.Error, Patterns: script.Patterns,
-		Append: true, Umask: script.Umask, Limits: script.Limits, Gid: script.Gid, Login: script.Login,
+		Append: true, Umask: script.Umask, Limits: script.Limits, Gid: script.Gid, Login: script.Login, Guest: script.Guest, Inputs: script.Inputs,
 	}
 	order.Setting.Nodes = cmp.Or(order.Setting.Nodes, chore.Node)
 	order.Setting.BatchEnv = batchEnv
