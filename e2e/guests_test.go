@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"crypto/tls"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,6 +10,9 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/endpoint"
+	"tutti/internal/contract/pki"
 )
 
 func TestAGuestHasItsInputsItsStageInAndOnlyNamedVariables(t *testing.T) {
@@ -103,4 +107,40 @@ func TestAnUrgentWorkflowEvictsAtTwoSitesAndItsVictimStopsAtBoth(t *testing.T) {
 	coast.read("attempt2")
 	coast.sh.shows(coast.run(0, "show", fmt.Sprint(id)), "preempted")
 	coast.run(0, "cancel", fmt.Sprint(id))
+}
+
+func TestAPartnerRefusesAReplicaThatItsSiteHasRevoked(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
+	road := join(home, coast, 0)
+	coast.offer(home)
+	stolen := must(pki.Load(home.process("parent-replica-2").Credential()))(t)
+	authority := []core.Partner{{Authority: coast.Admin.Card().Authority}}
+	welcomed := func(holder *pki.Credential) bool {
+		for i, address := range coast.Admin.Schedulers[parent].Addresses {
+			config := holder.PartnerTLS(authority, i+1)
+			config.NextProtos = []string{endpoint.PartnerProtocol}
+			if conn, err := tls.Dial("tcp", address, config); err == nil {
+				_, err = conn.Read(make([]byte, 1))
+				if conn.Close(); err == nil {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	if !welcomed(stolen) {
+		t.Fatal("it is refused already")
+	}
+	home.sh.command("revoke", "--process", "parent-replica-2", "--dir", string(home.Folder)).Run() //nolint:errcheck // That replica stops, and may not confirm.
+	home.eventually("its refusal", func() bool { return !welcomed(stolen) })
+	home.finish(home.submit(home.across(coast, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
+
+	road.cut.Store(true)
+	coast.kill(parent, "leader")
+	sound := must(pki.Load(home.process("parent-replica-1").Credential()))(t)
+	home.eventually("a new leader", func() bool { return welcomed(sound) })
+	if welcomed(stolen) {
+		t.Error("the new leader has forgotten")
+	}
 }

@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"tutti/internal/contract/wire"
+)
 
 // MaxReplicas is the most that a group has.
 const MaxReplicas = 5
@@ -19,6 +23,14 @@ type Partner struct {
 	// Authority and Addresses are those of its card.
 	Authority []byte
 	Addresses []string
+	// Revoked has the latest revocations of its parent's replicas.
+	Revoked []*wire.Revocation
+}
+
+// A Partnered scheduler is one that may call SetPartners.
+type Partnered interface {
+	// PartnerRevoked takes revocations that the partner's authority has signed.
+	PartnerRevoked(partner int, revoked []*wire.Revocation)
 }
 
 // PartnerPeer returns the other end of the session with a partner.

@@ -15,6 +15,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
 	"tutti/internal/text/textfile"
 )
 
@@ -114,6 +115,29 @@ func PartnerOf(state *tls.ConnectionState, partners []core.Partner) (core.Addr, 
 		return core.Addr{}, errors.New("its site is not a partner")
 	case id.IsUser() || id.Addr.Peer != core.Peer{Group: core.ParentGroup} || id.Addr.Replica < 1 || id.Addr.Replica > core.MaxReplicas:
 		return core.Addr{}, errors.New("its credential is not that of a replica of its site's parent")
+	case slices.ContainsFunc(partners[i].Revoked, func(r *wire.Revocation) bool { return holderOf(r) == id.holder() && id.Generation < r.Generation }):
+		return core.Addr{}, errors.New("its site has revoked its credential")
 	}
 	return core.Addr{Peer: core.PartnerPeer(partners[i].Number), Replica: id.Addr.Replica}, nil
+}
+
+func ofParent(r *wire.Revocation) bool {
+	return holderOf(r) == holder{addr: core.Addr{Replica: int(r.Replica)}} && r.Replica >= 1 && r.Replica <= core.MaxReplicas
+}
+
+// ForPartners returns the revocations of the parent's replicas, which are all that a partner meets.
+func (r *Revocations) ForPartners() []*wire.Revocation {
+	return slices.DeleteFunc(r.All(), func(each *wire.Revocation) bool { return !ofParent(each) })
+}
+
+// CheckRevoked refuses a list that ForPartners could not have given at the site with some authority.
+func CheckRevoked(authority []byte, revoked []*wire.Revocation) error {
+	if len(revoked) > core.MaxReplicas || slices.ContainsFunc(revoked, func(r *wire.Revocation) bool { return !ofParent(r) }) {
+		return errors.New("it has sent revocations that are not of its parent's replicas")
+	}
+	certificate, err := x509.ParseCertificate(authority)
+	if err == nil {
+		_, err = newRevocations(certificate).Merge(revoked)
+	}
+	return err
 }

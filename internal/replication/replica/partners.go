@@ -29,5 +29,7 @@ func (h *host) closeBorder() {
 func (r *Replica) fromPartner(from core.Addr, envelope *wire.Envelope) {
 	if segment := envelope.GetSegment(); segment != nil && r.Serving() {
 		r.host.deliver(from, envelope)
+	} else if revoked := envelope.GetRevocations(); revoked != nil && r.Serving() {
+		r.host.scheduler.(core.Partnered).PartnerRevoked(from.Partner(), revoked.All)
 	}
 }

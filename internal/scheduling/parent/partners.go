@@ -18,6 +18,11 @@ import (
 // served is the parent as a partners.Parent.
 type served struct{ *Parent }
 
+// PartnerRevoked implements core.Partnered.
+func (p *Parent) PartnerRevoked(partner int, revoked []*wire.Revocation) {
+	p.partners.Revoked(partner, revoked)
+}
+
 // addLink makes a closed link.
 func (g *registry) addLink(cluster *site.Cluster) {
 	none := &sentHold{}
@@ -55,6 +60,19 @@ func (p served) StartOf(job uint64, attempt, revision uint32) (core.Time, bool) 
 		return w.start(), true
 	}
 	return 0, false
+}
+
+func (p served) Retime(group int, job uint64) {
+	l, jobs := p.link(group), []uint64{job}
+	if job == 0 {
+		jobs = p.activeOn(l)
+	}
+	for _, id := range jobs {
+		if w, _ := p.find(l, id); w != nil && w.committed() {
+			retime := &wire.Retime{Job: id, Attempt: w.row.Attempt, Revision: w.row.Revision, Start: w.row.Start}
+			p.send(l, &wire.ToChild{Body: &wire.ToChild_Retime{Retime: retime}})
+		}
+	}
 }
 
 func (p served) MayRun(job uint64, piece int32, cluster string) bool {

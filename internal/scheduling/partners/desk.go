@@ -139,7 +139,7 @@ func (d *Desk) openSessions() {
 	var wanted []core.Partner
 	for _, p := range d.partners {
 		if row := p.row; (row.State == tuttiv1.Partner_STATE_ACTIVE || p.leaving.Pending()) && !p.meter.shunned.Pending() {
-			wanted = append(wanted, core.Partner{Number: int(row.Number), Name: row.Name, Authority: row.Card.Authority, Addresses: row.Card.Addresses})
+			wanted = append(wanted, core.Partner{Number: int(row.Number), Name: row.Name, Authority: row.Card.Authority, Addresses: row.Card.Addresses, Revoked: row.Revoked})
 		}
 	}
 	d.env.SetPartners(wanted)

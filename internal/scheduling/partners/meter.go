@@ -49,7 +49,12 @@ func (p *partner) affords(m *wire.ToPartner) bool {
 		p.meter.paidUntil = paidUntil
 		return true
 	}
-	p.timers.Set(&p.meter.shunned, now.Add(shunFor), p.openSessions)
-	p.openSessions()
+	p.shun(shunFor)
 	return false
+}
+
+// shun ends the session and every connection, and allows none for a while.
+func (p *partner) shun(length time.Duration) {
+	p.timers.Set(&p.meter.shunned, p.env.Now().Add(length), p.openSessions)
+	p.openSessions()
 }

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -31,6 +32,8 @@ const (
 	// each frame counts for its core.Weight and frameBytes more.
 	partnerBytes = 64 << 20
 	frameBytes   = 4 << 10
+	// revocationsBytes pays for checking their signatures.
+	revocationsBytes = 1 << 20
 	// partnerQuiet is longer than the gap between a session's heartbeats. After it, the partner may have a new leader.
 	partnerQuiet = 600 * time.Millisecond
 	// A partner that stays away is dialled less and less often, between these.
@@ -222,7 +225,7 @@ func (b *Border) serve(a *abroad, from core.Addr, way int, conn *tls.Conn) {
 	*place = l
 	b.mu.Unlock()
 	b.Log.Info("connected", "partner", a.Name, "replica", from.Replica)
-	go func() { end(l.write(ctx, conn)) }()
+	go func() { end(l.write(ctx, conn, b.Credential.Revoked)) }()
 	end(b.read(ctx, a, from, conn))
 	b.mu.Lock()
 	if *place == l {
@@ -232,9 +235,14 @@ func (b *Border) serve(a *abroad, from core.Addr, way int, conn *tls.Conn) {
 	b.Log.Warn("disconnected", "partner", a.Name, "replica", from.Replica, "error", context.Cause(ctx))
 }
 
-func (l *line) write(ctx context.Context, conn *tls.Conn) (err error) {
+func (l *line) write(ctx context.Context, conn *tls.Conn, revoked *pki.Revocations) (err error) {
 	var buffer []byte
-	for err == nil {
+	for told := ""; err == nil; {
+		if digest := revoked.ReplicaDigest(); digest != told {
+			// A few signed rows can always be encoded. They leave with the next heartbeat.
+			buffer, _ = appendFrame(buffer, &wire.Envelope{Body: &wire.Envelope_Revocations{Revocations: &wire.Revocations{All: revoked.ForPartners()}}})
+			told = digest
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -265,6 +273,11 @@ func (b *Border) read(ctx context.Context, a *abroad, from core.Addr, conn *tls.
 		a.speaker.Store(int64(from.Replica))
 		if envelope.GetCallBack() {
 			b.callBack(a, from.Replica)
+		} else if revoked := envelope.GetRevocations(); revoked != nil {
+			if err := cmp.Or(a.limit.WaitN(ctx, revocationsBytes), pki.CheckRevoked(a.Authority, revoked.All)); err != nil {
+				return err
+			}
+			b.Deliver(from, &wire.Envelope{Body: envelope.Body})
 		} else {
 			b.Deliver(from, &wire.Envelope{Body: &wire.Envelope_Segment{Segment: envelope.GetSegment()}})
 		}
