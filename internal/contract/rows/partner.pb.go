@@ -27,13 +27,15 @@ const (
 type Partnership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Number counts from 1.
-	Number        int32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
-	Name          string                `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	State         tuttiv1.Partner_State `protobuf:"varint,3,opt,name=state,proto3,enum=tutti.v1.Partner_State" json:"state,omitempty"`
-	Card          *tuttiv1.PartnerCard  `protobuf:"bytes,4,opt,name=card,proto3" json:"card,omitempty"`
-	Offer         *tuttiv1.Offer        `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
-	Terms         *tuttiv1.Terms        `protobuf:"bytes,6,opt,name=terms,proto3" json:"terms,omitempty"`
-	Remotes       []*Partnership_Remote `protobuf:"bytes,7,rep,name=remotes,proto3" json:"remotes,omitempty"`
+	Number  int32                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Name    string                `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	State   tuttiv1.Partner_State `protobuf:"varint,3,opt,name=state,proto3,enum=tutti.v1.Partner_State" json:"state,omitempty"`
+	Card    *tuttiv1.PartnerCard  `protobuf:"bytes,4,opt,name=card,proto3" json:"card,omitempty"`
+	Offer   *tuttiv1.Offer        `protobuf:"bytes,5,opt,name=offer,proto3" json:"offer,omitempty"`
+	Terms   *tuttiv1.Terms        `protobuf:"bytes,6,opt,name=terms,proto3" json:"terms,omitempty"`
+	Remotes []*Partnership_Remote `protobuf:"bytes,7,rep,name=remotes,proto3" json:"remotes,omitempty"`
+	// Revoked has the latest revocation of each replica of its parent.
+	Revoked       []*wire.Revocation `protobuf:"bytes,480,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *Partnership) GetTerms() *tuttiv1.Terms {
 func (x *Partnership) GetRemotes() []*Partnership_Remote {
 	if x != nil {
 		return x.Remotes
+	}
+	return nil
+}
+
+func (x *Partnership) GetRevoked() []*wire.Revocation {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -367,7 +376,7 @@ var File_tutti_rows_partner_proto protoreflect.FileDescriptor
 const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/rows/partner.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\"\xee\x02\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x1btutti/wire/revocation.proto\"\xa1\x03\n" +
 	"\vPartnership\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -375,7 +384,8 @@ const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\x04card\x18\x04 \x01(\v2\x15.tutti.v1.PartnerCardR\x04card\x12%\n" +
 	"\x05offer\x18\x05 \x01(\v2\x0f.tutti.v1.OfferR\x05offer\x12%\n" +
 	"\x05terms\x18\x06 \x01(\v2\x0f.tutti.v1.TermsR\x05terms\x128\n" +
-	"\aremotes\x18\a \x03(\v2\x1e.tutti.rows.Partnership.RemoteR\aremotes\x1aQ\n" +
+	"\aremotes\x18\a \x03(\v2\x1e.tutti.rows.Partnership.RemoteR\aremotes\x121\n" +
+	"\arevoked\x18\xe0\x03 \x03(\v2\x16.tutti.wire.RevocationR\arevoked\x1aQ\n" +
 	"\x06Remote\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x05R\x05group\x121\n" +
 	"\acluster\x18\x02 \x01(\v2\x17.tutti.v1.Terms.ClusterR\acluster\"\xc4\x03\n" +
@@ -419,10 +429,11 @@ var file_tutti_rows_partner_proto_goTypes = []any{
 	(*tuttiv1.PartnerCard)(nil),   // 5: tutti.v1.PartnerCard
 	(*tuttiv1.Offer)(nil),         // 6: tutti.v1.Offer
 	(*tuttiv1.Terms)(nil),         // 7: tutti.v1.Terms
-	(*wire.Part)(nil),             // 8: tutti.wire.Part
-	(*tuttiv1.PieceRun)(nil),      // 9: tutti.v1.PieceRun
-	(tuttiv1.State)(0),            // 10: tutti.v1.State
-	(*tuttiv1.Terms_Cluster)(nil), // 11: tutti.v1.Terms.Cluster
+	(*wire.Revocation)(nil),       // 8: tutti.wire.Revocation
+	(*wire.Part)(nil),             // 9: tutti.wire.Part
+	(*tuttiv1.PieceRun)(nil),      // 10: tutti.v1.PieceRun
+	(tuttiv1.State)(0),            // 11: tutti.v1.State
+	(*tuttiv1.Terms_Cluster)(nil), // 12: tutti.v1.Terms.Cluster
 }
 var file_tutti_rows_partner_proto_depIdxs = []int32{
 	4,  // 0: tutti.rows.Partnership.state:type_name -> tutti.v1.Partner.State
@@ -430,16 +441,17 @@ var file_tutti_rows_partner_proto_depIdxs = []int32{
 	6,  // 2: tutti.rows.Partnership.offer:type_name -> tutti.v1.Offer
 	7,  // 3: tutti.rows.Partnership.terms:type_name -> tutti.v1.Terms
 	2,  // 4: tutti.rows.Partnership.remotes:type_name -> tutti.rows.Partnership.Remote
-	8,  // 5: tutti.rows.Guest.part:type_name -> tutti.wire.Part
-	3,  // 6: tutti.rows.Guest.charges:type_name -> tutti.rows.Guest.Charge
-	9,  // 7: tutti.rows.Guest.runs:type_name -> tutti.v1.PieceRun
-	10, // 8: tutti.rows.Guest.state:type_name -> tutti.v1.State
-	11, // 9: tutti.rows.Partnership.Remote.cluster:type_name -> tutti.v1.Terms.Cluster
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	8,  // 5: tutti.rows.Partnership.revoked:type_name -> tutti.wire.Revocation
+	9,  // 6: tutti.rows.Guest.part:type_name -> tutti.wire.Part
+	3,  // 7: tutti.rows.Guest.charges:type_name -> tutti.rows.Guest.Charge
+	10, // 8: tutti.rows.Guest.runs:type_name -> tutti.v1.PieceRun
+	11, // 9: tutti.rows.Guest.state:type_name -> tutti.v1.State
+	12, // 10: tutti.rows.Partnership.Remote.cluster:type_name -> tutti.v1.Terms.Cluster
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_partner_proto_init() }

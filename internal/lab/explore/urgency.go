@@ -19,7 +19,7 @@ const (
 )
 
 func (r *run) hasUrgency() bool {
-	return r.seed&urgentSeeds != 0 && !hasRelays(r.seed) && r.seed&(focusedSeeds|facilitySeeds) == 0
+	return r.seed&urgentSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0
 }
 
 // addUrgency gives each urgent job the shape of one of the trace's. It comes while another is likely to be running.

@@ -135,7 +135,11 @@ func (g *guest) lastCharged() uint32 {
 func (g *guest) charge(report *wire.Report) {
 	row, runs := g.row, g.runsOf(report)
 	i := slices.IndexFunc(row.Charges, func(c *rows.Guest_Charge) bool { return c.Attempt == report.Attempt })
-	switch used := usedBy(runs); {
+	used := usedBy(runs)
+	for _, stageIn := range report.StageIns {
+		used += stageIn.GetNodeSeconds()
+	}
+	switch {
 	case i >= 0:
 		row.Charges[i].NodeSeconds = used
 	case used == 0:

@@ -1,6 +1,7 @@
 package partners
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -169,15 +170,8 @@ func (r *remote) vetReport(report *wire.Report) {
 	if report.Phase == wire.Phase_PHASE_ENDED && slices.ContainsFunc(report.Pieces, func(run *wire.RunStatus) bool { return run.Unheard != "" }) {
 		r.withdrawIfFinished(report.Job) // No Forget may follow for a long time.
 	}
-	last := int32(-1)
-	for _, run := range report.Pieces {
-		if run.Piece <= last || proto.Size(run) > mostRunBytes || !r.parent.MayRun(report.Job, run.Piece, r.cluster.Name) {
-			report.Pieces = nil
-			break
-		}
-		last, run.Detail, run.LastWords = run.Piece, cut(run.Detail), cut(run.LastWords)
-		vetChanges(run.Changes)
-	}
+	slices.SortFunc(report.StageIns, func(a, b *wire.RunStatus) int { return cmp.Compare(a.Piece, b.Piece) })
+	report.Pieces, report.StageIns = r.vetRuns(report.Job, report.Pieces), r.vetRuns(report.Job, report.StageIns)
 	// The host keeps a start by its own clock, which may have drifted or been put right since.
 	start, decided := r.parent.StartOf(report.Job, report.Attempt, report.Revision)
 	switch drift := start.Sub(core.Time(report.Start)).Abs(); {
@@ -188,6 +182,19 @@ func (r *remote) vetReport(report *wire.Report) {
 	case report.Phase == wire.Phase_PHASE_READY && drift+min(r.doubt(), mostDoubt) > core.MaxOffsetError:
 		report.Phase, report.Reason = wire.Phase_PHASE_COMMITTED, "its site's clock has moved against this one's since the start was agreed"
 	}
+}
+
+// vetRuns returns nil unless each is of another piece that may be on the cluster.
+func (r *remote) vetRuns(job uint64, runs []*wire.RunStatus) []*wire.RunStatus {
+	last := int32(-1)
+	for _, run := range runs {
+		if run.Piece <= last || proto.Size(run) > mostRunBytes || !r.parent.MayRun(job, run.Piece, r.cluster.Name) {
+			return nil
+		}
+		last, run.Detail, run.LastWords = run.Piece, cut(run.Detail), cut(run.LastWords)
+		vetChanges(run.Changes)
+	}
+	return runs
 }
 
 // mostEvents is more than a run's status keeps.
