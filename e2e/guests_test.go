@@ -132,7 +132,14 @@ func TestAPartnerRefusesAReplicaThatItsSiteHasRevoked(t *testing.T) {
 	if !welcomed(stolen) {
 		t.Fatal("it is refused already")
 	}
-	home.sh.command("revoke", "--process", "parent-replica-2", "--dir", string(home.Folder)).Run() //nolint:errcheck // That replica stops, and may not confirm.
+	// The test has the folder's lock, so the admin works in a copy of its files.
+	desk := t.TempDir()
+	for _, entry := range must(os.ReadDir(string(home.Folder)))(t) {
+		if entry.Type().IsRegular() {
+			check(t, os.WriteFile(filepath.Join(desk, entry.Name()), must(os.ReadFile(filepath.Join(string(home.Folder), entry.Name())))(t), 0o600))
+		}
+	}
+	home.sh.run(0, "revoke", "--process", "parent-replica-2", "--dir", desk)
 	home.eventually("its refusal", func() bool { return !welcomed(stolen) })
 	home.finish(home.submit(home.across(coast, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
 

@@ -108,7 +108,7 @@ from submission to promise, in ms. In the tie, two homes 45 ms apart want all of
 The tie is real: the network's jitter did not break it in full mode either. But holding in order won only there, which the play above had not led me to expect.
 A real child keeps room for the quote that it has given, so most rivals never collide. The random pause takes six lines, and needs no order that all sites agree on.
 
-The key is not built as such. A host only raises an aim's tier to its own part's. Two hours of a full Harrowgate, split into three facilities, had 421 joint starts
+The key came [later](guests.md), and was at first left out. A host only raises an aim's tier to its own part's. Two hours of a full Harrowgate, split into three facilities, had 421 joint starts
 against 431 as one site, with each cluster's use within 0.5 points, and took the simulator as long. No longer run has looked for a workflow that starves.
 
 ## What a partner can cost
@@ -124,7 +124,7 @@ The host also bounds the number of guests and the rate of orders. Quotes do tell
 | A hold is passed on once it is checked | It also needs a fresh quote whose turn had come | A child checks only that a hold's nodes are free. The model has no ranks, and so missed that a home could pass every queue |
 | The quota is nodes times limit | A limit counts as an hour at least, and a part past the quota fails | With a limit of 1 s, a small quota could hold every node. Parts that waited for quota at two hosts could each have what the other needs |
 | A mark of restore names a guest | An attempt that had go, and that a host no longer knows, is in doubt and its job is held. A restore pauses each partnership | It needs no new state. A backup may also hold an offer that was since taken back |
-| Go names the start afresh | Each report has the host's start, and the home gives no go if that has drifted by 0.25 s | The host then takes no time but the hold's. So the model's `BUG_GO_BY_AN_OLD_OFFSET` is guarded by another rule than the one that it searches |
+| Go names the start afresh | The home [retimes](guests.md#drift) a hold until it is armed, and gives no go if a report's start is 0.25 s off | Agents' windows are fixed at arming, which is before go |
 | One guest for a workflow | One for each of its clusters | Each link then opens and closes alone |
 
 A partnership is a row of the parent's and no part of the site file, so that ending it takes effect at once on whichever replica leads.

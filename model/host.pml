@@ -9,6 +9,8 @@
 #define newer_report differ(relayed, child[1])
 #endif
 
+byte drifted_revision;
+
 #define serving (inner_open && guest != FORGOTTEN)
 
 inline pass_on(kind, value) {
@@ -44,8 +46,8 @@ inline open_inner() {
 
 inline change_skew() {
 	if
-	:: skew = 2
-	:: skew = -2
+	:: skew = MOST_SKEW
+	:: skew = -MOST_SKEW
 	fi
 }
 
@@ -71,12 +73,19 @@ end:
 #endif
 #ifdef CLOCKS
 	/* Drift ends no session, and is too slow to matter between arming and the start. */
-	:: atomic { !skew && stage == DECIDED && now < T(decided) - ARM_AHEAD -> change_skew() }
+	:: atomic { !skew && stage == DECIDED && now < T(decided) - ARM_AHEAD -> change_skew(); measured = skew
+#ifdef FIND_SUCCESS_AFTER_DRIFT
+		; drifted_revision = decided
+#endif
+	}
+	/* The home names a start afresh. */
+	:: d_step { stage == DECIDED && open[1] && heard[1].phase == COMMITTED && echoed != measured && pinned[decided] != measured && empty(down[1]) && empty(down[INNER]) ->
+		send(1, retime, 3 * (measured + MOST_SKEW) + decided) }
 	/* A step of either site's clock. */
 #ifdef BUG_SESSION_OUTLIVES_A_STEP
 	:: atomic { !skew && stormy -> change_skew() }
 #else
-	:: atomic { !skew && stormy -> change_skew(); cut_inner() }
+	:: atomic { !skew && stormy -> change_skew(); measured = skew; cut_inner() }
 #endif
 #endif
 #ifdef RESTORES

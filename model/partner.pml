@@ -22,10 +22,12 @@ bit inner_open;
 byte guest;
 
 /*
- * Skew is the host's clock less the home's. The home knows it while it has a session. Each
- * revision's T goes to the host by the skew of that moment. Fixed is the error that go found.
+ * Skew is the host's clock less the home's. Each session measures it, and follows a drift. Each revision's
+ * T goes to the host by the skew of that moment, in a hold or a retime. Echoed is that of the
+ * committed one, as the home last heard. Fixed is the error that arming found.
  */
-short skew, pinned[3], fixed;
+short skew, measured, pinned[3], echoed, fixed;
+#define MOST_SKEW 2
 #define drifted(revision) (pinned[revision] - skew)
 
 /* Once the home is gone for good: the ticks since then, and those that the child will still wait. */
@@ -78,17 +80,24 @@ inline count_down() {
 #ifdef BUG_GO_BY_AN_OLD_OFFSET
 #define in_step(i) true
 #else
-#define in_step(i) (i == 0 || drifted(decided) == 0)
+#define in_step(i) (i == 0 || echoed == measured)
+#endif
+
+#ifdef BUG_RETIME_ONCE_ARMED
+#define may_retime (child[1].phase == COMMITTED || child[1].phase == READY)
+#else
+#define may_retime (child[1].phase == COMMITTED)
 #endif
 
 #ifdef BUG_DEADLINE_FOLLOWS_THE_CLOCK
 #define error(i) (i * drifted(child[1].revision))
 #else
-#define error(i) (i * (child[1].phase >= GOING -> fixed : drifted(child[1].revision)))
+#define error(i) (i * (child[1].phase >= READY -> fixed : drifted(child[1].revision)))
 #endif
 
 /* A session that lasts has delivered a doubt within a tick. No other message is ever taken to be on time. */
 #define may_tick (!gone || len(down[INNER]) == 0)
 #define on_tick  count_down()
-#define on_offer pinned[round] = skew
-#define on_go(i) fixed = (i -> drifted(child[1].revision) : fixed)
+#define on_offer pinned[round] = measured
+#define on_hear(i) echoed = (i -> pinned[relayed.revision] : echoed)
+#define on_arm(i) fixed = (i -> drifted(child[1].revision) : fixed)

@@ -45,7 +45,7 @@ typedef Report { byte phase, revision, tentative, lease; bit lasting, started, c
  * A link is an ordered session, which may end at any moment. Reports need no
  * channel: each is a copy of the child's state, which the parent may act on late.
  */
-mtype = { hold, commit, abort, go, extend, release, doubt, evict };
+mtype = { hold, commit, abort, go, extend, release, doubt, evict, retime };
 chan down[HOPS] = [8] of { mtype, byte };
 
 /* What the parent has saved. */
@@ -112,7 +112,8 @@ inline give_up(i) { me.phase = ENDED; drop_tentative(i) }
 #define may_tick     true
 #define on_tick      skip
 #define on_offer     skip
-#define on_go(i)     skip
+#define on_arm(i)    skip
+#define on_hear(i)   skip
 #endif
 
 #ifdef URGENT
@@ -260,7 +261,7 @@ inline reconcile(i) {
 
 inline hear(i) {
 	if
-	:: believed(i) -> copy(heard[i], reported(i))
+	:: believed(i) -> copy(heard[i], reported(i)); on_hear(i)
 	:: else
 	fi
 }
@@ -285,7 +286,7 @@ inline obey(i, kind, value) {
 	:: kind == hold && me.phase <= COMMITTED -> me.tentative = value; me.lasting = 0
 	:: kind == commit && me.tentative == value -> me.phase = COMMITTED; me.revision = value; drop_tentative(i); on_commit(i)
 	:: kind == abort && me.tentative == value -> drop_tentative(i)
-	:: kind == go && me.phase == READY -> me.phase = GOING; on_go(i)
+	:: kind == go && me.phase == READY -> me.phase = GOING
 	:: kind == extend && value > granted[i] ->
 		granted[i] = value
 #ifdef BUG_CHILD_ACKS_FOR_AGENT
@@ -298,6 +299,7 @@ inline obey(i, kind, value) {
 #endif
 #ifdef PARTNER
 	:: kind == doubt -> begin_count(value)
+	:: kind == retime && may_retime && value % 3 == me.revision -> pinned[me.revision] = value / 3 - MOST_SKEW
 #endif
 	:: else
 	fi
@@ -310,7 +312,7 @@ end:
 	do
 	:: d_step { nempty(orders(i)) -> orders(i)?kind, value; obey(i, kind, value); kind = 0; value = 0 }
 	:: d_step { me.phase == COMMITTED && cleared(i) && now >= begins(i) - ARM_AHEAD ->
-		me.phase = READY; drop_tentative(i) }
+		me.phase = READY; on_arm(i); drop_tentative(i) }
 	:: d_step { me.tentative && !me.lasting -> me.lasting = 1 }
 	/* A hold is lost before it is saved, or yields to priority, to lost nodes or to a long outage. */
 	:: d_step { stormy && me.tentative && !me.lasting -> drop_tentative(i) }
@@ -389,6 +391,9 @@ end:
 	:: d_step { stormy -> fail_over() }
 	/* A new attempt must not overlap this one. */
 	:: must_not_run && EITHER(is_running) -> assert(!must_not_run)
+#ifdef FIND_SUCCESS_AFTER_DRIFT
+	:: child[0].completed && child[1].completed && drifted_revision == shown && shown -> assert(false)
+#endif
 #ifdef FIND_SUCCESS
 	/* A design that never started anything would pass every other check. */
 	:: child[0].completed && child[1].completed && shown == 2 -> assert(false)
