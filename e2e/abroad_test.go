@@ -26,6 +26,8 @@ type facility struct {
 	name  string
 	ahead time.Duration
 	sh    *shell
+	// revoked is set if one of its processes is meant to stop for that.
+	revoked bool
 }
 
 func newFacility(t *testing.T, name, cluster string, ahead time.Duration, keys ...string) *facility {
@@ -37,13 +39,17 @@ func newFacility(t *testing.T, name, cluster string, ahead time.Duration, keys .
 	t.Cleanup(func() { check(t, os.RemoveAll(s.work)) })
 	check(t, os.Chmod(s.work, 0o777))
 	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true, WallOffset: ahead}))(t)
+	f := &facility{site: s, name: name, ahead: ahead}
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(t, s.Down())
-		check(t, crashes)
+		if text := fmt.Sprint(crashes); !f.revoked || strings.Count(text, "Its log is") != 1 || !strings.Contains(text, "has been revoked") {
+			check(t, crashes)
+		}
 	})
 	s.client = s.open(s.Folder.Credential())
-	return &facility{s, name, ahead, newShell(t)}
+	f.sh = newShell(t)
+	return f
 }
 
 func (f *facility) run(code int, args ...string) string {

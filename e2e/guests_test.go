@@ -139,6 +139,7 @@ func TestAPartnerRefusesAReplicaThatItsSiteHasRevoked(t *testing.T) {
 			check(t, os.WriteFile(filepath.Join(desk, entry.Name()), must(os.ReadFile(filepath.Join(string(home.Folder), entry.Name())))(t), 0o600))
 		}
 	}
+	home.revoked = true
 	home.sh.run(0, "revoke", "--process", "parent-replica-2", "--dir", desk)
 	home.eventually("its refusal", func() bool { return !welcomed(stolen) })
 	home.finish(home.submit(home.across(coast, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
