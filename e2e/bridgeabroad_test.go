@@ -24,7 +24,7 @@ func newBridgedHost(t *testing.T, settings ...string) (home, coast *facility, s 
 	s.up("name = 'coast'\n[[account]]\nname = 'guests'\n" + s.table(ash))
 	home, coast = newFacility(t, "home", "ash", -7*time.Minute), &facility{site: s.site, name: "coast", sh: newShell(t)}
 	join(home, coast, 45*time.Millisecond)
-	coast.offer(home)
+	coast.offer(home, "--urgent-node-hours", "5")
 	home.submit(&tuttiv1.JobSpec{Limit: 1, Pieces: []*tuttiv1.Piece{{Cluster: "ash", Nodes: 1}, {Cluster: "ash", Nodes: 1}}}) // The sites' ids now differ.
 	return home, coast, s
 }

@@ -126,6 +126,22 @@ func TestAGuestOnSlurmKeepsItsStartWhileItsHomesClockDrifts(t *testing.T) {
 	}
 }
 
+func TestAGuestLeavesSlurmWithin30sOfLosingItsHome(t *testing.T) {
+	for _, cut := range []float64{1, 4, 20} {
+		r, c := quietWith(t, facilitySeeds)
+		spec := &tuttiv1.JobSpec{Key: "w", User: "ann", Limit: 60, FixedStart: true, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1}, {Cluster: c.Name, Nodes: 3}}}
+		_, err := sim.Ask[*tuttiv1.SubmitResponse](r.sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: spec})
+		r.sim.RunUntil(r.sim.Now() + cut)
+		had := strings.Join(c.Leftovers(), ", ")
+		r.sim.At(r.sim.Now(), func() {
+			r.sim.Sever(r.sim.Pick(core.ParentGroup, trace.AllReplicas), r.sim.Pick(c.facility.Parent(), trace.AllReplicas), 100)
+		})
+		if r.sim.RunUntil(r.sim.Now() + 30); !strings.Contains(had, "reservation") || c.Leftovers() != nil {
+			t.Errorf("it had %s, and has %v (%v)", had, c.Leftovers(), err)
+		}
+	}
+}
+
 func TestAWorkflowOnSlurmExpiresAndIsStillBilled(t *testing.T) {
 	r, c := quietWith(t, facilitySeeds, "[policy]\nkeep = '1m'\n")
 	job, _ := r.runOne(t, c, nil)

@@ -114,7 +114,7 @@ var bugs = []bug{
 	{"partners: holds outlive their home", "scheduling/hosting/home.go", "\t\tl.doubtAll()\n", ""},
 	{"partners: a guest is kept for ever", "scheduling/partners/remote.go", "if !r.parent.Unfinished(forget.Job) {", "if false {"},
 	{"on Slurm: a limit stays rounded down", "scheduling/bridge/limit.go", "return down, true", "return down, false"},
-	{"urgent on Slurm: a pilot preempts before every commit", "scheduling/bridge/gate.go", " && h.mayLaunch()", ""},
+	{"urgent on Slurm: a pilot preempts before every commit", "scheduling/bridge/urgent.go", "h.evictsFor == h.row.Committed.Revision && ", ""},
 	{"urgent on Slurm: a grace takes no time", "scheduling/bridge/urgent.go", " + v.LongestGrace", ""},
 	{"a guest on Slurm: its home hears of other jobs", "scheduling/hosting/news.go", `return "its nodes are not free sooner"`, "return quote.Reason"},
 	{"on Slurm: a prolog takes no time", "scheduling/bridge/lead.go", " + a.prolog + a.retry()", ""},

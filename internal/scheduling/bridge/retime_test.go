@@ -6,15 +6,15 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-func guestOf(job uint64, nodes int32) *wire.Part {
-	part := partOf(job, nodes)
+func guestOf(job uint64) *wire.Part {
+	part := partOf(job, 1)
 	part.Order = &wire.SharedOrder{}
 	return part
 }
 
 func TestAReservationFollowsAStartThatDriftsButNotOneThatJumps(t *testing.T) {
 	for sign, from := range map[float64]string{1: "9012", -1: "8988"} {
-		r, part := newRig(t), guestOf(1000, 1)
+		r, part := newRig(t), guestOf(1000)
 		part.Begin = int64(at(9085))
 		retime := func(by float64) {
 			r.say(&wire.ToChild{Body: &wire.ToChild_Retime{Retime: &wire.Retime{Job: 1000, Attempt: 1, Revision: 1, Start: int64(at(9085 + sign*by))}}})
@@ -38,7 +38,7 @@ func TestAReservationFollowsAStartThatDriftsButNotOneThatJumps(t *testing.T) {
 }
 
 func TestARetimeBeforeAnyCommitDoesNothing(t *testing.T) {
-	r, part := newRig(t), guestOf(1000, 1)
+	r, part := newRig(t), guestOf(1000)
 	r.quote(part)
 	r.hold(part, 85)
 	r.say(&wire.ToChild{Body: &wire.ToChild_Retime{Retime: &wire.Retime{Job: 1000, Attempt: 1, Start: int64(at(86))}}})
@@ -50,11 +50,11 @@ func TestARetimeBeforeAnyCommitDoesNothing(t *testing.T) {
 func TestGuestsLeaveHoldsForTheSitesOwnWorkflows(t *testing.T) {
 	r := newRig(t)
 	for i := range uint64(maxHolds / 2) {
-		if !r.hold(guestOf(1000*(i+1), 1), float64(200*(i+1))) {
+		if !r.hold(guestOf(1000*(i+1)), float64(200*(i+1))) {
 			t.Fatalf("hold %d was refused", i)
 		}
 	}
-	if r.hold(guestOf(998_000, 1), 200) || !r.hold(partOf(999_000, 1), 200) {
+	if r.hold(guestOf(998_000), 200) || !r.hold(partOf(999_000, 1), 200) {
 		t.Error("the last holds are not kept for the site's own")
 	}
 }
