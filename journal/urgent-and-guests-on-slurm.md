@@ -24,9 +24,17 @@ These rules come from Slurm's manual and its `preempt.c`:
 
 A wrong "yes" would preempt on other clusters in vain, and a wrong "no" only waits, so every doubt is a no.
 
-FIGURES
+On Slurm 22.05 beside a full Tutti cluster, with one victim that ignores SIGTERM, on four cores of a shared machine:
 
-About 9 s of each pass before the victims hear: 6 s for Slurm to save the reservation, and up to 3 s of `batch_sched_delay`. Another 8 s follow the pilot's start, for Slurm
+| Slurm's settings | first T | start, by partition | start, by QOS |
+| --- | --- | --- | --- |
+| `GraceTime=5`, `KillWait=3` | not noted | 37 s | 34 s |
+| `GraceTime=45`, `KillWait=30`, `PreemptExemptTime` of 20 s | 182 s | 128 s | 126 s |
+
+The second row failed at first, though the short test and 300 seeds of the model had passed. Backfill clears the times of a job that is being requeued, even while it is still leaving its nodes.
+With no end it passed for one that had been stuck for ever, and the start was given up. It is now dated from the scan that first saw it so. The model cancels its victims, and could not show this.
+
+In the first row, 9 s pass before the victims hear: 6 s for Slurm to save the reservation, and up to 3 s of `batch_sched_delay`. Another 8 s follow the pilot's start, for Slurm
 to save that and for the gate. So a start within the grace and 5 s, as on Tutti's own clusters, cannot be had here.
 
 An urgent part has no spares, since each would cost a victim. Victims are ranked by one sort, on grace and then on lost work for each useful node. That is not the least
