@@ -399,7 +399,9 @@ type Pass struct {
 	// Entries are in rank order, as far as the pass went.
 	Entries []*Pass_Entry `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`
 	// Partial is set if the pass was for some classes only. An entry that it left out may be due.
-	Partial       bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	Partial bool `protobuf:"varint,5,opt,name=partial,proto3" json:"partial,omitempty"`
+	// Lent is the part of the spans that is reservations' idle room, as far as preemptible jobs may have it.
+	Lent          []*Pass_Span `protobuf:"bytes,450,rep,name=lent,proto3" json:"lent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +469,13 @@ func (x *Pass) GetPartial() bool {
 		return x.Partial
 	}
 	return false
+}
+
+func (x *Pass) GetLent() []*Pass_Span {
+	if x != nil {
+		return x.Lent
+	}
+	return nil
 }
 
 // Span is nodes of each class that are taken over [from, until).
@@ -622,7 +631,9 @@ type Pass_Entry struct {
 	// Part marks a workflow's part, which a pass never starts.
 	Part bool `protobuf:"varint,11,opt,name=part,proto3" json:"part,omitempty"`
 	// Spared marks an entry that cannot start soon, and so need not count against those after it.
-	Spared        bool `protobuf:"varint,12,opt,name=spared,proto3" json:"spared,omitempty"`
+	Spared bool `protobuf:"varint,12,opt,name=spared,proto3" json:"spared,omitempty"`
+	// Borrows marks one that may have what is lent.
+	Borrows       bool `protobuf:"varint,450,opt,name=borrows,proto3" json:"borrows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +752,13 @@ func (x *Pass_Entry) GetSpared() bool {
 	return false
 }
 
+func (x *Pass_Entry) GetBorrows() bool {
+	if x != nil {
+		return x.Borrows
+	}
+	return false
+}
+
 var File_tutti_wire_witness_proto protoreflect.FileDescriptor
 
 const file_tutti_wire_witness_proto_rawDesc = "" +
@@ -797,13 +815,14 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\rKIND_RUN_TOLD\x10\x98\x02\x12\x0f\n" +
 	"\n" +
 	"KIND_GUEST\x10\xf4\x03\x12\x15\n" +
-	"\x10KIND_JOB_EXPIRED\x10\xfe\x03\"\x9b\x05\n" +
+	"\x10KIND_JOB_EXPIRED\x10\xfe\x03\"\xe2\x05\n" +
 	"\x04Pass\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x1a\n" +
 	"\bcapacity\x18\x02 \x03(\x05R\bcapacity\x12+\n" +
 	"\x05spans\x18\x03 \x03(\v2\x15.tutti.wire.Pass.SpanR\x05spans\x120\n" +
 	"\aentries\x18\x04 \x03(\v2\x16.tutti.wire.Pass.EntryR\aentries\x12\x18\n" +
-	"\apartial\x18\x05 \x01(\bR\apartial\x1al\n" +
+	"\apartial\x18\x05 \x01(\bR\apartial\x12*\n" +
+	"\x04lent\x18\xc2\x03 \x03(\v2\x15.tutti.wire.Pass.SpanR\x04lent\x1al\n" +
 	"\x04Span\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x14\n" +
@@ -812,7 +831,7 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\x05after\x18\x05 \x01(\x05R\x05after\x1a6\n" +
 	"\x04Need\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\x05R\x05nodes\x12\x18\n" +
-	"\aclasses\x18\x02 \x03(\x05R\aclasses\x1a\xc5\x02\n" +
+	"\aclasses\x18\x02 \x03(\x05R\aclasses\x1a\xe0\x02\n" +
 	"\x05Entry\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x1a\n" +
@@ -827,7 +846,8 @@ const file_tutti_wire_witness_proto_rawDesc = "" +
 	"\astarted\x18\n" +
 	" \x01(\bR\astarted\x12\x12\n" +
 	"\x04part\x18\v \x01(\bR\x04part\x12\x16\n" +
-	"\x06spared\x18\f \x01(\bR\x06sparedB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x06spared\x18\f \x01(\bR\x06spared\x12\x19\n" +
+	"\aborrows\x18\xc2\x03 \x01(\bR\aborrowsB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_witness_proto_rawDescOnce sync.Once
@@ -858,12 +878,13 @@ var file_tutti_wire_witness_proto_depIdxs = []int32{
 	2, // 2: tutti.wire.Witness.pass:type_name -> tutti.wire.Pass
 	3, // 3: tutti.wire.Pass.spans:type_name -> tutti.wire.Pass.Span
 	5, // 4: tutti.wire.Pass.entries:type_name -> tutti.wire.Pass.Entry
-	4, // 5: tutti.wire.Pass.Entry.needs:type_name -> tutti.wire.Pass.Need
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 5: tutti.wire.Pass.lent:type_name -> tutti.wire.Pass.Span
+	4, // 6: tutti.wire.Pass.Entry.needs:type_name -> tutti.wire.Pass.Need
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_witness_proto_init() }

@@ -41,6 +41,9 @@ func (j *job) lastStarts() (earliest, latest float64) {
 // mayBeLate returns when a job could first have failed for want of time, or never. That is not while it ran, or if it is known to have completed.
 func (h *history) mayBeLate(j *job) float64 {
 	last, _ := j.lastStarts()
+	if last != never && last < or(j.submit.Begin, -never) {
+		last = j.sent() // A longer limit has left it no start at all.
+	}
 	if j.isReserved() {
 		last = min(last, h.reservedUntil(j, math.Min)-j.longest()-max(0, or(j.submit.Grace, 0)-grace))
 	}

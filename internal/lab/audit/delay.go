@@ -86,10 +86,11 @@ func decidedAtOnce(t *tenant) bool {
 
 // reservedBy returns a time by which high's start was surely reserved just before low started, or never.
 // Once running jobs leave it room, each hold, window or job that may rank above it can
-// block only the starts that would overlap it, wherever it lies.
+// block only the starts that would overlap it, wherever it lies. So can a reservation's slot, unless there is room beside it.
+// A tenant has no rank, and so no reserved start.
 func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant) float64 {
 	now, needs := low.Start, h.needs(high)
-	if needs == nil || high.workflow && h.faults.during(now-jointAge-cleanUp, now+lag, down|cut, high.groups()) {
+	if needs == nil || high.isReserved() || high.workflow && h.faults.during(now-jointAge-cleanUp, now+lag, down|cut, high.groups()) {
 		return never
 	}
 	room, blocked := max(now, or(high.submit.Begin, now)), 0.0
@@ -100,11 +101,15 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 	// Nodes may be tidying for a margin, and each job is planned with one.
 	room = max(room, now+margin)
 	block := func(length float64) { blocked += length + high.longest() + 2*(padding+margin) }
+	beside := room
 	for _, n := range needs {
 		line := lines[n.cluster]
-		room = max(room, h.roomAt(line, n, low))
+		room = max(room, h.roomAt(line, n, low, 0))
+		if reserved := h.mayBeReserved(n.cluster, now-jointAge, now, never); reserved > 0 {
+			beside = max(beside, h.roomAt(line, n, low, reserved))
+		}
 		front, floor := line.front(now)
-		if floor >= float64(high.submit.Priority) || h.mayBeReserved(n.cluster, now-jointAge, now) > 0 {
+		if floor >= float64(high.submit.Priority) {
 			return never
 		}
 		for _, other := range front {
@@ -127,15 +132,19 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 		}
 	}
 	if high.workflow {
-		room += margin // A part waits for its partners' leads.
+		blocked += margin // A part waits for its partners' leads.
 	}
-	return room + blocked + padding
+	beside = max(beside, room) + blocked
+	for _, n := range needs {
+		h.slotsInTheWay(n.cluster, now, block)
+	}
+	return min(beside, room+blocked) + padding
 }
 
-// roomAt returns when running jobs and absent nodes, at worst, leave room for a need.
-func (h *history) roomAt(line *timeline, n need, low *tenant) float64 {
+// roomAt returns when running jobs, absent nodes and some reserved ones, at worst, leave room for a need.
+func (h *history) roomAt(line *timeline, n need, low *tenant, reserved int) float64 {
 	gone, room := h.absences(n.cluster, low.Start)
-	free := n.total - h.suitable(n, gone) - h.standingBy(line, low.Start)
+	free := n.total - h.suitable(n, gone) - h.standingBy(line, low.Start) - reserved
 	if free < n.nodes {
 		return never
 	}

@@ -47,6 +47,8 @@ type job struct {
 
 	// mayFail is when a fault could first have failed a job that is not to be requeued, or never.
 	mayFail float64
+	// uncapped is the time from which no cap kept it out, if one may have.
+	uncapped float64
 
 	workflow bool
 	// uncoupled is set on a workflow whose pieces were played as separate jobs.
@@ -132,6 +134,7 @@ func newHistory(r *record.Record) *history {
 		j.mayFail = min(h.firstLoss(j), h.mayBeLate(j))
 	}
 	h.linkGates()
+	h.findUncapped()
 	return h
 }
 

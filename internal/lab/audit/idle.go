@@ -25,7 +25,7 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 		}
 		idled, bookings := map[*job]bool{}, h.bookingsOn(cluster)
 		for _, now := range h.lulls(cluster) {
-			if slices.ContainsFunc(bookings, func(j *job) bool { return h.endUnheard(j, now) }) || h.mayBeReserved(cluster, now, now) > 0 {
+			if slices.ContainsFunc(bookings, func(j *job) bool { return h.endUnheard(j, now) }) {
 				continue
 			}
 			queue := h.rankedQueue(line, now)
@@ -41,7 +41,7 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 
 // dueAt returns a job of a ranked queue that any plan must start now, or nil.
 func (h *history) dueAt(line *timeline, queue []*job, now float64) *job {
-	if h.margins[line.cluster] > 0 {
+	if h.margins[line.cluster] > 0 || h.mayStand(line.cluster, now, now) != nil {
 		return h.dueWithAnyMargins(line, queue, now)
 	}
 	// The plan must not hang on a tie between two times.
@@ -87,6 +87,9 @@ func (h *history) lulls(cluster string) (moments []float64) {
 			continue
 		}
 		events = append(events, j.sent(), j.submit.Replied, or(j.submit.Begin, h.closed), j.cancelSent(), j.cancelled())
+		if j.mayBeCapped() {
+			events = append(events, h.letIn(j))
+		}
 		for _, a := range j.attempts {
 			events = append(events, a.firstStart, a.lastStart, a.firstEnd, a.lastEnd)
 		}
@@ -95,6 +98,9 @@ func (h *history) lulls(cluster string) (moments []float64) {
 		if c.Cluster == cluster {
 			events = append(events, c.Start, or(c.End, h.closed))
 		}
+	}
+	for _, r := range h.mayStand(cluster, -never, never) {
+		events = append(events, h.goneBy(r))
 	}
 	slices.Sort(events)
 	for i, next := range events[1:] {
@@ -114,7 +120,9 @@ func (h *history) rankedQueue(line *timeline, now float64) (ranked []*job) {
 	if len(waiting) == 0 || line.holds.count(now) > 0 || slices.ContainsFunc(h.faults, away) {
 		return nil
 	}
-	waiting = slices.DeleteFunc(waiting, func(j *job) bool { return j.sent() > now || !j.waitedAfter(now) || j.beingPrepared(now) })
+	waiting = slices.DeleteFunc(waiting, func(j *job) bool {
+		return j.sent() > now || !j.waitedAfter(now) || j.beingPrepared(now) || line.surelyCapped(j, now)
+	})
 	if slices.ContainsFunc(waiting, func(j *job) bool { return j.workflow || !h.surelyQueued(line, j, now) || h.needs(j) == nil }) {
 		return nil
 	}

@@ -91,7 +91,7 @@ func (h *history) dueWithAnyMargins(line *timeline, queue []*job, now float64) *
 				left -= float64(nodesOf(t.Run))
 			}
 		}
-		room := idle - float64(h.keptInDoubt(j, line.cluster, now))
+		room := idle - float64(h.keptInDoubt(j, line.cluster, now)) - float64(h.keptFrom(j, line.cluster, now, now))
 		for _, higher := range queue[:i] {
 			if nodes := higher.nodesOn(line.cluster); nodes <= left {
 				room -= nodes

@@ -54,7 +54,7 @@ func wellFormed(pass *wire.Pass) error {
 		return errors.New("the plan is missing")
 	}
 	classes := len(pass.Capacity)
-	for _, span := range pass.Spans {
+	for _, span := range slices.Concat(pass.Spans, pass.Lent) {
 		if span == nil || len(span.Take) > classes {
 			return errors.New("a span is malformed")
 		}

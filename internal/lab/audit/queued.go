@@ -40,8 +40,14 @@ func (h *history) firstLoss(j *job) float64 {
 // starting, or never.
 func (h *history) letIn(j *job) float64 {
 	if j.mayBeCapped() {
-		return never
-	} else if !j.gated() {
+		return max(h.ungated(j), j.uncapped)
+	}
+	return h.ungated(j)
+}
+
+// ungated is letIn, but for caps.
+func (h *history) ungated(j *job) float64 {
+	if !j.gated() {
 		return j.submit.Replied
 	}
 	ended := h.waitsEnded(j)

@@ -194,8 +194,7 @@ func (h *history) checkRerun(v *Verdict, j *job, a *attempt, later []*attempt) {
 
 // hasRoom reports whether enough nodes were up and unused throughout [from, until], and no other job wanted any.
 func (h *history) hasRoom(j *job, n need, from, until float64) bool {
-	if slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool { return u.Cluster == n.cluster && u.Sent <= until }) || h.mayBeReserved(n.cluster, from, until) > 0 ||
-		j.isReserved() || j.mayBeCapped() {
+	if slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool { return u.Cluster == n.cluster && u.Sent <= until }) || j.mayBeCapped() && j.uncapped > from {
 		return false
 	}
 	var taken []string
@@ -223,7 +222,7 @@ func (h *history) hasRoom(j *job, n need, from, until float64) bool {
 		}
 	}
 	slices.Sort(taken)
-	return n.total-h.suitable(n, slices.Compact(taken)) >= n.nodes
+	return n.total-h.suitable(n, slices.Compact(taken))-h.keptFrom(j, n.cluster, from, until) >= n.nodes
 }
 
 // checkAttemptsApart checks that no attempt ran beside an earlier one. A machine that

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
+	"strconv"
 	"time"
 
 	"tutti/internal/contract/wire"
@@ -33,20 +35,35 @@ func replan(pass *wire.Pass) error {
 		return "now + " + time.Duration(start-pass.Now).String()
 	}
 	earlier := precedents{}
+	// A borrower is planned with the lent room given back.
+	lend := func(e *wire.Pass_Entry, sign int32) {
+		for i := 0; e.Borrows && i < len(pass.Lent); i++ {
+			take := slices.Clone(pass.Lent[i].Take)
+			for class := range take {
+				take[class] *= -sign
+			}
+			plan.Reserve(pass.Lent[i].From, pass.Lent[i].Until, take)
+		}
+	}
+	fitsNow := func(e *wire.Pass_Entry) bool {
+		lend(e, 1)
+		defer lend(e, -1)
+		return reference.Spare(needsOf(e), plan.Free(pass.Now, e.Length)) >= 0
+	}
 	for planned, entries := 0, pass.Entries; ; planned, entries = planned+1, entries[1:] {
 		for _, span := range spansAfter[planned] {
 			plan.Reserve(span.From, span.Until, span.Take)
 		}
 		// Room only shrinks, so a skipped entry at the end that cannot start now never will.
-		for n := len(entries) - 1; n >= 0 && entries[n].Start == skipped && !entries[n].Started &&
-			reference.Spare(needsOf(entries[n]), plan.Free(pass.Now, entries[n].Length)) < 0; n-- {
+		for n := len(entries) - 1; n >= 0 && entries[n].Start == skipped && !entries[n].Started && !fitsNow(entries[n]); n-- {
 			entries = entries[:n]
 		}
 		if len(entries) == 0 {
 			return nil
 		}
 		e, needs := entries[0], needsOf(entries[0])
-		key := keyOf(needs)
+		key := keyOf(needs, e.Borrows)
+		lend(e, 1)
 		start := plan.Earliest(needs, max(pass.Now, e.NotBefore, earlier.floor(key, e)), e.Length)
 		earlier.note(key, e, pass.Now, start)
 		if start == reference.Never || e.Start == noStart && start-pass.Now > century {
@@ -54,6 +71,7 @@ func replan(pass *wire.Pass) error {
 		} else {
 			plan.Reserve(start, start+min(e.Length, reference.Never-max(start, 0)), reference.Take(needs, plan.Free(start, e.Length)))
 		}
+		lend(e, -1)
 		switch due := start == pass.Now && !e.Part; {
 		case e.Started && !due:
 			return fmt.Errorf("job %d was started, but its earliest start is %s", e.Job, since(start))
@@ -71,9 +89,9 @@ type precedents map[string][]precedent
 
 type precedent struct{ length, start int64 }
 
-// keyOf returns a text that differs for each list of needs.
-func keyOf(needs []reference.Need) string {
-	var key []byte
+// keyOf returns a text that differs for each list of needs, and for borrowers.
+func keyOf(needs []reference.Need, borrows bool) string {
+	key := strconv.AppendBool(nil, borrows)
 	for _, need := range needs {
 		key = binary.AppendVarint(binary.AppendVarint(key, int64(need.Nodes)), int64(len(need.Classes)))
 		for _, class := range need.Classes {

@@ -29,17 +29,6 @@ func slotAfter(r *record.Reserve, at float64) float64 {
 	return never
 }
 
-// mayBeReserved bounds the nodes that a cluster's plan keeps for reservations, from a time on, as it is until another.
-// Even one that was refused or removed stays until the cluster hears of that.
-func (h *history) mayBeReserved(cluster string, from, until float64) (nodes int) {
-	for i := range h.Reserves {
-		if r := &h.Reserves[i]; !r.Remove && r.Sent <= until+lag && slotAfter(r, from-padding-h.margins[cluster]) != never {
-			nodes += reservedOn(r, cluster)
-		}
-	}
-	return nodes
-}
-
 // checkReservations checks that each has its nodes, and that its jobs have no more than those. It returns how many runs it judged.
 func (h *history) checkReservations(v *Verdict) (judged int) {
 	for i := range h.Reserves {
@@ -144,10 +133,7 @@ func (h *history) reservedUntil(j *job, pick func(a, b float64) float64) float64
 		if !j.isReserved() || r.Reserve != j.submit.Reservation || r.Remove || r.Answer == record.Refused {
 			continue
 		}
-		end := *r.Begin + r.For + float64(max(1, r.Times)-1)*r.Every
-		if r.Every > 0 && r.Times == 0 {
-			end = never
-		}
+		end := lastEnd(&r)
 		if !found {
 			until, found = end, true
 		}
@@ -158,5 +144,5 @@ func (h *history) reservedUntil(j *job, pick func(a, b float64) float64) float64
 
 // mayHaveBorrowed reports whether a job may have started on reserved nodes, which another could not have.
 func (h *history) mayHaveBorrowed(w, other *waiter) bool {
-	return w.Preemptible && !other.Preemptible && h.mayBeReserved(w.Pieces[0].Cluster, w.start, w.start) > 0
+	return h.byID[w.ID].mayBorrow() && !h.byID[other.ID].mayBorrow() && h.keptFrom(h.byID[other.ID], w.Pieces[0].Cluster, w.start-lag, w.start) > 0
 }

@@ -98,7 +98,7 @@ func (j *job) nodesOn(cluster string) (nodes float64) {
 // check takes samples in order of time.
 func (r *roll) check(sample *record.Pass) error {
 	r.advance(sample.At)
-	return cmp.Or(r.checkEntries(sample.Plan), r.checkQueue(sample.Plan), r.checkStandings(sample.Plan), r.checkRoom(sample.Plan), r.checkSpared(sample.Plan))
+	return cmp.Or(r.checkEntries(sample.Plan), r.checkQueue(sample.Plan), r.checkStandings(sample.Plan), r.checkRoom(sample.Plan), r.checkSpared(sample.Plan), r.checkLent(sample.Plan))
 }
 
 func (r *roll) advance(now float64) {

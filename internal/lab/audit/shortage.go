@@ -47,7 +47,7 @@ func (h *history) leftFor(j *job, p *record.Promise, n need, failed float64) int
 			away = append(away, expand(u.Hosts())...)
 		}
 	}
-	held := h.mayBeReserved(n.cluster, from, until)
+	held := h.mayBeReserved(n.cluster, min(from, failed), until, until)
 	for _, other := range h.jobs {
 		var most int32
 		for _, hold := range other.holds {

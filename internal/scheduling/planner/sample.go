@@ -23,7 +23,7 @@ const mostSampled = 50_000
 // it. That is nil if none is due.
 func (p *pass) sample() (witness func()) {
 	planner, now := p.planner, p.now
-	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached || p.vetoes.cast || p.lent != nil {
+	if now < planner.sampler.next || !planner.env.Witnessing() || p.detached || p.vetoes.cast {
 		return nil
 	}
 	sample := &wire.Pass{Now: p.now, Capacity: slices.Clone(p.planner.capacity), Partial: p.focus != nil}
@@ -39,6 +39,9 @@ func (p *pass) sample() (witness func()) {
 		if i < len(p.extra) {
 			atRank[s.Job] = append(atRank[s.Job], sample.Spans[i])
 		}
+	}
+	for _, s := range p.lent {
+		sample.Lent = append(sample.Lent, &wire.Pass_Span{From: s.From, Until: s.Until, Take: s.Take})
 	}
 
 	walk, trail, lots := &fairshare.Walk[*Entry]{}, slices.Clone(p.trail), planner.lots
@@ -77,7 +80,7 @@ func describe(walk *fairshare.Walk[*Entry], trail []visit, atRank map[uint64][]*
 		}
 		out := &wire.Pass_Entry{
 			Job: item.ID, Priority: item.Priority, Submitted: int64(item.Submitted), NotBefore: max(e.NotBefore, v.from), Length: item.Length,
-			Start: v.at, Started: v.at == now && e.part == nil, Part: e.part != nil, Spared: item.Spared(),
+			Start: v.at, Started: v.at == now && e.part == nil, Part: e.part != nil, Spared: item.Spared(), Borrows: e.Borrows,
 		}
 		out.Owner, out.Standing = walk.Standings()
 		for _, need := range lots.Needs(e.Needs) {
