@@ -28,7 +28,7 @@ linters:
           list-mode: strict
           allow: [
             bytes$, cmp$, container/heap$, container/list$, crypto/sha256$, encoding/binary$, errors$, fmt$, hash/fnv$, iter$, maps$, math$, math/bits$,
-            path$, slices$, sort$, strconv$, strings$, time$, unicode, connectrpc.com/connect/v2$, google.golang.org/protobuf/proto$,
+            path$, slices$, sort$, strconv$, strings$, time$, unicode, connectrpc.com/connect/v2$, google.golang.org/protobuf/proto$, google.golang.org/protobuf/encoding/protowire$,
             tutti/api/tuttiv1$, tutti/internal/contract/rows$, tutti/internal/contract/wire$, tutti/internal/contract/core$,
             tutti/internal/contract/timers$, tutti/internal/contract/site$, tutti/internal/text/hostlist$, tutti/internal/text/suggest$,
             tutti/internal/text/term$, tutti/internal/text/units$, tutti/internal/scheduling/agent$, tutti/internal/scheduling/fairshare$,

@@ -112,7 +112,7 @@ var bugs = []bug{
 	{"partners: a guest loses a granted priority", "scheduling/crossing/fields.go", "priority order", "priority:stays order"},
 	{"partners: a start is not converted", "scheduling/crossing/fields.go", "revision start:time tasks", "revision start tasks"},
 	{"partners: holds outlive their home", "scheduling/hosting/home.go", "\t\tl.doubtAll()\n", ""},
-	{"partners: a guest is kept for ever", "scheduling/partners/remote.go", "if !r.parent.Unfinished(forget.Job) {", "if false {"},
+	{"partners: a guest is kept for ever", "scheduling/partners/remote.go", "if !r.parent.Unfinished(job) {", "if false {"},
 	{"on Slurm: a limit stays rounded down", "scheduling/bridge/limit.go", "return down, true", "return down, false"},
 	{"urgent on Slurm: a pilot preempts before every commit", "scheduling/bridge/urgent.go", "h.evictsFor == h.row.Committed.Revision && ", ""},
 	{"urgent on Slurm: a grace takes no time", "scheduling/bridge/urgent.go", " + v.LongestGrace", ""},
