@@ -16,7 +16,8 @@ import (
 
 const (
 	// A connection's window begins at 256 kB, and grows while its reader keeps up. All of a piece's may grow by mostGrowth together.
-	widestWindow, mostGrowth = 32 << 20, 256 << 20
+	// Yamux renews a window only by halves, so it must be well over twice what the path holds.
+	widestWindow, mostGrowth = 128 << 20, 256 << 20
 	// forEver stands for yamux's timeouts, since the tether waits out an outage.
 	forEver = 100 * 365 * 24 * time.Hour
 )
