@@ -7,7 +7,6 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	iofs "io/fs"
@@ -158,22 +157,17 @@ func (s *Store) options(readOnly bool) *pebble.Options {
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	options.Experimental.SpanPolicyFunc = endBeforeGrowing
+	options.Experimental.SpanPolicyFunc = logApart
 	return options
 }
 
-// growing has, in order, the prefixes of the long runs of keys that grow at their ends: each shelf's finished jobs and workflows, and the log.
-var growing = [][]byte{{firstShelf, 'J'}, {firstShelf, 'W'}, {firstShelf + 1, 'J'}, {firstShelf + 1, 'W'}, {logPrefix}}
-
-// endBeforeGrowing ends one of Pebble's tables where such a run begins. One that had both earlier keys
-// and the run's newest would overlap all of the run, and each compaction would write that again.
-func endBeforeGrowing(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	for _, prefix := range growing {
-		if bytes.Compare(first, prefix) < 0 {
-			return pebble.SpanPolicy{}, prefix, nil
-		}
+// logApart ends a table where the log begins. One that had both rows and new entries would
+// overlap all the old entries, and each compaction would write those again.
+func logApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if len(first) == 0 || first[0] < logPrefix {
+		end = []byte{logPrefix}
 	}
-	return pebble.SpanPolicy{}, nil, nil
+	return pebble.SpanPolicy{}, end, nil
 }
 
 // Empty reports whether the replica has no log at all, as after a lost disk.
