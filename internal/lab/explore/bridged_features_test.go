@@ -189,3 +189,19 @@ func TestASlurmClusterRefusesWhatItCannotDoWithAReason(t *testing.T) {
 		t.Errorf("at a partner it ended as %v", job.Summary)
 	}
 }
+
+func TestAServiceOnSlurmWhoseNodeDiedBeforeTheWorkEndedCompletesNothing(t *testing.T) {
+	r, c := quietWith(t, 0)
+	r.sim.On(sim.Started, func(sim.Sighting) { r.clock.After(20*time.Second, func() { c.Fail(0, 100*time.Second, time.Hour) }) })
+	spec := &tuttiv1.JobSpec{Key: "w", User: "ann", Limit: 600, Runtime: new(50.0), Pieces: []*tuttiv1.Piece{
+		{Cluster: "a", Nodes: 1}, {Cluster: c.Name, Nodes: 1, Service: true},
+	}}
+	submitted, err := sim.Ask[*tuttiv1.SubmitResponse](r.sim, core.ParentGroup, &tuttiv1.SubmitRequest{Spec: spec})
+	if r.sim.RunUntil(300); err != nil {
+		t.Fatal(err)
+	}
+	answer, err := sim.Ask[*tuttiv1.GetResponse](r.sim, core.ParentGroup, &tuttiv1.GetRequest{Id: submitted.Job.Id})
+	if job := answer.GetJob(); !strings.Contains(job.GetSummary().GetReason(), "so it is held") {
+		t.Errorf("it is %v (%v)", job.GetSummary(), err)
+	}
+}

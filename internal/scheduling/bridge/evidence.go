@@ -85,11 +85,12 @@ func (p *piece) weighSilence() {
 	if j != nil {
 		first = cmp.Or(j.First, first)
 	}
-	if status.Released && fellShort(status.Outcome) {
+	// A service that fell silent before it was told to finish may have been missed.
+	if status.Released && (fellShort(status.Outcome) || status.Outcome == wire.Outcome_OUTCOME_COMPLETED && p.row.FellSilent) {
 		// If its node was lost, that may be why its partner failed. If it was only out of the bridge's reach, the failure stands.
 		status.Outcome, status.Released, status.CostsTry, status.Detail = wire.Outcome_OUTCOME_NODE_FAILURE, false, true, "its Slurm job fell silent"
 		if !p.hold.view.anyOut(first) {
-			status.Basis, status.Detail = twoReadings, "its Slurm job fell silent before its partner failed, and Slurm shows no failed node"
+			status.Basis, status.Detail = twoReadings, "its Slurm job fell silent before its partner ended, and Slurm shows no failed node"
 		}
 	}
 	if !jobspec.Lost(status.Outcome) {
