@@ -2,12 +2,18 @@ package hosting
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 const (
@@ -60,6 +66,13 @@ func (g *guest) reckon() {
 
 // affords refuses a checked part that would take the partner past a bound. g is its guest, or nil if that is new.
 func (o *home) affords(g *guest, part *wire.Part, isNew bool) error {
+	// One that was taken stays, whatever its caps have become.
+	if g == nil || part.Limit != g.row.Part.Limit || !slices.EqualFunc(part.Pieces, g.row.Part.Pieces, func(a, b *tuttiv1.Piece) bool { return proto.Equal(a, b) }) {
+		spec := &tuttiv1.JobSpec{User: part.User, Account: part.Account, Limit: time.Duration(part.Limit).Seconds(), Pieces: part.Pieces, Urgent: part.Evicts}
+		if err := jobspec.OverCap(o.site, spec); err != nil {
+			return errors.New(jobspec.Refusal(0, err).Error)
+		}
+	}
 	more := costOf(part)
 	if g != nil {
 		more -= g.counts.nodeSeconds

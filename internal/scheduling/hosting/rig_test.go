@@ -58,8 +58,10 @@ type machine struct {
 	env  *coretest.Env
 }
 
-func newRig(t *testing.T, nodeHours float64) *rig {
-	s, err := site.Parse("site.toml", []byte(siteFile))
+func newRig(t *testing.T, nodeHours float64) *rig { return rigOf(t, siteFile, nodeHours) }
+
+func rigOf(t *testing.T, text string, nodeHours float64) *rig {
+	s, err := site.Parse("site.toml", []byte(text))
 	if err != nil {
 		t.Fatal(err)
 	}
