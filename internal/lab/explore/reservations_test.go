@@ -23,3 +23,12 @@ func TestFixedSeedsWithReservationsKeepEveryPromise(t *testing.T) {
 		t.Errorf("only %d runs were in reservations", runs)
 	}
 }
+
+// In these a slot that a window had left short once took its nodes from a hold, or from the wrong lot.
+func TestShortSlotsOnSeveralLots(t *testing.T) {
+	for _, seed := range []uint64{3377699720528194, 7951668092076311} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("tutti explore --seed %d: %v", seed, err)
+		}
+	}
+}

@@ -150,6 +150,8 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 		return o.now, "starting"
 	case s.start == planner.NoRoom && o.plan.calendar.margin == anyError:
 		return 0, unsureReason
+	case s.start == planner.NoRoom && e.Possible(o.plan.capacity) && o.plan.slotEnds[s.start] != "":
+		return 0, "the slots of reservations leave no gap that is long enough: " + nodesBusy
 	case s.start == planner.NoRoom && e.Possible(o.plan.capacity):
 		return 0, "over a century of work ranks ahead of it"
 	case s.start == planner.NoRoom:
@@ -162,6 +164,8 @@ func (o outlook) spanOf(e *planner.Entry) (core.Time, string) {
 		return start, "a new leader waits for the parent to name the workflows that may rank ahead of it"
 	case closed != "":
 		return start, closed
+	case o.plan.slotEnds[s.start] != "":
+		return start, "reservation " + o.plan.slotEnds[s.start] + ": " + nodesBusy
 	case s.behind == 0:
 		return start, "first in line, and " + nodesBusy
 	case s.behind == 1:

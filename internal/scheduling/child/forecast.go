@@ -170,7 +170,8 @@ func (c *Child) forecastArrivals() {
 
 func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed map[uint64]float64) {
 	e, running := &a.job.Entry, a.job.row.Until != 0
-	waits := !running && c.fleet.Settled()
+	capped := e.WhyCapped()
+	waits := !running && c.fleet.Settled() && capped == ""
 	follow := waits && !a.retry && c.forecaster.Wants()
 	var s *forecast.Situation
 	if follow || waits && a.call != nil {
@@ -185,9 +186,12 @@ func (c *Child) forecastArrival(k *conditions, a arrival, rehearsed map[uint64]f
 		return
 	}
 	c.env.ReplyLater(a.call, func() proto.Message {
-		if running {
+		switch {
+		case running:
 			a.summary.Forecast = prospect{k.now, k.now}.shown()
-		} else if s != nil {
+		case capped != "":
+			a.summary.Cause, a.summary.Reason = tuttiv1.Cause_CAUSE_CAPPED, capped
+		case s != nil:
 			a.summary.Forecast = k.prospectOf(e, s).shown()
 		}
 		return &tuttiv1.SubmitResponse{Job: a.summary}

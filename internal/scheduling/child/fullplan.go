@@ -37,6 +37,8 @@ type fullPlan struct {
 	lacksParts bool
 	calendar   *calendar
 	slots      map[uint64]slot
+	// slotEnds is the planner's.
+	slotEnds map[int64]string
 	// rehearsed has the waits of the entries that a rehearsal reached.
 	rehearsed map[uint64]float64
 }
@@ -97,7 +99,7 @@ func (c *Child) usablePlan() *fullPlan {
 // newPlan copies the plan's inputs. The function that it returns may run on any goroutine,
 // and gives the plan its slots: those of the whole queue, or only that of the entry stop.
 func (c *Child) newPlan(now core.Time, stop *planner.Entry) (*fullPlan, func()) {
-	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), drained: c.fleet.AnyDrained(), calendar: c.calendar}
+	p := &fullPlan{conditions: c.conditions(), version: c.planner.Version(), drained: c.fleet.AnyDrained(), calendar: c.calendar, slotEnds: c.planner.SlotEnds()}
 	p.now, p.lacksParts = now, c.planner.LacksParts() || c.link.awaiting.Pending()
 	var rehearsal *forecast.Rehearsal
 	if front := c.front(); len(front) > 0 {

@@ -107,6 +107,10 @@ func (c *Child) servePlan(call *core.Call, spec *tuttiv1.JobSpec) error {
 	}
 	j := newJob(c.cluster, &rows.ChildJob{Id: math.MaxUint64, Spec: spec, Submitted: int64(c.env.Now())})
 	c.planner.Own(&j.Entry, spec.Account, spec.User)
+	if why := c.planner.WouldBeCapped(&j.Entry); why != "" {
+		c.env.Reply(call, &tuttiv1.PlanResponse{Cause: tuttiv1.Cause_CAUSE_CAPPED, Reason: why}, nil)
+		return nil
+	}
 	j.Enqueue()
 	c.estimateExactly(&j.Entry, func(est estimate) {
 		c.env.Reply(call, &tuttiv1.PlanResponse{Start: est.start.Seconds(), Reason: est.reason, Forecast: est.shown()}, nil)

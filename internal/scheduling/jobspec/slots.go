@@ -51,13 +51,14 @@ func (s Slots) After(t core.Time) (n int64) {
 	return n
 }
 
-// NodeSeconds is what the reservation counts for against its account's allowance: the slots of one week.
+// NodeSeconds is what the reservation counts for against its account's allowance: the slots of one week. Each counts
+// as an hour at least, or the period if that is less, since a row of short slots keeps out every job that is longer than its gaps.
 func (s Slots) NodeSeconds() float64 {
 	slots := 1.0
 	if s.r.Period != 0 {
 		slots = min(float64(s.Count()), math.Ceil((7*units.Day).Seconds()/s.r.Period))
 	}
-	return slots * NodeSeconds(&tuttiv1.JobSpec{Pieces: s.r.Pieces, Limit: s.r.Length})
+	return slots * NodeSeconds(&tuttiv1.JobSpec{Pieces: s.r.Pieces, Limit: max(s.r.Length, min(s.r.Period, time.Hour.Seconds()))})
 }
 
 // KeepTimeOfDay gives a reservation whose period is whole days the shifts for a zone's changes of clock. It need not have been checked.

@@ -99,6 +99,7 @@ func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 		return wait
 	}
 	defer p.AsTenant(h.part.ID)()
+	defer lift(p.base, overbooked(p.reservations.list[:p.reservations.housing(h.part.ID)], held.Take))()
 	if take := p.takeWithoutVictims(h, own); take != nil {
 		if !claim.Cleared || !slices.Equal(take, held.Take) {
 			p.clearing.evictor.Clear(h, take, nil)

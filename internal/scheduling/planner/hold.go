@@ -228,6 +228,7 @@ func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim
 	} else if pt.seeksVictims() {
 		return p.chooseOverVictims(pt, view, start), nil
 	}
+	defer lift(p.base, p.overbookedFor(pt))()
 	m := pt.Margins()
 	from := start - int64(core.ArmAhead+m.Lead)
 	now, until := int64(p.env.Now()), from+int64(core.HoldLength(pt.Limit()))+m.total()
@@ -285,12 +286,15 @@ func hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 // or if a booking or a higher priority now needs them, or before its span if anything else may.
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
+	if h.Uncleared() || p.robsAnother(h, int64(now)) {
+		return nil
+	}
 	defer p.AsTenant(h.part.ID)()
 	line := p.padded
 	if h.Row.Committed.ClearBy != 0 || h.part.isTenant() {
 		line = p.base // It keeps those nodes itself.
 	}
-	if early := int64(now) < held.From; h.Uncleared() || early && !within(held.Take, line.Free(int64(now), held.From, nil)) || p.robsAnother(h, int64(now)) {
+	if early := int64(now) < held.From; early && !within(held.Take, line.Free(int64(now), held.From, nil)) {
 		return nil
 	}
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {

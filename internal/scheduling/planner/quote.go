@@ -19,6 +19,10 @@ func (p *Planner) Ask(m *wire.Ask) {
 		return
 	case m.Dry:
 		pt = p.newPart(m.Part)
+		if why := p.WouldBeCapped(&pt.Entry); why != "" && !m.Part.Booked && !m.Part.Evicts {
+			p.host.Quote(&wire.Quote{Id: m.Id, Job: pt.ID, Reason: why})
+			return
+		}
 		// Earlier asks rank first, so a pass that ends between two ways of a job has answered for the one that it prefers.
 		pt.ID, pt.Cost, pt.From = math.MaxInt64+m.Id, 1, plan.Never
 		if pt.isTenant() {
@@ -136,9 +140,9 @@ func (p *pass) yieldingTo(pt *part) []Span {
 		return p.evictableFor(pt)
 	}
 	if p.stateOf(pt) != asked {
-		return p.yieldingToMove(pt)
+		return append(p.yieldingToMove(pt), p.planner.overbookedFor(pt)...)
 	}
-	spans := p.lowerThan(pt.clout())
+	spans := append(p.lowerThan(pt.clout()), p.planner.overbookedFor(pt)...)
 	for _, other := range p.planner.parts.pinned {
 		if other.Priority < pt.clout() && !other.spec.Booked {
 			spans = append(spans, other.pin...)

@@ -168,7 +168,7 @@ func (p *Planner) fit(r *reservation, line *plan.Timeline, now int64) (lacks []*
 	lead, from := int64(core.ArmAhead+m.Lead), now
 	for i, begin := range r.Spec.Begins {
 		s := slot{Span: Span{From: max(from, begin-lead), Until: begin + r.Spec.Length + int64(core.HoldLength(0)+m.Tail)}}
-		s.Take, from = p.takeFor(r, r.Takes[i].Nodes, line.Free(s.From, s.Until, nil)), max(from, s.Until)
+		s.Take, from = p.takeFor(r, r.Takes[i].Nodes, line, s.Span), max(from, s.Until)
 		// Nodes pass through epilogs and prologs between one job and the next.
 		sure := Span{From: s.From, Until: s.Until}
 		if r.Spec.Granted {
@@ -188,7 +188,7 @@ func (p *Planner) fit(r *reservation, line *plan.Timeline, now int64) (lacks []*
 	}
 	if n := len(r.slots); n > 0 && r.Spec.Beyond != 0 {
 		beyond := Span{From: max(from, r.Spec.Beyond-lead), Until: plan.Never}
-		beyond.Take = p.takeFor(r, r.Takes[n-1].Nodes, line.Free(beyond.From, beyond.Until, nil))
+		beyond.Take = p.takeFor(r, r.Takes[n-1].Nodes, line, beyond)
 		r.beyond = []Span{beyond}
 		beyond.reserve(line)
 		beyond.reserve(p.padded)
@@ -199,8 +199,9 @@ func (p *Planner) fit(r *reservation, line *plan.Timeline, now int64) (lacks []*
 	return lacks
 }
 
-// takeFor keeps to the nodes of each class that a slot had, if they are free.
-func (p *Planner) takeFor(r *reservation, had, free []int32) []int32 {
+// takeFor keeps to the nodes of each class that a slot had, if they are free. For any that it lacks, it prefers those that come free before its end.
+func (p *Planner) takeFor(r *reservation, had []int32, line *plan.Timeline, room Span) []int32 {
+	free := line.Free(room.From, room.Until, nil)
 	if len(had) == len(p.cluster.Classes) && r.asked.Possible(had) {
 		if take := takeFrom(p.lots.Needs(exactly(had)), free); take != nil {
 			return take
@@ -210,7 +211,11 @@ func (p *Planner) takeFor(r *reservation, had, free []int32) []int32 {
 	if take := takeFrom(needs, free); take != nil {
 		return take
 	}
-	return asManyAs(needs, free, p.capacity)
+	late := line.Free(room.Until-1, room.Until, nil)
+	if take := asManyAs(needs, free, late); Total(take) == r.asked.Nodes {
+		return take
+	}
+	return asManyAs(needs, late, p.capacity)
 }
 
 func (p *Planner) whyShort(r *reservation, room Span) string {
@@ -221,4 +226,45 @@ func (p *Planner) whyShort(r *reservation, room Span) string {
 		return "maintenance is booked then"
 	}
 	return "running or promised jobs, or older reservations, have the rest"
+}
+
+// overbooked returns the idle room of the slots that are short, on the lots of a take. The holds there come first.
+func overbooked(list []*reservation, take []int32) (spans []Span) {
+	for _, r := range list {
+		for _, s := range r.slots {
+			for i := 0; s.lacks > 0 && i < len(s.idle); i++ {
+				span := s.idle[i]
+				span.Take = slices.Clone(span.Take)
+				for lot, n := range take {
+					span.Take[lot] *= min(n, 1)
+				}
+				spans = append(spans, span)
+			}
+		}
+	}
+	return spans
+}
+
+// SlotEnds names a reservation for each time at which a slot gives its nodes back, and for NoRoom if one never does.
+func (p *Planner) SlotEnds() (names map[int64]string) {
+	for _, r := range p.reservations.list {
+		if names == nil {
+			names = map[int64]string{}
+		}
+		for _, s := range r.slots {
+			names[s.Until] = r.Spec.Name
+		}
+		if r.beyond != nil {
+			names[NoRoom] = r.Spec.Name
+		}
+	}
+	return names
+}
+
+// overbookedFor returns what gives way to a part, if that is an accepted booking that has lost its hold.
+func (p *Planner) overbookedFor(pt *part) []Span {
+	if pt.Priority != core.KeptPriority || pt.hold != nil {
+		return nil
+	}
+	return overbooked(p.reservations.list, p.capacity)
 }

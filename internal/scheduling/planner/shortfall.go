@@ -22,6 +22,7 @@ func (p *Planner) coverShortfalls(now core.Time) (short, stuck []*Hold) {
 	}
 	p.holds.covered = nil
 	defer p.liftUncleared()()
+	defer lift(p.base, overbooked(p.reservations.list, p.capacity))()
 	short, line := p.shortHolds(int64(now)), &p.holds.scratch
 	if len(short) == 0 {
 		return nil, nil
@@ -108,6 +109,7 @@ func topUp(needs []plan.Need, own, room []int32) []int32 {
 // while it runs. Until the first is armed both stay, since the nodes may return.
 func (p *Planner) robsAnother(h *Hold, now int64) bool {
 	defer p.liftUncleared()()
+	defer lift(p.base, idleOf(p.reservations.list))()
 	held := h.Committed()
 	if slices.Min(p.base.Free(now, held.Until, nil)) >= 0 {
 		return false

@@ -56,12 +56,17 @@ func (p *Planner) refileTenant(pt *part) {
 
 // AsTenant frees in base the idle room that a job may have, if it is a tenant that has nodes or a hold, until undo.
 func (p *Planner) AsTenant(job uint64) (undo func()) {
-	for i, r := range p.reservations.list {
+	return lift(p.base, idleOf(p.reservations.list[p.reservations.housing(job):]))
+}
+
+// housing returns the place of the reservation in which a job has nodes or a hold, or their count.
+func (all *reservations) housing(job uint64) int {
+	for i, r := range all.list {
 		if slices.ContainsFunc(r.taken, func(s Span) bool { return s.Job == job }) {
-			return lift(p.base, idleOf(p.reservations.list[i:]))
+			return i
 		}
 	}
-	return func() {}
+	return len(all.list)
 }
 
 // roomIn returns the room that a reservation's tenants have left and could really have, once some runs and a tenant's own spans are lifted.
