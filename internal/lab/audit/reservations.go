@@ -78,24 +78,29 @@ func (h *history) checkWithin(v *Verdict, r *record.Reserve, j *job, own []*job)
 		}
 		for _, run := range a.runs {
 			lost := h.faults.during(-never, run.Start, nodeLost, []string{run.Cluster}) // A run may go on with fewer nodes.
-			if nodes := busyAt(own, run.Cluster, run.Start, run.Start); nodes > reservedOn(r, run.Cluster) && !lost && nodes-h.drainedUnder(own, run) > reservedOn(r, run.Cluster) {
+			if nodes := busyAt(own, run.Cluster, run.Start, run.Start); nodes > reservedOn(r, run.Cluster) && !lost && nodes-h.awayUnder(own, run) > reservedOn(r, run.Cluster) {
 				v.blame(j, "started at %v, with which the jobs of %q had %d nodes of %q", moment(run.Start), r.Reserve, nodes, run.Cluster)
 			}
 		}
 	}
 }
 
-// drainedUnder counts the nodes that some jobs have as a run starts, and that have been drained. A reservation has others in their place.
-func (h *history) drainedUnder(jobs []*job, next *record.Run) (nodes int) {
-	var drained []string
+// awayUnder counts the nodes that some jobs have as a run starts, and that are drained or silent. A reservation has others in their place.
+func (h *history) awayUnder(jobs []*job, next *record.Run) (nodes int) {
+	var away []string
 	for _, u := range h.Upkeep {
 		if u.Cluster == next.Cluster && u.Sent <= next.Start && u.Answer != record.Refused {
-			drained = append(drained, expand(u.Drain)...)
+			away = append(away, expand(u.Drain)...)
+		}
+	}
+	for _, o := range h.faults {
+		if o.from <= next.Start && next.Start <= o.back+lag && o.does(silent, []string{next.Cluster}) {
+			away = append(away, o.nodes...)
 		}
 	}
 	for i := range h.Runs {
 		if run := &h.Runs[i]; run != next && run.Start <= next.Start && next.Start < endOf(run) && slices.Contains(jobs, h.byID[run.ID]) {
-			nodes += len(slices.DeleteFunc(expand(run.Nodes), func(node string) bool { return !slices.Contains(drained, node) }))
+			nodes += len(slices.DeleteFunc(expand(run.Nodes), func(node string) bool { return !slices.Contains(away, node) }))
 		}
 	}
 	return nodes
