@@ -1,0 +1,72 @@
+# What a workflow's life costs, and a script's launch
+
+## The problem
+
+At afbd277e, a site on 32 cores started and finished 3,200 to 3,700 workflows a second. Each took 2.3 ms of CPU and 62 KB of writes, and a real script took 62 ms
+to launch. The goals were 8,000, 1 ms, 15 KB and 20 ms.
+
+The load keeps 6,000 workflows unfinished, through `SubmitBatch` in JSON. Each takes one node on each of two clusters of 2,000, has a limit of 10 minutes, and ends at once.
+Every scheduler has three replicas. Writes are `write_bytes` in `/proc`. The scripts are an `sbatch` array of `/bin/true` under bash, on 16 agents.
+
+## The roofline
+
+We counted a leader's messages and rows over 11,000 workflows.
+
+| for one workflow | parent | each child |
+| --- | --- | --- |
+| messages sent | 11, of 530 B together | 10, of 520 B. Over half are reports |
+| changes to rows | 9, of 1.1 KB, to 5 keys | 14, of 1.2 KB, to 4 keys |
+| commits that it waits for | 4 | 5 |
+| what is left at its end | 0.5 KB | nothing |
+
+**Bytes.** Nine logs take 10.5 KB, or about a third of that compressed, and the archive takes 1.5 KB. So the floor is about 5 KB.
+**Syncs** are shared by all that has gathered, so they bound no rate. But each writes a page of 4 KB again.
+**CPU.** There are 31 messages, and 37 changes on each of three replicas. At 2 µs for each, that is 0.3 ms.
+**Rate.** Each leader has one loop, so 8,000 a second leaves it 125 µs. The parent's took 200, and a child's 235.
+
+The ledger, stowed scripts and the other features of format 6 added little. Without and with them, a workflow took 1.73 and 1.79 ms, and 41 and 43 KB.
+
+## Each change
+
+These are single runs of 7 to 14 s on 4 cores of a crowded machine. CPU varied by a quarter between runs, so shares of profiles say more. Writes rise with a run's length.
+
+| found | change | its own gain |
+| --- | --- | --- |
+| A quote slid its window over every step of the timeline, and only then rounded the room to a power of two | With one lot it rounds first, and passes over whole blocks. The answer is the same | It was 14% of a child's CPU, a quarter of its loop and two thirds of its garbage. It is under 3% |
+| Each change went through Pebble's log and memtable twice, as an entry and as a row | Applied rows wait for up to 0.5 s or 1 MiB, and only the last change to each is saved | 27 to 20 KB |
+| A batch's rows are much alike | Entries of 512 B or more are compressed on disk | 27 to 20 KB, and 44 to 20 with the row above |
+| Each flushed table ran from the rows to the newest entry, so each compaction wrote the whole log again | Tables end where the log begins | 25.8 to 22.0 KB, over 14 s |
+| For each common start, the parent sorted all the holds that it had sent since the quotes | It first tries the present, and then sorts only stretches that could hold the answer | From a fifth of its loop to a twelfth |
+| Only the parent and large clusters paced their collectors | All replicas do | A child's leader went from 283 to 202 µs, while the unchanged parent went from 296 to 253. It costs a busy replica up to 128 MB |
+| After every script, its watchdog read all of `/proc` to find whom to send SIGTERM | `waitid` says that it has no child | The agents' children went from 37 to 30 ms, among 635 processes |
+| The watchdog and the launcher each started a runtime for every core | `GOMAXPROCS=1` | 41 and 37 ms to 36 and 28 |
+
+**What is acknowledged does not depend on the rows that wait.** The log is synced as before, and rows are saved with the position that they reflect. A restart replays the rest.
+A write takes up to 32 rows along, so a quiet site behaves as it did, and the explorer's small sites seldom see the new path. We therefore also built with `fewRows` at 0 and `leastPacked` at 1.
+That passed the replica's tests and 600 seeds. Under the load we killed each leader, killed all nine replicas twice, and wiped one. All 74,628 acknowledged workflows completed, and each was in the history once.
+The model that wrote the change ran these tests. We did not time what a write of 1 MiB of rows does to the slowest answers.
+
+## What failed
+
+| try | result |
+| --- | --- |
+| Only trying the present before the sort | No gain. Under this load holds fill the clusters, so the costly searches are those for a start ten minutes off |
+| Also ending tables where finished jobs begin (bdd538ad) | 21.2 KB against 20.5, after 35,000 workflows. It may gain on an old site, which we did not try |
+| Huge pages for the heap, by `madvise`, in a scratch build | 962 µs against 1,006, which is within the noise |
+| Compressing in the leader, once | Not built. The bounds on a backlog count an entry's bytes, and like scripts would slip under them |
+
+We guessed that the children were the bottleneck, since they used the most CPU. With the first three changes, 4 cores went from 2,000 to 2,700 a second, but 32 quiet ones reached only 3,850.
+The parent's loop was then 85% busy, and a child's 75%.
+
+## Where it ended
+
+All four goals are missed. On the 4 crowded cores, runs of 8 s went from 2,020 a second, 1.77 ms and 44 KB to 3,450, 1.01 ms and 20 KB.
+
+**The rate** is bound by the parent's loop, whose profile is now flat. Finishing and archiving are a sixth of it, agreeing a sixth, and encoding rows and sizing messages an eighth.
+Twice the rate needs fewer steps for each workflow, or a second loop.
+
+**The launch** starts the whole program twice, as the watchdog and as the launcher. Of those two, package initialisers are 28%, protobuf's first use 10% and the runtime's own start 7%.
+No initialiser takes much over 0.5 ms, and the largest are in what Pebble and the metrics import. Page faults, which overlap all these, are a quarter. Creating files is 6%, and the five syncs cost time but little CPU.
+Reaching 20 ms needs a small program for both, or no launcher. [The launcher](watchdog.md#the-owners-rights) is what keeps root's rights from a user's paths, so we left it.
+
+Also seen: under `perf record`, each script's end came 2.4 s late, until `env --default-signal` unblocked the signals. We did not confirm the cause. `flushSignals` waits 250 ms for each thread that has SIGWINCH blocked.
