@@ -45,7 +45,7 @@ func (g *generator) addUrgent() (faults []*trace.Line, _ error) {
 		l.Urgent = true
 		g.giveTo(accounts[g.IntN(len(accounts))], l)
 		if g.UrgentKills && (faults == nil || at > faults[len(faults)-1].At+outage+rest) {
-			targets := append(g.site.ParentNames()[:1:1], s.pieces[0].Cluster, s.pieces[len(s.pieces)-1].Cluster)
+			targets := []string{g.site.ParentNames()[0], s.pieces[0].Cluster, s.pieces[len(s.pieces)-1].Cluster}
 			faults = append(faults, &trace.Line{At: milli(at + g.spread(0.001, 60)), Fault: trace.Kill, Target: targets[g.IntN(3)], Who: trace.Leader, For: outage})
 		}
 	}
