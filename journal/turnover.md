@@ -60,7 +60,21 @@ The parent's loop was then 85% busy, and a child's 75%.
 
 ## Where it ended
 
-All four goals are missed. On the 4 crowded cores, runs of 8 s went from 2,020 a second, 1.77 ms and 44 KB to 3,450, 1.01 ms and 20 KB.
+No goal is shown to be met. The versions ran in turn on the 4 crowded cores, for 10 s of workflows and 3 s of scripts.
+
+| | afbd277e | ad0d9af1 |
+| --- | --- | --- |
+| workflows a second | 1,944, 2,356, 1,957 | 3,236, 3,488, 3,749 |
+| ms of CPU for each | 1.84, 1.51, 1.85 | 1.07, 1.01, 0.95 |
+| KB written for each | 45, 45, 45 | 20, 20, 20 |
+| the whole site's memory, in GB | 1.3, 1.4, 1.2 | 2.0, 2.0, 2.1 |
+| the site's ms of CPU for a script | 61, 65, 50 | 41, 45, 41 |
+| of which the watchdog, the launcher and bash | 45, 49, 38 | 30, 32, 30 |
+
+**The last build was not timed on 32 quiet cores,** where each workflow and script costs more. The one run there was of ffa78b4b, which had the first three changes and `waitid`.
+It finished 3,850 a second at 1.66 ms and 32 KB, where 4 cores had 1.29 and 20 in a run half as long. A script took 83 ms there, on a machine that had just booted.
+
+**The writes** that are left are the rows' one pass through Pebble's log, the flushing and compaction of both rows and entries, and pages that are synced again. We did not measure their shares.
 
 **The rate** is bound by the parent's loop, whose profile is now flat. Finishing and archiving are a sixth of it, agreeing a sixth, and encoding rows and sizing messages an eighth.
 Twice the rate needs fewer steps for each workflow, or a second loop.
