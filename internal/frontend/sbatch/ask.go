@@ -25,6 +25,7 @@ type ask struct {
 	// oneCPU says that a need of one CPU was asked for, and is not just the default.
 	oneCPU   bool
 	gpuType  string
+	exclude  string
 	features []string
 }
 
@@ -44,6 +45,7 @@ func (r *reader) ask(p part) ask {
 		storage:      value(r, p, "tmp", parseSize),
 		overcommit:   p.has("overcommit"),
 		mayBeSliced:  true,
+		exclude:      value(r, p, "exclude", r.parseHosts),
 	}
 	// No memory means all that a machine has.
 	a.exclusive = p.has("exclusive") || p.has("mem") && a.memPerNode == 0

@@ -15,7 +15,7 @@ var samples = map[string]string{
 	"account": "=lab", "begin": "=2027-04-01", "book": " --begin=2027-04-01", "chdir": "=sub", "clusters": "=basalt", "comment": "=note", "constraint": "=nvme -M tern",
 	"cores-per-socket": "=4", "cpus-per-gpu": "=2 -G2", "cpus-per-task": "=3", "dependency": "=afterok:1001", "error": "=err",
 	"deadline": "=2099-04-01", "reservation": "=beam", "distribution": "=cyclic:block", "gpu-bind": "=per_task:1 -G2",
-	"exclusive": "", "export": "=A=1", "extra-node-info": "=2:4", "get-user-env": "", "gpus": "=6", "gpus-per-node": "=2",
+	"exclude": "=corvid001", "exclusive": "", "export": "=A=1", "extra-node-info": "=2:4", "get-user-env": "", "gpus": "=6", "gpus-per-node": "=2",
 	"gpus-per-socket": "=1 --sockets-per-node=2", "gpus-per-task": "=1 -n3", "gres": "=gpu:2", "hold": "", "ignore-pbs": "", "input": "=in",
 	"job-name": "=air", "kill-on-invalid-dep": "=yes", "mem": "=3G", "mem-per-cpu": "=1G", "mem-per-gpu": "=1G -G2", "mincpus": "=5",
 	"no-requeue": "", "nodes": "=3", "ntasks": "=200", "ntasks-per-gpu": "=2 -G2", "ntasks-per-node": "=4", "open-mode": "=append",

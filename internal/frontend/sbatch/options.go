@@ -41,7 +41,7 @@ const (
 	noProfiles = "Tutti gathers no profiles"
 	noOrdering = "jobs go in order of fair-share, unless an admin sets a priority"
 	noLabels   = "Tutti keeps no such label"
-	noNaming   = "Tutti chooses the nodes; ask for a kind of node with --constraint, or have an admin drain a bad one"
+	noNaming   = "Tutti chooses the nodes; ask for a kind of node with --constraint, or avoid some with --exclude"
 	noBuffers  = "Tutti stages no files"
 	noImages   = "Tutti starts no containers; start one from the script"
 	onlyFirst  = "it counts only as the first word after sbatch"
@@ -78,7 +78,7 @@ var options = []option{
 	{name: "dependency", short: 'd', takes: amount},
 	{name: "distribution", short: 'm', takes: text, variable: "SBATCH_DISTRIBUTION"},
 	{name: "error", short: 'e', takes: text, variable: "SBATCH_ERROR"},
-	{name: "exclude", short: 'x', takes: text, refused: noNaming},
+	{name: "exclude", short: 'x', takes: amount},
 	{name: "exclusive", takes: optional, variable: "SBATCH_EXCLUSIVE"},
 	{name: "export", takes: text, variable: "SBATCH_EXPORT"},
 	{name: "export-file", takes: text, refused: "use --export"},

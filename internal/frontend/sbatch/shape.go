@@ -48,7 +48,7 @@ func (a *ask) on(n int64) *tuttiv1.Piece {
 	cpus := max(times(tasks, max(a.cpusPerTask, 1)), a.cpusPerNode, times(gpus, a.cpusPerGPU))
 	piece := &tuttiv1.Piece{
 		Nodes: int32(min(n, maxCount)), Gpus: int32(min(gpus, maxCount)), GpuType: a.gpuType, Storage: a.storage, Features: a.features,
-		Memory: max(a.memPerNode, times(cpus, a.memPerCPU), times(gpus, a.memPerGPU)), Exclusive: a.exclusive,
+		Memory: max(a.memPerNode, times(cpus, a.memPerCPU), times(gpus, a.memPerGPU)), Exclusive: a.exclusive, Exclude: a.exclude,
 	}
 	if cpus > 1 || a.oneCPU && a.mayBeSliced {
 		piece.Cpus = int32(min(cpus, maxCount))

@@ -46,7 +46,7 @@ func (r *row) record(w *records, moment func(float64) string) {
 	if r.details.GetNoRequeue() {
 		requeue = "0"
 	}
-	eligible := moment(max(r.Submitted, r.details.GetBegin()))
+	eligible := moment(r.eligible())
 	w.line("JobState", r.state().long, "Reason", r.reason(), "Dependency", r.dependencies())
 	w.line("Requeue", requeue, "Restarts", strconv.Itoa(int(r.restarts())), "BatchFlag", "1", "Reboot", "0", "ExitCode", r.exitStatus())
 	w.line("RunTime", fully(r.elapsed()), "TimeLimit", fully(r.limit()), "TimeMin", "N/A")
@@ -96,7 +96,7 @@ func (r *row) recordNames(w *records) {
 func (r *row) recordNodes(w *records) {
 	request, allocated := r.request(), null
 	w.line("Partition", r.partition())
-	w.line("ReqNodeList", null, "ExcNodeList", null)
+	w.line("ReqNodeList", null, "ExcNodeList", asValue(request.GetExclude()))
 	w.line("NodeList", r.hosts())
 	if r.hosts() != "" {
 		w.line("BatchHost", r.firstHost())

@@ -186,6 +186,7 @@ func accountingFields(unit string) fields[row] {
 		word("JobName", "", free, func(r *row) string { return cmp.Or(r.Name, "allocation") }),
 		word("User", "", free, func(r *row) string { return r.User }).wide(9),
 		word("UID", "", whole, func(r *row) string { return identify(r.User).uid }).wide(6),
+		word("GID", "", whole, func(r *row) string { return identify(r.User).gid }).wide(6),
 		word("Group", "", 0, func(r *row) string { return identify(r.User).group }).wide(9),
 		word("Reservation", "", free, func(r *row) string { return r.Reservation }),
 		word("Account", "", free, func(r *row) string { return r.Account }),
@@ -215,6 +216,7 @@ func accountingFields(unit string) fields[row] {
 		word("StdOut", "", needsPaths|free, (*row).outputFile).wide(20),
 		word("StdErr", "", needsPaths|free, (*row).errorFile).wide(20),
 		measure("Submit", "", 0, func(r *row) float64 { return r.Submitted }, moment).wide(19),
+		measure("Eligible", "", needsJob, (*row).eligible, moment).wide(19),
 		measure("Start", "", 0, (*row).started, moment).wide(19),
 		measure("End", "", 0, (*row).ended, moment).wide(19),
 		measure("Elapsed", "", whole, (*row).elapsed, fully),
@@ -224,9 +226,10 @@ func accountingFields(unit string) fields[row] {
 		measure("Timelimit Time", "", whole, func(r *row) float64 { return r.limit() }, fully),
 		measure("TimelimitRaw", "", whole, func(r *row) float64 { return math.Ceil(r.limit() / 60) }, integer),
 	}
-	// Tutti measures no use of memory or processors, and has no steps.
+	// Tutti measures no use of memory or processors, and has no steps or such labels.
 	for name := range strings.FieldsSeq(`MaxRSS MaxRSSNode MaxRSSTask AveRSS MaxVMSize AveVMSize MaxPages AvePages MinCPU AveCPU TotalCPU
-		UserCPU SystemCPU MaxDiskRead AveDiskRead MaxDiskWrite AveDiskWrite ConsumedEnergy NTasks QOS`) {
+		UserCPU SystemCPU MaxDiskRead AveDiskRead MaxDiskWrite AveDiskWrite ConsumedEnergy NTasks QOS
+		AdminComment SystemComment ReqGRES AllocGRES WCKey`) {
 		all = append(all, fixed[row](name, "", ""))
 	}
 	for i := range all {
@@ -236,6 +239,9 @@ func accountingFields(unit string) fields[row] {
 	}
 	return all
 }
+
+// eligible leaves out any wait for a release or a dependency, whose end is not saved.
+func (r *row) eligible() float64 { return max(r.Submitted, r.details.GetBegin()) }
 
 // exitStatus has no signal, since Tutti reports one as a shell does.
 func (r *row) exitStatus() string { return fmt.Sprint(r.exitCode(), ":0") }

@@ -15,7 +15,7 @@ import (
 	"tutti/internal/text/term"
 )
 
-const scontrolUses = "hold JOBS | release JOBS | requeue JOBS | requeuehold JOBS | update JobId=JOBS TimeLimit=TIME | show {job [JOB] | partition [NAME] | reservation [NAME] | hostnames [LIST] | hostlist NAMES | config}"
+const scontrolUses = "hold JOBS | release JOBS | requeue JOBS | requeuehold JOBS | update JobId=JOBS TimeLimit=TIME | show {job [JOB] | node [LIST] | partition [NAME] | reservation [NAME] | hostnames [LIST] | hostlist NAMES | config}"
 
 func (c *command) scontrol(ctx context.Context) error {
 	var s selection
@@ -31,7 +31,7 @@ func (c *command) scontrol(ctx context.Context) error {
 		verb = ""
 	} else if verb == "show" {
 		entity, name, _ := strings.Cut(args[1], "=")
-		verb += " " + expanded(strings.ToLower(entity), []string{"jobs", "jobid", "partitions", "reservations", "hostnames", "hostlist", "config"})
+		verb += " " + expanded(strings.ToLower(entity), []string{"jobs", "jobid", "nodes", "partitions", "reservations", "hostnames", "hostlist", "config"})
 		args[1] = name
 	}
 	operands := splitList(strings.Join(args[min(1, len(args)):], ","))
@@ -48,6 +48,8 @@ func (c *command) scontrol(ctx context.Context) error {
 	case "show job", "show jobs", "show jobid":
 		s.jobs, s.stateWords = operands, list{"all"}
 		return c.connected(ctx, func(ctx context.Context) error { return c.showJobs(ctx, &s, *oneLine) })
+	case "show nodes":
+		return c.connected(ctx, func(ctx context.Context) error { return c.showNodes(ctx, &s.scope, operands, *oneLine) })
 	case "show partitions":
 		s.partitions = operands
 		return c.connected(ctx, func(ctx context.Context) error { return c.showPartitions(ctx, &s.scope, *oneLine) })

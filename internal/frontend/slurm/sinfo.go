@@ -133,7 +133,6 @@ func nodeFields(clusters []string, limits map[string]float64) fields[group] {
 		}
 	}
 	one := func(node) int { return 1 }
-	features := func(g *group) string { return cmp.Or(strings.Join(g.Attributes.GetFeatures(), ","), null) }
 	return fields[group]{
 		word("P Partition", "PARTITION", 0, func(g *group) string {
 			if g.cluster == clusters[0] {
@@ -156,17 +155,19 @@ func nodeFields(clusters []string, limits map[string]float64) fields[group] {
 		word("z SocketCoreThread", "S:C:T", 0, func(g *group) string { return fmt.Sprintf("1:%d:1", g.cpus()) }),
 		count("m Memory", "MEMORY", 0, func(g *group) int { return int(g.Attributes.GetMemory() / mebibyte) }),
 		count("d Disk", "TMP_DISK", 0, func(g *group) int { return int(g.Attributes.GetStorage() / mebibyte) }),
-		word("f Features", "AVAIL_FEATURES", 0, features),
-		word("b features_act", "ACTIVE_FEATURES", 0, features),
+		word("f Features", "AVAIL_FEATURES", 0, (*group).features),
+		word("b features_act", "ACTIVE_FEATURES", 0, (*group).features),
 		word("G Gres", "GRES", 0, func(g *group) string { return g.gpus(true) }),
 		word("GresUsed", "GRES_USED", 0, func(g *group) string { return g.gpus(g.Busy) }),
 		word("l Time", "TIMELIMIT", whole, func(g *group) string { return briefly(limits[g.cluster]) }),
-		fixed[group]("a Available", "AVAIL", "up"),
+		fixed[group]("a Available", "AVAIL", "up"), fixed[group]("B MaxCPUsPerNode", "MAX_CPUS_PER_NODE", "UNLIMITED"),
 		fixed[group]("s Size", "JOB_SIZE", "1-infinite"), fixed[group]("r Root", "ROOT", "no"), fixed[group]("g Groups", "GROUPS", "all"),
 		fixed[group]("h OverSubscribe", "OVERSUBSCRIBE", "EXCLUSIVE"), fixed[group]("w Weight", "WEIGHT", "1"),
 		fixed[group]("u U User", "USER", "Unknown"), fixed[group]("H TimeStamp", "TIMESTAMP", "Unknown"),
 	}
 }
+
+func (g *group) features() string { return cmp.Or(strings.Join(g.Attributes.GetFeatures(), ","), null) }
 
 func (g *group) reason() string {
 	if g.Down && g.Reason == "" {

@@ -1,11 +1,9 @@
 package srun
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -62,7 +60,7 @@ func OnItsOwn(args []string) (*Solo, error) {
 	return s, nil
 }
 
-func (s *Solo) take(flag *pflag.Flag, value string) error {
+func (s *Solo) take(flag *pflag.Flag, value string) (err error) {
 	word := "--" + flag.Name
 	if flag.NoOptDefVal == "" || value != flag.NoOptDefVal {
 		word += "=" + value
@@ -81,10 +79,7 @@ func (s *Solo) take(flag *pflag.Flag, value string) error {
 	case "disable-status", "quit-on-interrupt":
 		s.Quits = true
 	case "immediate":
-		seconds, err := strconv.ParseUint(value, 10, 20)
-		if s.Patience = time.Duration(max(seconds, 1)) * time.Second; err != nil {
-			return errors.New("give a number of seconds")
-		}
+		s.Patience, err = sbatch.ParsePatience(value)
 	}
-	return nil
+	return err
 }

@@ -59,6 +59,12 @@ type assignment struct {
 // assign gives each line to its het groups: by default, the one after the last line's. As in
 // Slurm, the result and so the ranks are in the order of the groups, whatever that of the lines.
 func assign(lines []*words, own, reachable int) (assigned []*assignment, err error) {
+	if reachable == 0 && !slices.ContainsFunc(lines, func(w *words) bool { return w.groups != "" }) {
+		for _, w := range lines { // With no het groups, they divide the job's nodes.
+			assigned = append(assigned, &assignment{own, *w})
+		}
+		return assigned, nil
+	}
 	next := own
 	for _, w := range lines {
 		groups := []uint32{uint32(next)}

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
+
+	"tutti/internal/frontend/sbatch"
 )
 
 // An option is one of srun's that a step does not act on. A name that ends in "="
@@ -38,7 +40,7 @@ var passedOver = []option{
 	{names: "pty? x11?", refusal: "a script has no terminal or display"},
 	{names: "multi-prog", refusal: "choose the program in a script, by SLURM_PROCID"},
 	{names: "C,constraint=", refusal: "name the nodes with --nodelist"},
-	{names: "M,clusters= b,begin= d,dependency= H,hold I,immediate? test-only deadline= urgent", refusal: "a step runs in its own job, in its turn"},
+	{names: "M,clusters= b,begin= d,dependency= H,hold test-only deadline= urgent", refusal: "a step runs in its own job, in its turn"},
 	{names: "bcast? container= epilog= prolog= task-epilog= task-prolog= signal= uid= gid=", refusal: "Tutti has no such thing"},
 }
 
@@ -54,6 +56,8 @@ func newFlags(w *words) *pflag.FlagSet {
 		name = strings.ReplaceAll(name, "_", "-")
 		if name == "tasks-per-node" || name == "tasks" {
 			name = "n" + name
+		} else if name == "pack-group" {
+			name = "het-group"
 		}
 		return pflag.NormalizedName(name)
 	})
@@ -67,6 +71,11 @@ func newFlags(w *words) *pflag.FlagSet {
 	flags.IntVarP(&r.Relative, "relative", "r", 0, "skip this `number` of the job's first nodes")
 	flags.StringVarP(&w.distribution, "distribution", "m", "", "the `order` of ranks: block or cyclic")
 	flags.BoolVar(&r.Overlap, "overlap", false, "share CPUs with other steps, and wait for none")
+	flags.FuncP("immediate", "I", "wait for a turn no more than this `number` of seconds", func(text string) (err error) {
+		r.Patience, err = sbatch.ParsePatience(text)
+		return err
+	})
+	flags.Lookup("immediate").NoOptDefVal = present
 	flags.StringVar(&w.groups, "het-group", "", "run in these `pieces` of a hetjob")
 	flags.BoolVarP(&r.Label, "label", "l", false, "put its task's rank before each line")
 	flags.BoolVarP(&r.Unbuffered, "unbuffered", "u", false, "pass output on without waiting for whole lines")

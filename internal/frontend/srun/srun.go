@@ -81,7 +81,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 			return job.GiveUp(err)
 		}
 		env := own.Environment
-		if group != own {
+		if line.piece != piece {
 			env = environmentIn(group.Environment, env)
 		}
 		line.Shared = own.SharesWorld()

@@ -82,12 +82,12 @@ func parseOptions(args []string) (w *words, err error) {
 	return w, cmp.Or(err, w.readMPI(), w.readNodes(), w.readModes(), w.readGPUs())
 }
 
-// withPlainK is for pflag, which wants "-K=1", and would take Slurm's "-K1" for two options.
+// withPlainK is for pflag, which wants "-K=1", and would take Slurm's "-K1" or "-I60" for two options.
 func withPlainK(args []string) []string {
 	plain := slices.Clone(args)
 	for i, arg := range plain {
-		if arg == "-K0" || arg == "-K1" {
-			plain[i] = "-K=" + arg[2:]
+		if len(arg) > 2 && slices.Contains([]string{"-K", "-I"}, strings.TrimRight(arg, "0123456789")) {
+			plain[i] = arg[:2] + "=" + arg[2:]
 		}
 	}
 	return plain

@@ -61,8 +61,12 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 		j := c.jobs.get(s.Entry.ID)
 		c.planner.NoteOvertaken(s.Entry)
 		overdue := c.env.Now() > jobspec.LastStart(j.spec) // It fails once the clock is no guess.
+		asPlanned := c.trim(j, &s)
 		if overdue || j.standIn != nil || c.lobby.Stays(j.ID) || !c.start(j, s) {
-			left = append(left, s)
+			left = append(left, starts[i])
+		}
+		if !asPlanned {
+			return append(left, starts[i+1:]...)
 		}
 	}
 	return left

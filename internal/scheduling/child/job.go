@@ -114,7 +114,7 @@ func (c *Child) markRunning(j *job, run *fleet.Run, now core.Time) {
 }
 
 func (c *Child) followJob(j *job, run *fleet.Run) {
-	o := &occupant{run: run, owner: j.Owner, nodes: j.Nodes, changed: func() {
+	o := &occupant{run: run, owner: j.Owner, nodes: j.Asked(), changed: func() {
 		c.keepPlace(j, run)
 		c.jobChanged(j, run.Status)
 	}}
@@ -206,7 +206,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	row.State, row.Until, row.Run, row.Restored = tuttiv1.State_STATE_PENDING, 0, nil, false
 	row.Attempt++
 	row.FalseStarts, row.Uncounted = jobspec.Recount(row.Attempt, row.FalseStarts, row.Uncounted)
-	row.NodeSeconds += jobspec.Used(j.Nodes, status)
+	row.NodeSeconds += jobspec.Used(j.Asked(), status)
 	j = c.redescribe(j)
 	c.planner.Add(&j.Entry)
 	// Its end has asked for no pass if its nodes were all drained.
@@ -225,7 +225,7 @@ func (c *Child) stopJob(j *job, state tuttiv1.State, reason string) {
 	if run := c.runOf(j); run != nil {
 		j.row.Run = proto.CloneOf(j.row.Run)
 		if run.Status.GetStarted() != 0 {
-			j.row.Run.NodeSeconds = new(jobspec.UsedSoFar(j.Nodes, run.Status, c.env.Now()))
+			j.row.Run.NodeSeconds = new(jobspec.UsedSoFar(j.Asked(), run.Status, c.env.Now()))
 		} else {
 			j.row.Run.Started = 0 // The row has only when it was sent out. The run's end will say if it started.
 		}

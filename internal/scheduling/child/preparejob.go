@@ -32,7 +32,7 @@ func (c *Child) followPreparation(j *job, take []int32) {
 	// A clock that has been put back must not keep the nodes for longer.
 	until := min(core.Time(j.row.Preparation.Until), c.env.Now()+core.Time(j.Length))
 	p := &preparation{
-		id: j.row.Preparation.Berth, run: j.runID(), piece: j.spec.Pieces[0], want: j.Nodes, owner: j.Owner,
+		id: j.row.Preparation.Berth, run: j.runID(), piece: j.spec.Pieces[0], want: j.Asked(), owner: j.Owner,
 		start: until - core.Time(c.lengthOfRun(j)), until: until,
 	}
 	p.reviewed = func() { c.reviewJob(c.jobs.get(p.run.Job), p) }
@@ -95,6 +95,9 @@ func (c *Child) unprepare(j *job) {
 
 // start launches a job that the plan has given nodes, or has them prepared first.
 func (c *Child) start(j *job, s planner.Start) bool {
+	if planner.Total(s.Take) < j.Asked() {
+		return false
+	}
 	if c.planner.MarginsFor(s.Entry).Lead > 0 {
 		return c.prepareJob(j, s.Take)
 	}

@@ -268,7 +268,7 @@ func (r *preparer) fill() {
 				continue
 			}
 			undo := r.planner.AsTenant(p.run.Job)
-			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.Free(), home, int64(p.start.Add(core.StartWindow)), int64(p.until))
+			take := r.planner.TakeBeside(p.piece, lacks, r.fleet.FreeBut(p.piece.Exclude), home, int64(p.start.Add(core.StartWindow)), int64(p.until))
 			undo()
 			if planner.Total(take) > 0 {
 				p.isStirred = true // It is counted here and now.

@@ -76,7 +76,7 @@ func (c *Child) finishAs(j *job, late *rows.ChildLateEnd, state tuttiv1.State, r
 		started := core.Time(cmp.Or(status.Started, status.Stopped)).Seconds()
 		row.History = slices.DeleteFunc(row.History, func(event *tuttiv1.Event) bool { return event.At >= started })
 		row.Attempt, row.FalseStarts = late.Attempt, late.FalseStarts
-		row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Nodes, status))
+		row.NodeSeconds = max(0, row.NodeSeconds-jobspec.Used(j.Asked(), status))
 		row.Run = status
 	}
 	c.finish(row, state, cmp.Or(status.GetEnded(), int64(c.env.Now())), reason)

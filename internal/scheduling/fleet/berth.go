@@ -81,8 +81,12 @@ func (f *Fleet) CloseBerth(b *Berth) {
 	delete(f.berthOf, b.run)
 }
 
-// Enlist adds free nodes, which must be there, and has them run their prolog.
+// Enlist adds free nodes, if there are so many that its job does not exclude, and has them run their prolog.
 func (f *Fleet) Enlist(b *Berth, take []int32) {
+	defer f.shun(b.task.Exclude)()
+	if !f.pool.covers(take) {
+		return
+	}
 	// Nodes that join while all the others are still in their prologs are no replacements, and belong to the same round.
 	if b.named == 0 || f.inProlog(b) < b.named {
 		b.rounds++

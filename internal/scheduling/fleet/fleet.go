@@ -91,7 +91,8 @@ type Fleet struct {
 	// unsaved has the reasons whose drains have changed in this batch.
 	unsaved map[string][]int32
 	// misfires has the latest, oldest first.
-	misfires []misfire
+	misfires  []misfire
+	exclusion exclusion
 
 	ledSince core.Time
 

@@ -58,7 +58,7 @@ func Check(s *site.Site, group int, spec *tuttiv1.JobSpec, user string, admin bo
 			return err
 		}
 	}
-	if err := checkChoices(s, spec.Pieces); err != nil {
+	if err := cmp.Or(checkChoices(s, spec.Pieces), checkExcluded(s, spec)); err != nil {
 		return connect.NewError(connect.CodeInvalidArgument, err.Error())
 	}
 	owner := core.ParentGroup

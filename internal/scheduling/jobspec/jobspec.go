@@ -26,7 +26,7 @@ func Task(spec *tuttiv1.JobSpec, piece int) *wire.Task {
 		Script: spec.Pieces[piece].Script, Runtime: int64(runtime), ExitCode: spec.ExitCode,
 		Name: spec.Name, Account: spec.Account, NoRequeue: spec.NoRequeue, OnNodeLoss: spec.Pieces[piece].OnNodeLoss,
 		Comment: spec.Comment, Features: spec.Pieces[piece].Features, Abroad: slices.ContainsFunc(spec.Pieces, Remote),
-		PrepareLimit: int64(core.DurationOf(spec.Pieces[piece].PrepareLimit)),
+		PrepareLimit: int64(core.DurationOf(spec.Pieces[piece].PrepareLimit)), Exclude: spec.Pieces[piece].Exclude,
 	}
 	if spec.Grace != nil {
 		task.Grace = new(int64(GraceOf(spec)))

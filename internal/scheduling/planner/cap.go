@@ -94,7 +94,7 @@ func (all *quotas) seat(e *Entry) {
 	if list == nil || pt != nil && (pt.spec.Booked || pt.spec.Evicts || pt.ID != pt.spec.Job) {
 		return
 	}
-	s := &seat{Entry: e, quotas: list, nodes: int(e.Nodes), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}
+	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}
 	if e.seat = s; pt != nil {
 		s.nodes, s.since = s.nodes+int(Total(pt.extras())), max(pt.spec.Submitted, pt.spec.Begin)
 	}

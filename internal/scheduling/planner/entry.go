@@ -22,6 +22,8 @@ type Entry struct {
 	Nodes   int32
 	// machines is what those count as against its owner.
 	machines float32
+	// padding is how many of Nodes it will not take.
+	padding int32
 	// Since is the version of the queue from which the entry has had its present place.
 	Since uint64
 
@@ -61,6 +63,14 @@ func (e *Entry) Describe(cluster *site.Cluster, pieces []*tuttiv1.Piece, notBefo
 	e.machines = float32(cluster.Machines(pieces))
 	e.Cost, e.margins = fairshare.Cost(float64(e.machines), limit), stageIn(pieces)
 }
+
+// Pad has an ordinary job, which has just been described, planned as if it were so many nodes wider.
+func (e *Entry) Pad(nodes int32) {
+	e.padding, e.Nodes, e.Needs[0].Nodes = nodes, e.Nodes+nodes, e.Nodes+nodes
+}
+
+// Asked is how many nodes the entry runs on.
+func (e *Entry) Asked() int32 { return e.Nodes - e.padding }
 
 // Limit is the entry's length, less all that the plan adds.
 func (e *Entry) Limit() time.Duration {

@@ -71,7 +71,7 @@ func (g *Group) hetGroup() int {
 // Reach returns one of the job's groups, once all its nodes have started. Its error is for GiveUp.
 func (j *Job) Reach(piece int) (*Group, error) {
 	if own, _ := j.own.Piece(); piece == own {
-		return j.own, nil
+		return j.reachOwn()
 	}
 	order := j.own.layout.Order
 	g := &Group{endpoint: EndpointOfPiece(order, piece), start: core.Time(order.Window.GetOpens()), end: j.endOf(piece)}
@@ -116,10 +116,14 @@ func (g *Group) readLayout() error {
 func (g *Group) await(claim *wire.Claim) (*wire.Grant, error) {
 	grant := &wire.Grant{}
 	g.link.Send(claim)
-	if err := g.link.Receive(grant); err != nil {
-		return nil, g.gone(fmt.Errorf("the job ended before the step's turn came: %w", err))
+	return grant, g.missedTurn(g.link.Receive(grant))
+}
+
+func (g *Group) missedTurn(err error) error {
+	if err == nil {
+		return nil
 	}
-	return grant, nil
+	return g.gone(fmt.Errorf("the job ended before the step's turn came: %w", err))
 }
 
 // gone marks the loss of another group's watchdog as that of a node.

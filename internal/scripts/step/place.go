@@ -2,6 +2,7 @@ package step
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -102,12 +103,31 @@ func (s *Shape) claim(names []string) (*wire.Claim, []int32, error) {
 	return claim, counts, s.GPUs.claim(claim, counts, s.Overlap)
 }
 
+func (p *Part) ownClaim() (*wire.Claim, []int32, error) {
+	p.GPUs.has = func(node int32) int32 { return GPUsOn(p.layout, node) }
+	p.Include, p.Exclude = p.asNamed(p.Include), p.asNamed(p.Exclude)
+	return p.claim(p.names)
+}
+
+// awaitTurn gives up after the part's patience. The claim then goes with its connection.
+func (p *Part) awaitTurn(claim *wire.Claim) (*wire.Grant, error) {
+	if p.Patience == 0 {
+		return p.await(claim)
+	}
+	patience := time.AfterFunc(p.Patience, func() { p.allocator.Close() })
+	grant := &wire.Grant{}
+	p.link.Send(claim)
+	err := p.link.Receive(grant)
+	if !patience.Stop() {
+		return nil, errors.New("the job's other steps have the CPUs or GPUs, and --immediate allows no longer wait")
+	}
+	return grant, p.missedTurn(err)
+}
+
 // place waits for a part's turn, and returns its tasks by rank, and the step's number in its
 // group. It counts ranks and nodes on from those of the parts before.
 func (j *Job) place(p *Part, firstRank, firstNode int) ([]*task, int, error) {
-	p.GPUs.has = func(node int32) int32 { return GPUsOn(p.layout, node) }
-	p.Include, p.Exclude = p.asNamed(p.Include), p.asNamed(p.Exclude)
-	claim, counts, err := p.claim(p.names)
+	claim, counts, err := p.ownClaim()
 	if err != nil {
 		return nil, 0, err
 	}
@@ -115,7 +135,7 @@ func (j *Job) place(p *Part, firstRank, firstNode int) ([]*task, int, error) {
 		j.Warn("still waiting for CPUs or GPUs that the job's other steps have; --overlap would share them")
 	})
 	defer hint.Stop()
-	grant, err := p.await(claim)
+	grant, err := p.awaitTurn(claim)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -142,6 +162,11 @@ func (j *Job) place(p *Part, firstRank, firstNode int) ([]*task, int, error) {
 // placeAll places the parts in the order of their groups, so that two steps never wait for each other.
 // The caller's own group numbers every step, even one that has no task there.
 func (j *Job) placeAll(parts []*Part) (tasks []*task, err error) {
+	if divided(parts) {
+		if err := divide(parts); err != nil {
+			return nil, err
+		}
+	}
 	number := -1
 	for _, p := range parts {
 		names, _ := nodesOf(tasks)

@@ -36,7 +36,9 @@ type Request struct {
 	// KillOnBadExit stops the other tasks once one has failed.
 	KillOnBadExit bool
 	Limit         time.Duration
-	MPI           MPI
+	// Patience bounds the wait for the step's turn.
+	Patience time.Duration
+	MPI      MPI
 	// Unjoined, if set, is called once several tasks have ended, if none of them has joined the world that was offered.
 	Unjoined func()
 	// Umask, if set, replaces the caller's.
@@ -63,6 +65,8 @@ type Job struct {
 
 	own      *Group
 	launched bool
+	// ownReached is set once a part may have own's connection.
+	ownReached bool
 	// partners is nil unless the step shares its world with those of other pieces.
 	partners *partners
 }

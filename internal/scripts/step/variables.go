@@ -30,7 +30,7 @@ func (j *Job) stepVariables(parts []*Part, tasks []*task) []string {
 	env.set(jobenv.Runs(counts), "SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE")
 	env.set(j.own.layout.Order.Setting.Host, "SLURM_LAUNCH_NODE_IPADDR")
 	env.set(fmt.Sprintf("%04o", parts[0].umask()), "SLURM_UMASK")
-	if len(parts) > 1 {
+	if len(parts) > 1 && !divided(parts) {
 		var all []string
 		var cpus []int32
 		for _, p := range parts {
