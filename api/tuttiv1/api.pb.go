@@ -1063,7 +1063,9 @@ type Piece struct {
 	// Exclusive keeps the piece off slices. So does giving none of cpus, memory and gpus, if a whole machine suits it.
 	Exclusive bool `protobuf:"varint,570,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// Slices is set only in the attributes of a node that is a slice. It is how many its machine has.
-	Slices        int32 `protobuf:"varint,571,opt,name=slices,proto3" json:"slices,omitempty"`
+	Slices int32 `protobuf:"varint,571,opt,name=slices,proto3" json:"slices,omitempty"`
+	// Exclude is a host list of nodes or machines that an ordinary job must not get.
+	Exclude       string `protobuf:"bytes,640,opt,name=exclude,proto3" json:"exclude,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1292,6 +1294,13 @@ func (x *Piece) GetSlices() int32 {
 		return x.Slices
 	}
 	return 0
+}
+
+func (x *Piece) GetExclude() string {
+	if x != nil {
+		return x.Exclude
+	}
+	return ""
 }
 
 // Script is a program to run, and where.
@@ -7085,7 +7094,7 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x0fKIND_AFTER_CORR\x10\x04\x12\x12\n" +
 	"\x0eKIND_SINGLETON\x10\x05\":\n" +
 	"\fDependencies\x12*\n" +
-	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xa6\x06\n" +
+	"\x05after\x18\x01 \x03(\v2\x14.tutti.v1.DependencyR\x05after\"\xc1\x06\n" +
 	"\x05Piece\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x12\n" +
@@ -7118,7 +7127,8 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\tpartition\x18\x85\x02 \x01(\tR\tpartition\x12\x11\n" +
 	"\x03qos\x18\x86\x02 \x01(\tR\x03qos\x12\x1d\n" +
 	"\texclusive\x18\xba\x04 \x01(\bR\texclusive\x12\x17\n" +
-	"\x06slices\x18\xbb\x04 \x01(\x05R\x06slices\"\xf9\x04\n" +
+	"\x06slices\x18\xbb\x04 \x01(\x05R\x06slices\x12\x19\n" +
+	"\aexclude\x18\x80\x05 \x01(\tR\aexclude\"\xf9\x04\n" +
 	"\x06Script\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x10\n" +

@@ -208,6 +208,8 @@ type Task struct {
 	User   string          `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Limit  int64           `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	Script *tuttiv1.Script `protobuf:"bytes,4,opt,name=script,proto3" json:"script,omitempty"`
+	// Exclude is the piece's.
+	Exclude string `protobuf:"bytes,640,opt,name=exclude,proto3" json:"exclude,omitempty"`
 	// Without a script, the piece exits with exit_code after runtime, or times
 	// out if runtime is above the limit.
 	Runtime  int64 `protobuf:"varint,5,opt,name=runtime,proto3" json:"runtime,omitempty"`
@@ -322,6 +324,13 @@ func (x *Task) GetScript() *tuttiv1.Script {
 		return x.Script
 	}
 	return nil
+}
+
+func (x *Task) GetExclude() string {
+	if x != nil {
+		return x.Exclude
+	}
+	return ""
 }
 
 func (x *Task) GetRuntime() int64 {
@@ -1537,12 +1546,13 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xa6\b\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xc1\b\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x03R\x05limit\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\x12\x18\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\x12\x19\n" +
+	"\aexclude\x18\x80\x05 \x01(\tR\aexclude\x12\x18\n" +
 	"\aruntime\x18\x05 \x01(\x03R\aruntime\x12\x1b\n" +
 	"\texit_code\x18\x06 \x01(\x05R\bexitCode\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x18\n" +

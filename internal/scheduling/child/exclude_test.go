@@ -14,7 +14,7 @@ func excluding(list string, nodes int32) *tuttiv1.JobSpec {
 	return s
 }
 
-func (r *rig) wantOn(id uint64, nodes string) {
+func (r *rig) wantNamed(id uint64, nodes string) {
 	r.Helper()
 	if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary; strings.Join(got.Nodes, "") != nodes {
 		r.Fatalf("want %q, got %v", nodes, got)
@@ -26,8 +26,8 @@ func TestAJobTakesAnotherKindOfNodeInPlaceOfThoseThatItExcludes(t *testing.T) {
 	id := r.submit(excluding("a[02-03]", 12))
 	rest := r.submit(spec("ann", 2, 100, 100))
 	r.until(1)
-	r.wantOn(id, "a[01,04-14]")
-	r.wantOn(rest, "a[02-03]")
+	r.wantNamed(id, "a[01,04-14]")
+	r.wantNamed(rest, "a[02-03]")
 	r.until(200)
 	if got := call[*tuttiv1.GetResponse](r, &tuttiv1.GetRequest{Id: id}).Job.Summary.NodeSeconds; got != 1200 {
 		t.Errorf("it was charged %g node-seconds", got)
@@ -44,10 +44,10 @@ func TestAJobThatExcludesNodesKeepsItsPlaceThroughAFailoverAndADrain(t *testing.
 	r.until(10)
 	call[*tuttiv1.DrainResponse](r, &tuttiv1.DrainRequest{Nodes: "a16"})
 	r.until(49)
-	r.wantOn(id, "")
+	r.wantNamed(id, "")
 	r.until(51)
-	r.wantOn(id, "a[01-15]")
-	r.wantOn(lower, "")
+	r.wantNamed(id, "a[01-15]")
+	r.wantNamed(lower, "")
 }
 
 func TestExclusionsThatCannotBeKeptAreRefused(t *testing.T) {

@@ -46,7 +46,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
 		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays home:stays comment:stays features:stays
-		prepare_limit:stays on_node_loss restarts:stays preemptible all_nodes`,
+		prepare_limit:stays on_node_loss restarts:stays exclude:barred preemptible all_nodes`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
 	// News.
@@ -77,7 +77,7 @@ var fields = map[protoreflect.FullName]string{
 		fresh_key:stays grace:stays keep_waiting:stays urgent:stays preemptible:stays deadline:stays reservation:barred book:barred`,
 	"tutti.v1.Piece": `nodes cpus memory gpus gpu_type storage features exclusive slices tasks cpus_per_task max_nodes limit alternative name
 		cluster:stays script:stays or:stays service:stays needs:stays ready_limit:stays ready_after:stays world:stays on_node_loss
-		prepare_limit account:barred partition:barred qos:barred`,
+		prepare_limit account:barred partition:barred qos:barred exclude:barred`,
 	"tutti.v1.Script": `text env dir output error input args patterns append umask warning ready
 		limits:stays gid:stays login:stays file:stays guest:stays hetjob:barred prepare inputs`,
 	"tutti.v1.Script.File": `name data executable`,

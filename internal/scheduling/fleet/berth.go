@@ -83,7 +83,7 @@ func (f *Fleet) CloseBerth(b *Berth) {
 
 // Enlist adds free nodes, if there are so many that its job does not exclude, and has them run their prolog.
 func (f *Fleet) Enlist(b *Berth, take []int32) {
-	defer f.shun(b.task.Exclude)()
+	defer f.hide(b.task.Exclude)()
 	if !f.pool.covers(take) {
 		return
 	}

@@ -28,8 +28,8 @@ func (f *Fleet) excluded(list string) []int32 {
 	return f.exclusion.nodes
 }
 
-// shun keeps the nodes of a host list from being free, until restore is called.
-func (f *Fleet) shun(list string) (restore func()) {
+// hide keeps the nodes of a host list from being free, until restore is called.
+func (f *Fleet) hide(list string) (restore func()) {
 	if list == "" {
 		return func() {}
 	}
@@ -46,7 +46,7 @@ func (f *Fleet) shun(list string) (restore func()) {
 
 // FreeBut returns a copy of Free, less the nodes of a host list.
 func (f *Fleet) FreeBut(list string) []int32 {
-	defer f.shun(list)()
+	defer f.hide(list)()
 	return slices.Clone(f.pool.free)
 }
 

@@ -238,7 +238,7 @@ func (f *Fleet) dropIfDone(r *Run) {
 
 // create checks a request against the ledger, and names its nodes.
 func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time) (*Run, error) {
-	defer f.shun(task.Exclude)()
+	defer f.hide(task.Exclude)()
 	switch {
 	case f.runs[id] != nil:
 		return nil, fmt.Errorf("job %d, attempt %d, piece %d already has a run", id.Job, id.Attempt, id.Piece)
