@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"io"
 	"strings"
 	"testing"
+
+	"github.com/creack/pty"
 )
 
 func TestFormsOfPublicScriptsAndTools(t *testing.T) {
@@ -23,4 +26,20 @@ func TestFormsOfPublicScriptsAndTools(t *testing.T) {
 		--state CANCELLED,COMPLETED,FAILED,NODE_FAIL,PREEMPTED,TIMEOUT --format jobid,jobidraw,cluster,partition,qos,account,group,gid,user,uid,` +
 		`submit,eligible,start,end,elapsed,exitcode,state,nnodes,ncpus,reqcpus,reqmem,reqtres,alloctres,timelimit,nodelist,jobname`
 	sh.shows(s.says(0, strings.Fields(export)...), `^(([^|\n]*\|){7}\d+\|\w+\|\d+\|(20[^|]+\|){4}([^|]*\|){10}ash\[1,3-4\]\|\w+\n){4}$`)
+}
+
+func TestSrunOnALoginNodeBehavesAsSlurms(t *testing.T) {
+	s, sh := newSite(t), newShell(t)
+	login := s.atLogin("bash", "-mc", `set -- -p ash -t 1
+		(exec -a srun $TUTTI "$@" sh -c 'trap "exit 5" USR1; echo > up; sleep 20 & wait') &
+		for _ in {1..200}; do [ -e up ] || sleep 0.1; done
+		kill -USR1 $!; wait $!; echo code $?
+		mkdir sub; (exec -a srun $TUTTI "$@" -D sub pwd)
+		(exec -a srun $TUTTI "$@" --export=ALL,MORE=added --pty printenv MORE)
+		(exec -a salloc $TUTTI "$@" -I30 --no-bell echo in time)`)
+	login.Path = "/bin/bash"
+	terminal := must(pty.Start(login))(t)
+	defer terminal.Close()
+	seen, _ := io.ReadAll(terminal) // It ends with an error.
+	sh.shows(string(seen), `code 5`, s.work+`/sub\r`, `added`, `in time`)
 }

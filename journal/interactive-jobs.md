@@ -26,3 +26,13 @@ The first version took the exit code of the visit's `cat` as word that the job h
 The command's own code is now always returned, and the scheduler is asked for a cause only after a signal or a lost stream.
 
 A user who was stopped with SIGSTOP lost the nodes after 34 s, in one run: 4 s of silence, and the tether's 30 s of patience.
+
+## What a second reader found
+
+A model that had not written the code typed the same lines into Tutti and a real Slurm, as an account that is not root.
+
+- `srun model &` read its terminal and was stopped, which would have failed its job. It now waits for the foreground.
+- SIGUSR1 was dropped, `-D sub` led to `sub/sub`, and `--pty` lost `--export`.
+- `--immediate` took a prolog for busy nodes, and `salloc` lacked it.
+
+One difference stays: Slurm sends the tasks SIGINT at the second Ctrl-C, and shows what they then write. Tutti stops them as at any other end.

@@ -69,8 +69,10 @@ func Allocate(ctx context.Context, c *client.Client, a Allocation) (code int, er
 	}
 	waiting, stop := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT)
 	defer stop()
-	submitting, cancel := context.WithTimeout(waiting, callPatience)
-	defer cancel()
+	submitting, giveUp := context.WithTimeout(ctx, callPatience)
+	defer giveUp()
+	// After an interrupt, the answer is still needed to withdraw the job.
+	defer context.AfterFunc(waiting, func() { time.AfterFunc(noticeAfter, giveUp) })()
 	job, err := c.Submit(submitting, a.Spec)
 	if err != nil {
 		return 1, err
@@ -120,9 +122,10 @@ func (a *Allocation) attendSpec(pipe string) error {
 // enter waits for the job's script, and attends it. Leave ends the job with an exit code.
 func (a *Allocation) enter(ctx context.Context, c *client.Client, submitted *tuttiv1.Summary, pipe string) (leave func(code int), err error) {
 	if a.Patience > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeoutCause(ctx, a.Patience, errors.New("the nodes are busy"))
-		defer cancel()
+		var cancel context.CancelCauseFunc
+		ctx, cancel = context.WithCancelCause(ctx)
+		defer cancel(nil)
+		go a.losePatience(ctx, c, submitted.Id, cancel)
 	}
 	notice := time.AfterFunc(noticeAfter, func() { a.Waiting(submitted) })
 	defer notice.Stop()
@@ -140,6 +143,17 @@ func (a *Allocation) enter(ctx context.Context, c *client.Client, submitted *tut
 			notice.Stop()
 			a.Granted(job.Summary)
 			return leave, nil
+		}
+	}
+}
+
+// losePatience ends the wait once the job is late and has no nodes. A prolog is no wait for nodes.
+func (a *Allocation) losePatience(ctx context.Context, c *client.Client, id uint64, end context.CancelCauseFunc) {
+	for time.Sleep(a.Patience); ctx.Err() == nil; time.Sleep(noticeAfter) {
+		asking, cancel := context.WithTimeout(ctx, callPatience)
+		job, err := c.Get(asking, id)
+		if cancel(); err != nil || job.Summary.State != tuttiv1.State_STATE_RUNNING && job.Summary.Reason != jobspec.BeingPrepared {
+			end(cmp.Or(err, errors.New("the nodes are busy")))
 		}
 	}
 }

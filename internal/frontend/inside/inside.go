@@ -44,8 +44,8 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 		return 1, err
 	}
 	// From here on the node must be told of the end, or the command would outlive this process for a while.
-	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH)
+	signals := make(chan os.Signal, 8)
+	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH, syscall.SIGUSR1, syscall.SIGUSR2)
 	defer signal.Stop(signals)
 	visit, err := step.Arrive(conn)
 	if err != nil {
@@ -62,6 +62,10 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 			}
 			defer term.Restore(keyboard, usual) //nolint:errcheck // The terminal may be gone.
 		}
+	}
+	if keyboard, ok := r.keyboard(); ok {
+		signal.Ignore(syscall.SIGTTIN)
+		r.Stdin = foreground{r.Stdin, keyboard}
 	}
 	return r.attend(visit, signals)
 }
@@ -80,9 +84,12 @@ func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int,
 			}
 			return code, err
 		case s := <-signals:
-			if s == syscall.SIGWINCH {
+			switch {
+			case s == syscall.SIGWINCH:
 				go visit.Resize(r.window())
-			} else if s != syscall.SIGPIPE && (s != syscall.SIGINT || r.Spare == nil || !r.Spare()) { // A connection to a replica may cause the first.
+			case s == syscall.SIGUSR1 || s == syscall.SIGUSR2:
+				go visit.Signal(s.(syscall.Signal))
+			case s != syscall.SIGPIPE && (s != syscall.SIGINT || r.Spare == nil || !r.Spare()): // A connection to a replica may cause the first.
 				visit.Close()
 				<-ended
 				return signalled(s.(syscall.Signal)), nil

@@ -92,6 +92,9 @@ func (s *scanner) plainDashes(w word) string {
 func (s *scanner) long(at, word string) {
 	name, value, attached := strings.Cut(word, "=")
 	o, err := longOption(name)
+	if own := s.sallocs(func(o option) bool { return o.name == name }); own != nil {
+		o, err = own, nil
+	}
 	switch {
 	case err != nil:
 		s.fail(at, "%w", err)
@@ -117,6 +120,7 @@ func (s *scanner) short(at, letters string) {
 	}
 	for letters != "" && s.err == nil {
 		o := findOption(func(o *option) bool { return o.short == letters[0] && o.short != 0 })
+		o = cmp.Or(o, s.sallocs(func(o option) bool { return o.short == letters[0] }))
 		if o == nil {
 			s.fail(at, "%w -%.1s", ErrNoOption, letters)
 			return

@@ -58,6 +58,8 @@ type Job struct {
 	Warnings []string
 	// Command is that of an interactive job, if it has one.
 	Command []string
+	// Patience bounds its wait for nodes, unless it is zero.
+	Patience time.Duration
 
 	Parsable, Wait, Quiet, TestOnly, Help, Version bool
 	// NamedCluster is set if --clusters was given.
@@ -93,6 +95,7 @@ func Read(request Request) (*Job, error) {
 	r.addPieces(spec, whole, parts, script)
 	spec.Limit = r.limit(parts, spec.Pieces).Seconds()
 	job := &Job{
+		Patience:     r.patience(whole),
 		NamedCluster: parts[0].has("clusters"),
 		Parsable:     whole.has("parsable"), Wait: whole.has("wait"), Quiet: whole.has("quiet"), TestOnly: whole.has("test-only"),
 	}

@@ -21,7 +21,7 @@ func (c *command) salloc(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	a := inside.Allocation{}
+	a := inside.Allocation{Patience: job.Patience}
 	a.Stdin, a.Stdout, a.Stderr = c.stdin, c.stdout, c.stderr
 	a.Choose(job.Command)
 	a.Waiting = c.teller(job, "job %d queued and waiting for resources")

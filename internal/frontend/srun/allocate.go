@@ -55,12 +55,20 @@ func OnItsOwn(args []string) (*Solo, error) {
 		return nil, err
 	}
 	if s.Terminal {
+		for _, word := range s.Args[:len(s.Args)-len(args)] {
+			if strings.HasPrefix(word, "--export=") { // There is no step to take it.
+				s.Options = append(s.Options, word)
+			}
+		}
 		s.Args, s.Env = args, []string{"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0"}
 	}
 	return s, nil
 }
 
 func (s *Solo) take(flag *pflag.Flag, value string) (err error) {
+	if flag.Name == "chdir" { // The step would count it from the job's.
+		value, err = filepath.Abs(value)
+	}
 	word := "--" + flag.Name
 	if flag.NoOptDefVal == "" || value != flag.NoOptDefVal {
 		word += "=" + value

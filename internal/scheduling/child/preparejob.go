@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/scheduling/agent"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/planner"
 )
 
@@ -14,7 +15,7 @@ import (
 // no spares. A node that fails or hangs is replaced by the next to come free, and failing that the job is queued again.
 // None of this is an attempt, so it uses no try.
 
-const preparingReason = "its nodes are being prepared"
+const preparingReason = jobspec.BeingPrepared
 
 // prepareJob reports whether the nodes were free.
 func (c *Child) prepareJob(j *job, take []int32) bool {

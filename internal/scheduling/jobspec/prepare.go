@@ -13,6 +13,9 @@ import (
 	"tutti/internal/contract/site"
 )
 
+// BeingPrepared is the reason of a pending job that has its nodes.
+const BeingPrepared = "its nodes are being prepared"
+
 // A Submission is a SubmitRequest that has been through [Check].
 type Submission struct {
 	// Spec has its user and account, and is tidy, even if it was refused.

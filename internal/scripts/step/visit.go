@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 
 	"tutti/internal/contract/wire"
 )
@@ -80,6 +81,11 @@ func (w *Window) message() *wire.Terminal {
 // Resize tells a running command of its new window.
 func (v *Visit) Resize(w *Window) {
 	v.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Resize{Resize: w.message()}})
+}
+
+// Signal passes one to a running command.
+func (v *Visit) Signal(s syscall.Signal) {
+	v.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(s)}})
 }
 
 // Start sends the command. It returns what waits for its end, closes the visit, and gives its exit code.
