@@ -8,4 +8,5 @@
 | Admit in the cluster's queue | Chosen. It sees jobs and parts together, and passes skip the rest by kind. |
 
 The line is strictly by priority and age, which all clusters share, so two workflows cannot each pass on one cluster. The price is that an admitted
-job which waits for nodes keeps its owner's later, smaller ones out. `tutti plan` does not allow for a wait on a cap.
+job which waits for nodes keeps its owner's later, smaller ones out. Two sites share no such order, so their caps can keep two workflows waiting for each other.
+That was found by reading, and not run.

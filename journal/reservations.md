@@ -17,9 +17,26 @@ Four simulated hours of two full clusters, with a quarter reserved. Six workflow
 | reserved | 76.5% | 0 s | 78.1% | 0 s | 2.8 s |
 | reserved and lent | 98.1% | 33 s | 99.9% | 33 s | 9.1 s |
 
-Lending has not been profiled. Each borrower's visit lifts the lent room and drops the search's hints, and each preemptible start or end lays the idle room again.
+In a profile of the last row, 28% goes to lifting the lent room at each borrower's visit, and 26% to laying the idle room again after preemptible starts and ends.
+A tenant's hold counts the others again, which takes 0.4 ms with up to 2,048 running.
 
-Left open: passes with borrowers are not sampled, so the audit does not plan them again. Preemptible workflows do not borrow. Beyond the listed slots
+Left open: preemptible workflows do not borrow. Beyond the listed slots
 the nodes count as taken at all times, which refuses far bookings that would fit between slots.
 
 The explorer found that a job with admin priority displaced a tenant's hold (seed 3377699720528087). Those now never yield.
+
+## What a second reader, also a model, found
+
+**A short slot overbooks the plan, and other code took that for failed nodes.** So whoever could reserve could break earlier promises: a hold was not armed
+for a firmer one's sake, an urgent one was never cleared, and a booking that had lost its holds in an outage failed. To lay only what is free would end that,
+but the slot would lose its claim to the first nodes that come free. Those places now lift the short slots. A short slot also prefers lots
+that come free before its end, since it once left reserved nodes of another lot to any job. Seeds that mix reservations with windows or bookings showed all this.
+
+**A slot of 1 s in every 10 minutes** closed a cluster to all longer jobs, for 0.28 hours of allowance a node. Each now counts as an hour, or its period.
+
+**The audit had skipped reserved clusters and capped owners.** It now takes a slot as it does a window, plans sampled passes again with their lent room,
+and works out from when no cap can have held a job. Those rules found nothing in about 5,000 seeds.
+
+**Answers of 3 to 6 s in one outside check** were blamed on lending, wrongly: that load has no borrower. About 40 processes and their scripts had four shared cores, in a storm of listings.
+In the same seconds a cluster with no reservation took 1.6 s, and so did refusals for rate, which reach no state machine. The parent, whose answers wait for its clusters, took twice that.
+Under `perf`, reservations and caps were 14 of 7,314 samples, and no answer was late. That run saw each script's end 1.8 s late, and broke three other rules. The same binary without `perf` broke none.

@@ -172,3 +172,20 @@ func TestAPlanAndASubmissionTellOfACap(t *testing.T) {
 		t.Errorf("it was taken as %v", got)
 	}
 }
+
+func TestABookingsRetryDoesNotWaitForACap(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, booking("beam", "bea", 50, 100, on("a", 8), on("b", 1)))
+	s.send(60, nodeDown("a1", 5))
+	s.finish(200).wantCompleted("beam")
+}
+
+func TestABookingsRetryPassesAWorkflowThatWasPromisedItsEnd(t *testing.T) {
+	s := cappedStage(t)
+	s.send(0, booking("beam", "bea", 50, 100, on("a", 8), on("b", 1)))
+	s.send(1, job("next", "ann", 100, on("a", 4), on("b", 1)))
+	s.send(100, nodeDown("a1", 5))
+	r := s.finish(400)
+	r.wantRerun("beam", 100, 125)
+	r.wantStart("next", 200, 240)
+}

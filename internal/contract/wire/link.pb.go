@@ -901,6 +901,8 @@ type Part struct {
 	Evicts bool `protobuf:"varint,420,opt,name=evicts,proto3" json:"evicts,omitempty"`
 	// Reservation confines the part to the room of that name. It has no reserved start and no Aim, and its turn comes when there is room.
 	Reservation string `protobuf:"bytes,450,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// WasBooked marks a booking that has lost its run. No cap keeps it waiting.
+	WasBooked bool `protobuf:"varint,451,opt,name=was_booked,json=wasBooked,proto3" json:"was_booked,omitempty"`
 	// AllPieces counts the workflow's, so that a restored parent can tell whether it has found them all.
 	AllPieces     int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1082,6 +1084,13 @@ func (x *Part) GetReservation() string {
 		return x.Reservation
 	}
 	return ""
+}
+
+func (x *Part) GetWasBooked() bool {
+	if x != nil {
+		return x.WasBooked
+	}
+	return false
 }
 
 func (x *Part) GetAllPieces() int32 {
@@ -4742,7 +4751,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xde\x04\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xfe\x04\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4767,6 +4776,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x05order\x18\xe0\x03 \x01(\v2\x17.tutti.wire.SharedOrderR\x05order\x12\x17\n" +
 	"\x06evicts\x18\xa4\x03 \x01(\bR\x06evicts\x12!\n" +
 	"\vreservation\x18\xc2\x03 \x01(\tR\vreservation\x12\x1e\n" +
+	"\n" +
+	"was_booked\x18\xc3\x03 \x01(\bR\twasBooked\x12\x1e\n" +
 	"\n" +
 	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\"O\n" +
 	"\vSharedOrder\x12#\n" +

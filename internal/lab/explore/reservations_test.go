@@ -32,3 +32,9 @@ func TestShortSlotsOnSeveralLots(t *testing.T) {
 		}
 	}
 }
+
+func TestAPrologOnAGuessedClockTakesNoJobPastItsDeadline(t *testing.T) {
+	if err := Run(3382097767039588, nil).Err; err != nil {
+		t.Error(err)
+	}
+}

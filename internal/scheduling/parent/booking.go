@@ -161,7 +161,7 @@ func (w *workflow) rankAsAccepted() {
 		w.spec, w.asked.FixedStart = w.asked, false
 		for _, pt := range w.parts {
 			pt.wire = proto.CloneOf(pt.wire)
-			pt.wire.Priority, pt.wire.Booked, pt.wire.FixedStart = int64(w.spec.Priority), false, false
+			pt.wire.Priority, pt.wire.Booked, pt.wire.FixedStart, pt.wire.WasBooked = int64(w.spec.Priority), false, false, true
 		}
 	} else if w.row.Accepted {
 		for _, pt := range w.parts {

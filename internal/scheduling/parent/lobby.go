@@ -65,7 +65,7 @@ func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []
 	}
 	for _, piece := range pt.pieces {
 		task := g.lobby.Task(spec, w.row.Ticket, piece)
-		task.FalseStarts = w.row.FalseStarts
+		task.FalseStarts, task.Booked = w.row.FalseStarts, spec.Book
 		if w.menu != nil {
 			task.Alternative, task.Where = spec.Pieces[piece].Alternative, jobspec.Where(spec)
 		}

@@ -59,7 +59,7 @@ func (p *Planner) asRequeued(h *Hold) *wire.Part {
 	spec := h.Row.Part
 	if spec.Booked && !spec.NoRequeue && int64(p.env.Now()) >= spec.Begin {
 		spec = proto.CloneOf(spec)
-		if spec.Booked, spec.FixedStart = false, false; spec.Priority == core.KeptPriority {
+		if spec.Booked, spec.FixedStart, spec.WasBooked = false, false, true; spec.Priority == core.KeptPriority {
 			spec.Priority = core.BookingPriority
 		}
 	} else if spec.Booked {

@@ -87,11 +87,30 @@ func (e *Entry) WhyCapped() string {
 	return jobspec.WhyCapped(cmp.Or(e.seat.over, e.seat.quotas[e.seat.stage]).Cap)
 }
 
+// WouldBeCapped is WhyCapped for an entry that is only planned. It does not guess at a later begin time.
+func (p *Planner) WouldBeCapped(e *Entry) string {
+	now := int64(p.env.Now())
+	for _, q := range p.quotas.of(e.Owner) {
+		left := q.Nodes - q.busy - int(e.Nodes)
+		for _, s := range q.line {
+			if left < 0 || s.compare(&seat{Entry: e, priority: e.Priority, since: now + 1}) > 0 {
+				break
+			} else if s.Queued() && (s.part == nil || !s.part.isAlternative()) {
+				left -= s.nodes
+			}
+		}
+		if left < 0 && e.NotBefore <= now {
+			return jobspec.WhyCapped(q.Cap)
+		}
+	}
+	return ""
+}
+
 // seat takes an entry that is joining the queue, or whose hold has come or gone.
 func (all *quotas) seat(e *Entry) {
 	all.unseat(e)
 	pt, list := e.part, all.of(e.Owner)
-	if list == nil || pt != nil && (pt.spec.Booked || pt.spec.Evicts || pt.ID != pt.spec.Job) {
+	if list == nil || pt != nil && (pt.spec.Booked || pt.spec.WasBooked || pt.spec.Evicts || pt.ID != pt.spec.Job) {
 		return
 	}
 	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}

@@ -26,6 +26,8 @@ func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
 	switch {
 	case w.order.Task.NoRequeue:
 		return "this job has no_requeue, and runs at most once"
+	case w.order.Task.Booked:
+		return "this job is a booking, which cannot be requeued: book again"
 	case w.verdict == wire.Outcome_OUTCOME_CANCELLED:
 		return "this job, or this run of its script, has been cancelled"
 	}
