@@ -262,8 +262,10 @@ type Task struct {
 	// Grace is the job's, if it has asked for one.
 	Grace *int64 `protobuf:"varint,280,opt,name=grace,proto3,oneof" json:"grace,omitempty"`
 	// Preemptible says that this attempt may be stopped for another job. All_nodes then counts those of all its pieces.
-	Preemptible   bool  `protobuf:"varint,420,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
-	AllNodes      int32 `protobuf:"varint,421,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
+	Preemptible bool  `protobuf:"varint,420,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
+	AllNodes    int32 `protobuf:"varint,421,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
+	// Booked marks a booking, which may not ask for its own requeue.
+	Booked        bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +550,13 @@ func (x *Task) GetAllNodes() int32 {
 		return x.AllNodes
 	}
 	return 0
+}
+
+func (x *Task) GetBooked() bool {
+	if x != nil {
+		return x.Booked
+	}
+	return false
 }
 
 // Readiness is the terms on which a piece becomes ready. Both times count from when its script begins.
@@ -1546,7 +1555,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xc1\b\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xda\b\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1587,7 +1596,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x04home\x18\xd8\x04 \x01(\x05R\x04home\x12\x1a\n" +
 	"\x05grace\x18\x98\x02 \x01(\x03H\x01R\x05grace\x88\x01\x01\x12!\n" +
 	"\vpreemptible\x18\xa4\x03 \x01(\bR\vpreemptible\x12\x1c\n" +
-	"\tall_nodes\x18\xa5\x03 \x01(\x05R\ballNodesB\x06\n" +
+	"\tall_nodes\x18\xa5\x03 \x01(\x05R\ballNodes\x12\x17\n" +
+	"\x06booked\x18\xc2\x03 \x01(\bR\x06bookedB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_grace\"7\n" +
 	"\tReadiness\x12\x14\n" +
