@@ -69,6 +69,8 @@ func (c *Child) reviewJob(j *job, p *preparation) {
 	case lacking && (now >= p.start || !j.Possible(c.lots.ByClass(c.planner.Capacity()))):
 		c.queueAgain(j, "no node could be had in place of one that failed")
 	case !p.ready():
+	case now > jobspec.LastStart(j.spec): // It fails once the clock is no guess.
+		c.queueAgain(j, "its nodes were ready too late for its deadline")
 	case end > int64(p.until) && c.planner.MayStay(census.Own, int64(max(now, p.until)), end) < end:
 		c.queueAgain(j, "its nodes were ready too late for it to end before they are needed")
 	case !c.mayDispatch() || !c.launch(j, census.Own):
