@@ -44,14 +44,28 @@ func TestBridgeAndItsParentAreEachRestoredAlone(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 
 	id = s.running(s.workflow(script, script)).Summary.Id
+	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=DRAIN", "Reason=test")
 	restore("ash")
 	s.await(id, "a hold", func(job *tuttiv1.Job) bool { return strings.Contains(job.Summary.Reason, "may have completed") })
 	sh.run(0, "release", "--rerun", fmt.Sprint(id))
+	s.waitsForADrainedNode(id)
 	s.awaitText("runs-0", "run\nrun\nrun")
 	s.touch(fmt.Sprint("done-", id))
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	sh.shows(s.read("runs-0"), "^run\nrun\nrun$")
 	s.nothingLeft()
+}
+
+// waitsForADrainedNode demands that a workflow gets no start while ash1 is out of service, and then resumes that.
+func (s *bridgedSite) waitsForADrainedNode(id uint64) {
+	until := time.Now().Add(25 * time.Second)
+	job := s.await(id, "its wait", func(job *tuttiv1.Job) bool {
+		return job.Summary.State != tuttiv1.State_STATE_WAITING || time.Now().After(until)
+	})
+	if job.Summary.State != tuttiv1.State_STATE_WAITING {
+		s.Fatalf("its old script may be on ash1, and it is %v", job.Summary)
+	}
+	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=RESUME")
 }
 
 func TestBridgeKeepsNothingInSlurmForWorkflowsThatARestoreHolds(t *testing.T) {

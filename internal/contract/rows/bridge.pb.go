@@ -91,6 +91,8 @@ type BridgeState struct {
 	Epilogs map[string]*Times `protobuf:"bytes,261,rep,name=epilogs,proto3" json:"epilogs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// RestoredAlone is as in a ChildState.
 	RestoredAlone bool `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
+	// Fenced says that a piece from before the latest restore may still be running.
+	Fenced        bool `protobuf:"varint,630,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *BridgeState) GetEpilogs() map[string]*Times {
 func (x *BridgeState) GetRestoredAlone() bool {
 	if x != nil {
 		return x.RestoredAlone
+	}
+	return false
+}
+
+func (x *BridgeState) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
 	}
 	return false
 }
@@ -749,7 +758,7 @@ var File_tutti_rows_bridge_proto protoreflect.FileDescriptor
 const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/bridge.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xa3\x03\n" +
+	"tutti.rows\x1a\x16tutti/rows/leads.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xbc\x03\n" +
 	"\vBridgeState\x12\x1b\n" +
 	"\tlink_lost\x18\x01 \x01(\x03R\blinkLost\x12\x1d\n" +
 	"\n" +
@@ -757,7 +766,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x03era\x18\x03 \x01(\x04R\x03era\x12?\n" +
 	"\aprologs\x18\x84\x02 \x03(\v2$.tutti.rows.BridgeState.PrologsEntryR\aprologs\x12?\n" +
 	"\aepilogs\x18\x85\x02 \x03(\v2$.tutti.rows.BridgeState.EpilogsEntryR\aepilogs\x12&\n" +
-	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x1aM\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x12\x17\n" +
+	"\x06fenced\x18\xf6\x04 \x01(\bR\x06fenced\x1aM\n" +
 	"\fPrologsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +

@@ -265,7 +265,7 @@ func (r *bridgedRun) cancel(w *bridgedWorkflow) {
 
 // decide does what the owner of a workflow that may have completed would, having looked at its output.
 func (r *bridgedRun) decide(w *bridgedWorkflow, job *tuttiv1.Job) {
-	if !r.mayLoseEnds {
+	if !r.mayLoseEnds && !r.lostOnlyItsService(w) {
 		r.fail("workflow %d's end was lost for no reason: %v", w.id, job.History)
 	}
 	if r.completions(w, job) > 0 {

@@ -5,6 +5,7 @@ import (
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // addServices has each workflow's later pieces need its first, which is mostly a service. Its limit allows for any outage.
@@ -24,6 +25,24 @@ func (w *bridgedWorkflow) outlivedWork(run *pieceRun, runs []*pieceRun) bool {
 	return w.spec.Pieces[run.piece].Service && !slices.ContainsFunc(runs, func(other *pieceRun) bool {
 		return other.piece != run.piece && (other.outcome != wire.Outcome_OUTCOME_COMPLETED || other.until > run.until)
 	})
+}
+
+// lostOnlyItsService reports whether the latest attempt's work all completed, though its service had been lost by then.
+func (r *bridgedRun) lostOnlyItsService(w *bridgedWorkflow) bool {
+	runs, _ := r.runsOf(w.id)
+	if len(runs) == 0 || !r.rough {
+		return false
+	}
+	latest, lost := runs[len(runs)-1].attempt, false
+	runs = slices.DeleteFunc(runs, func(run *pieceRun) bool { return run.attempt != latest })
+	for _, run := range runs {
+		if w.spec.Pieces[run.piece].Service {
+			lost = lost || jobspec.Lost(run.outcome) && !w.outlivedWork(run, runs)
+		} else if run.outcome != wire.Outcome_OUTCOME_COMPLETED {
+			return false
+		}
+	}
+	return lost
 }
 
 // judgeServices applies the rules of needs and services to all of a workflow's attempts.

@@ -295,3 +295,9 @@ func (c *Cluster) KeepAlive(until core.Time, sponsor bridge.Submission) error {
 		return nil
 	})
 }
+
+// AnyNodeOut implements bridge.Slurm.
+func (c *Cluster) AnyNodeOut() (bool, error) {
+	s, err := c.Scan(nil)
+	return err == nil && slices.ContainsFunc(s.Nodes, bridge.Node.Out), err
+}

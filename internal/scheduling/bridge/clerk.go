@@ -29,6 +29,7 @@ type clerk struct {
 	failingSince core.Time
 	// paused has when each errand that was run lately may be run again.
 	paused map[string]core.Time
+	fence  restoreFence
 }
 
 // An errand is one change to Slurm.
@@ -68,7 +69,7 @@ func (c *clerk) advance() core.Time {
 }
 
 func (c *clerk) period() time.Duration {
-	if len(c.book.holds) == 0 && len(c.line.parts) == 0 && len(c.line.asks) == 0 && c.view != nil && !c.view.hasLeftovers() {
+	if len(c.book.holds) == 0 && len(c.line.parts) == 0 && len(c.line.asks) == 0 && c.view != nil && !c.view.hasLeftovers() && c.fence.clearSince == 0 {
 		return max(idlePeriod, c.rest)
 	}
 	return max(busyPeriod, c.rest)
@@ -85,13 +86,16 @@ func (c *clerk) visit(errands []errand) {
 
 func (c *clerk) scan(errands []errand, results []error) {
 	slurm, name, began, known := c.slurm, c.cluster.Name, c.env.Now(), c.book.knownJobs()
-	partitions, learned := c.namedPartitions(), c.learned()
+	partitions, learned, fenced, nodesOut := c.namedPartitions(), c.learned(), c.state.Fenced, false
 	c.scans++
 	var v *view
 	var failure error
 	c.env.Background(func() {
 		var s *Scan
 		s, failure = slurm.Scan(known, partitions...)
+		if failure == nil && fenced {
+			nodesOut, failure = slurm.AnyNodeOut()
+		}
 		if failure == nil {
 			v = newView(s, name, began, learned)
 		}
@@ -107,6 +111,9 @@ func (c *clerk) scan(errands []errand, results []error) {
 			// An answer that was held up, as by a restart, says nothing of the next.
 			c.view, c.trouble, c.rest = v, "", min(restFactor*c.back.Sub(began), pulsePeriod)
 			c.viewed, c.freshUntil = c.scans, c.back.Add(idlePeriod+staleAfter)
+		}
+		if fenced {
+			c.followFence(nodesOut)
 		}
 		c.scanned()
 	})

@@ -14,7 +14,7 @@ func (b *Bridge) Connected(core.Peer) {
 	b.traits, b.state.LinkLost, b.changed = nil, 0, true
 	b.saveState()
 	if b.state.RestoredAlone {
-		b.link.TellOfRestore(false)
+		b.link.TellOfRestore(b.state.Fenced)
 	}
 	b.link.Connected()
 	b.sendTraits()
@@ -56,13 +56,19 @@ func (b *book) Rank(*wire.Rank) {}
 
 // JobNews says of every id that it was never given out. A bridge has no jobs of its own.
 func (l *line) JobNews(news *wire.JobNews) {
-	tell := func(w *wire.JobNews) { l.link.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: w}}) }
+	if news.GetFenced() && !l.state.Fenced {
+		l.tell(&wire.JobNews{Fenced: new(false)})
+	}
 	for _, job := range news.Awaits {
-		tell(&wire.JobNews{End: &wire.JobNews_End{Job: job}})
+		l.tell(&wire.JobNews{End: &wire.JobNews_End{Job: job}})
 	}
 	if p := news.Probe; p != nil {
-		tell(&wire.JobNews{Probe: &wire.JobNews_Probe{From: p.From, Token: p.Token, Job: p.Job, Answered: true}})
+		l.tell(&wire.JobNews{Probe: &wire.JobNews_Probe{From: p.From, Token: p.Token, Job: p.Job, Answered: true}})
 	}
+}
+
+func (s *shared) tell(news *wire.JobNews) {
+	s.link.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: news}})
 }
 
 // Expire lets go of the reservations that were kept to fall back on.

@@ -10,10 +10,10 @@ import (
 
 // Restore returns what a row of a backup that was taken at some time becomes, and whether it is kept. Only
 // a hold that has had go is, if its workflow is underway, and only to be charged for: it ends at the backup.
-// The era must be beyond that of any earlier restore.
-func Restore(key core.Key, value []byte, taken core.Time, era uint64, underway map[uint64]bool, alone bool) (_ []byte, keep bool, _ error) {
+// The state replaces the backup's, and its era must be beyond that of any earlier restore.
+func Restore(key core.Key, value []byte, taken core.Time, state *rows.BridgeState, underway map[uint64]bool) (_ []byte, keep bool, _ error) {
 	if key == StateKey {
-		value, err := proto.Marshal(&rows.BridgeState{Era: era, RestoredAlone: alone})
+		value, err := proto.Marshal(state)
 		return value, true, err
 	} else if key.Table() != tableHolds {
 		return nil, false, nil

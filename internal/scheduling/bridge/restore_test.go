@@ -17,10 +17,10 @@ func TestRestoreChargesARunningPieceUpToTheBackup(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, keep, err := Restore(h.key(), saved, at(85), 1, nil, false); keep || err != nil {
+	if _, keep, err := Restore(h.key(), saved, at(85), nil, nil); keep || err != nil {
 		t.Errorf("the hold of a workflow that is not underway is kept: %v", err)
 	}
-	value, keep, err := Restore(h.key(), saved, at(85), 1, map[uint64]bool{1000: true}, false)
+	value, keep, err := Restore(h.key(), saved, at(85), nil, map[uint64]bool{1000: true})
 	row := &rows.BridgeHold{}
 	if !keep || err != nil || proto.Unmarshal(value, row) != nil {
 		t.Fatalf("the hold is lost: %v", err)
@@ -38,7 +38,7 @@ func (f *flown) restored(jobs ...Job) *rig {
 	h := f.book.find(1000, 1)
 	hold, _ := proto.Marshal(h.row)
 	for key, saved := range map[core.Key][]byte{StateKey: nil, h.key(): hold} { //nolint:gocritic // in any order
-		value, keep, err := Restore(key, saved, at(85), 5000, map[uint64]bool{1000: true}, false)
+		value, keep, err := Restore(key, saved, at(85), &rows.BridgeState{Era: 5000, Fenced: true}, map[uint64]bool{1000: true})
 		if err != nil || keep && r.Load(key, value) != nil {
 			f.Fatalf("the row %q is not restored: %v", key, err)
 		}
@@ -66,5 +66,37 @@ func TestRestoredBridgeKnowsNoPilotByItsNumber(t *testing.T) {
 	}
 	if known := f.restored().book.knownJobs(); len(known) != 0 {
 		t.Errorf("it would cancel %v, whichever site that works for", known)
+	}
+}
+
+func TestARestoredBridgeIsFencedUntilNoOldPilotCanBeRunning(t *testing.T) {
+	pilot := Job{ID: 7, Label: "1000-1-1-0", User: "ann", State: Running, End: at(9000), Nodes: []int32{0}}
+	for name, test := range map[string]struct {
+		// At 100 s Slurm gives the job up, and then is done with it.
+		then func(*rig)
+		want float64
+	}{
+		"it leaves":               {func(*rig) {}, 108},
+		"its node is given up":    {func(r *rig) { r.slurm.state.Nodes[0].Down = true }, 670},
+		"its node comes back":     {func(r *rig) { r.slurm.state.Nodes[0].Down = true; r.until(300); r.slurm.state.Nodes[0].Down = false }, 308},
+		"Slurm loses the cancel":  {func(r *rig) { r.slurm.away = true; r.until(1000); r.slurm.away, r.slurm.job(7).State = false, Running }, 1670},
+		"a user copies its label": {func(r *rig) { r.slurm.job(7).State, r.slurm.job(7).Submitted = Running, at(99) }, 108},
+	} {
+		r := started(t).restored(pilot)
+		r.slurm.lingers, r.slurm.job(7).State = true, Completing
+		r.say(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Fenced: new(true)}}})
+		r.until(100)
+		r.slurm.job(7).State = Over
+		test.then(r)
+		for _, when := range []float64{test.want - 1, test.want + 25} {
+			r.until(when)
+			if news := last(r, (*wire.ToParent).GetJobNews); proto.Equal(news, &wire.JobNews{Fenced: new(false)}) != (when > test.want) {
+				t.Errorf("if %s, by %g s the parent has heard %v", name, when, news)
+			}
+		}
+		r.heard = nil
+		if r.say(&wire.ToChild{Body: &wire.ToChild_JobNews{JobNews: &wire.JobNews{Fenced: new(true)}}}); last(r, (*wire.ToParent).GetJobNews) == nil {
+			t.Errorf("if %s, a parent that asks later has no answer", name)
+		}
 	}
 }

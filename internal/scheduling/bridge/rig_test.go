@@ -46,6 +46,10 @@ func (s *stillSlurm) Scan(map[JobID]string, ...string) (*Scan, error) {
 	return &scan, nil
 }
 
+func (s *stillSlurm) AnyNodeOut() (bool, error) {
+	return slices.ContainsFunc(s.state.Nodes, Node.Out), nil
+}
+
 func (s *stillSlurm) Reserve(r Reservation, _ string) error {
 	if s.refusal != nil {
 		return s.refusal

@@ -72,6 +72,9 @@ func (b *Bridge) status() *tuttiv1.StatusResponse {
 	if err := b.clerk.pulseFailure; err != nil && b.fresh() {
 		status.Warnings = append(status.Warnings, "its holds would outlast the bridge: "+err.Error())
 	}
+	if b.state.Fenced && b.clerk.fence.clearSince == 0 {
+		status.Warnings = append(status.Warnings, "a piece from before the restore may be running, so no script starts again until Slurm has every node in service, or for 12 minutes")
+	}
 	if !b.link.Up() {
 		status.Warnings = append(status.Warnings, "the parent is out of reach, so no workflow can start here")
 	}

@@ -18,6 +18,8 @@ type Slurm interface {
 	// Scan gives each known job its label, whatever its owner has renamed it to. It covers the
 	// bridge's partition, and any others that are named.
 	Scan(known map[JobID]string, partitions ...string) (*Scan, error)
+	// AnyNodeOut reports whether a node of any partition is down or drained.
+	AnyNodeOut() (bool, error)
 	// Reserve makes a reservation that only user may use.
 	Reserve(r Reservation, user string) error
 	// Narrow leaves a reservation only the nodes of a host list.
@@ -108,6 +110,9 @@ type Node struct {
 	// Blocked, unless it is zero, is until when a job that runs elsewhere may keep this idle node from all others.
 	Blocked core.Time
 }
+
+// Out reports whether the node is out of service.
+func (n Node) Out() bool { return n.Down || n.Drained }
 
 // A JobState is where a Slurm job is in its life.
 type JobState uint8

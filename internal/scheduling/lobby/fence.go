@@ -46,12 +46,7 @@ func (l *Lobby) startFence() {
 		return
 	}
 	for _, cluster := range l.site.Clusters {
-		if cluster.Slurm == nil {
-			f.unheard = append(f.unheard, cluster.Group)
-		}
-	}
-	if f.unheard == nil {
-		l.LiftFence()
+		f.unheard = append(f.unheard, cluster.Group)
 	}
 }
 

@@ -20,6 +20,14 @@ const membersField = "members"
 // gpuPattern matches "gpu:4" and "gpu:a100:4(S:0-1)" in a list of resources.
 var gpuPattern = regexp.MustCompile(`(?:^|,)gpu:(?:([^:,(]+):)?(\d+)(?:$|[,(])`)
 
+// AnyNodeOut implements bridge.Slurm.
+func (c *Client) AnyNodeOut() (bool, error) {
+	records, err := c.list("sinfo", nodeFields, "--Node", "--all")
+	all := &bridge.Scan{}
+	addNodes(all, records, nil, 0)
+	return slices.ContainsFunc(all.Nodes, bridge.Node.Out), err
+}
+
 // addNodes fills in a scan's nodes and classes, and returns the nodes' places by name. Slurm does not say
 // which job blocks a node, so that lasts until the last end of all that run.
 func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead, lastEnd core.Time) map[string]int32 {

@@ -133,7 +133,8 @@ func (b *Backup) restoreChild(key core.Key, value []byte, r lobby.Restoration) (
 }
 
 func (b *Backup) restoreBridge(key core.Key, value []byte, _ lobby.Restoration) (_ []byte, keep bool, _ error) {
-	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), b.next, b.underway, b.Alone)
+	state := &rows.BridgeState{Era: b.next, RestoredAlone: b.Alone, Fenced: !b.MachinesAreOff}
+	return bridge.Restore(key, value, core.Time(b.Begun.UnixNano()), state, b.underway)
 }
 
 func (b *Backup) readMember(group int, take func([]*wire.RowChange) error) error {

@@ -1,0 +1,54 @@
+package bridge
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/pilot"
+)
+
+// A restored bridge cancels every pilot, but cannot say where those of earlier jobs were. One on a node that Slurm has given up may only be
+// cut off. So the parent starts no script again until Slurm has every node in service and no old pilot, or until any such pilot is frozen.
+
+// A restoreFence counts from this leader's own scans.
+type restoreFence struct {
+	// first is when the first came. No old pilot has been wanted by Slurm since unwantedSince, and
+	// nothing has been left of one since clearSince. Each may be zero.
+	first, unwantedSince, clearSince core.Time
+}
+
+// followFence follows each scan while a restore's fence stands.
+func (c *clerk) followFence(nodesOut bool) {
+	f := &c.fence
+	if c.trouble != "" {
+		f.clearSince = 0
+		return
+	}
+	f.first, f.unwantedSince, f.clearSince = cmp.Or(f.first, c.back), cmp.Or(f.unwantedSince, c.back), cmp.Or(f.clearSince, c.back)
+	until := f.unwantedSince.Add(pilot.FenceTime + tail)
+	switch {
+	case c.hasOldPilot(Running):
+		f.unwantedSince, f.clearSince, until = 0, 0, core.Never
+	case nodesOut || c.hasOldPilot(Completing):
+		f.clearSince = 0
+	default:
+		until = min(until, f.clearSince.Add(goneAfter))
+	}
+	if c.view.at >= until {
+		c.state.Fenced, c.fence = false, restoreFence{}
+		c.saveState()
+		c.tell(&wire.JobNews{Fenced: new(false)})
+	}
+}
+
+// hasOldPilot looks for one from before the restore. Anyone can make up a label, so a job that came later is none.
+func (c *clerk) hasOldPilot(state JobState) bool {
+	return slices.ContainsFunc(c.view.own, func(j *Job) bool {
+		var job, attempt, count uint64
+		_, err := fmt.Sscanf(j.Label, "%d-%d-%d", &job, &attempt, &count)
+		return j.State == state && err == nil && count <= c.state.Era && j.Submitted <= c.fence.first
+	})
+}
