@@ -62,7 +62,7 @@ func (s *bridgedSite) waitsForADrainedNode(id uint64) {
 	job := s.await(id, "its wait", func(job *tuttiv1.Job) bool {
 		return job.Summary.State != tuttiv1.State_STATE_WAITING || time.Now().After(until)
 	})
-	if job.Summary.State != tuttiv1.State_STATE_WAITING {
+	if job.Summary.State != tuttiv1.State_STATE_WAITING || !strings.Contains(job.Summary.Reason, "since the restore") {
 		s.Fatalf("its old script may be on ash1, and it is %v", job.Summary)
 	}
 	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "State=RESUME")

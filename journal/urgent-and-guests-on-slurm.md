@@ -40,6 +40,9 @@ to save that and for the gate. So a start within the grace and 5 s, as on Tutti'
 An urgent part has no spares, since each would cost a victim. Victims are ranked by one sort, on grace and then on lost work for each useful node. That is not the least
 loss in every case: a piece of 5 nodes may take a job of 4, and then one of 100.
 
+A second reader, also a model, struck the model of Slurm with ten kinds of fault, at 0, 10 and 31 s after a victim's notice. The grace was 30 s. All 30 workflows completed once, and left nothing.
+Seven gave notice twice: three after a reserved node failed, one after a crash made Slurm forget the first, and three after an outage of 60 s had let new jobs onto the emptied nodes.
+
 ## A preemptible piece stays refused
 
 It could have gone to a partition that Slurm preempts. But it runs in a reservation, whose nodes no other job can ask for, so it would never be preempted: a discount for nothing.

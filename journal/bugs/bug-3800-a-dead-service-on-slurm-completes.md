@@ -5,5 +5,7 @@ workflow was `completed`, though its work had run for 27 s without the service. 
 
 A silent pilot that was stopped for its partner's failure already counted as a loss. One that is told to finish now does too, if it fell silent while the bridge was watching.
 
-Seeds with Slurm and services still fail in two other ways, 3 of the first 260, as they did before. In 73014444239 and 73014444283 a piece reaches its limit. A like seed that was read had
-its bridge down for 399 s, while a piece waited for its cue, and the workload's limits allow for 200 s. In 73014444289 a workflow is held as "may have completed", and the judge sees no cause. Those were left as they are.
+Three more of the first 260 seeds with Slurm and services failed, as they had before. Two are [bug 3811](bug-3811-an-outage-uses-up-a-waiting-pieces-limit.md).
+
+In 73014444289 the judge was wrong. A bridge died when the service had a lease of 40 s, and its partner one of 60 s. The service was stopped at 40 s, and the partner exited with 0 at 42 s.
+The manual says that such a workflow is held, and it was. The judge knew only lost receipts and dead nodes as causes. It now also takes this one, if the witnesses show just that for the latest attempt.

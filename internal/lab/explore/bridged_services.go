@@ -8,7 +8,7 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// addServices has each workflow's later pieces need its first, which is mostly a service. Its limit allows for any outage.
+// addServices has each workflow's later pieces need its first, which is mostly a service. Its limit allows for all but a long outage.
 func (r *bridgedRun) addServices(d dice) {
 	for _, w := range r.workflows {
 		first := w.spec.Pieces[0]

@@ -100,3 +100,14 @@ func TestARestoredBridgeIsFencedUntilNoOldPilotCanBeRunning(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestWaitsForARestoredBridgesFence(t *testing.T) {
+	r, guest := started(t).restored(), partOf(2000, 1)
+	r.slurm.state.Nodes[3].Down, guest.Order = true, &wire.SharedOrder{}
+	for _, when := range []float64{650, 700} {
+		r.until(when)
+		if q := r.quote(guest); q.Turn != (when == 700) {
+			t.Errorf("at %g s its quote is %v", when, q)
+		}
+	}
+}

@@ -19,8 +19,8 @@ import (
 // FenceKey names the RestoreFence row.
 const FenceKey = core.Key(fenceTable)
 
-// fencedReason is why such a job does not start.
-const fencedReason = "it may be running on a machine that has not been heard since the restore, so it waits for that or for its fence"
+// FencedReason is why such a job does not start.
+const FencedReason = "it may be running on a machine that has not been heard since the restore, so it waits for that or for its fence"
 
 type restoreFence struct {
 	// row is nil if there is none.
@@ -93,7 +93,7 @@ func (l *Lobby) BehindFence(id uint64) string {
 	if !job.Scripted || job.Begun {
 		return ""
 	}
-	return fencedReason
+	return FencedReason
 }
 
 // HasScript reports whether any piece of a spec has one, in any of its forms.
