@@ -60,7 +60,22 @@ The parent's loop was then 85% busy, and a child's 75%.
 
 ## Where it ended
 
-No goal is shown to be met. The versions ran in turn on the 4 crowded cores, for 10 s of workflows and 3 s of scripts.
+All four goals are missed. The versions ran in turn on an otherwise idle virtual machine with 32 AMD EPYC cores, for 15 s of workflows and 3 s of scripts.
+
+| | afbd277e | ad0d9af1 |
+| --- | --- | --- |
+| workflows a second | 3,476, 3,728, 3,584 | 5,273, 5,439, 5,496 |
+| ms of CPU for each | 2.41, 2.25, 2.34 | 1.25, 1.22, 1.20 |
+| KB written for each | 62, 62, 61 | 26, 27, 26 |
+| the whole site's memory, in GB | 1.6, 1.6, 1.6 | 2.5, 2.4, 2.6 |
+| median ms from submission to start | 1,275, 1,265, 1,275 | 223, 217, 234 |
+| p99 of the parent's `status`, in ms | 41, 31, 26 | 80, 73, 72 |
+| the site's ms of CPU for a script | 72, 67, 74 | 51, 53, 61 |
+| of which the watchdog, the launcher and bash | 55, 52, 56 | 38, 38, 43 |
+
+The new runs ended with at most 511 of the 6,000 unfinished, so the load's client, which submits in bursts, may now hold the rate down too.
+
+They also ran in turn on the 4 crowded cores, for 10 s of workflows and 3 s of scripts.
 
 | | afbd277e | ad0d9af1 |
 | --- | --- | --- |
@@ -71,12 +86,12 @@ No goal is shown to be met. The versions ran in turn on the 4 crowded cores, for
 | the site's ms of CPU for a script | 61, 65, 50 | 41, 45, 41 |
 | of which the watchdog, the launcher and bash | 45, 49, 38 | 30, 32, 30 |
 
-**The last build was not timed on 32 quiet cores,** where each workflow and script costs more. The one run there was of ffa78b4b, which had the first three changes and `waitid`.
+An earlier run on 32 cores was of ffa78b4b, which had the first three changes and `waitid`.
 It finished 3,850 a second at 1.66 ms and 32 KB, where 4 cores had 1.29 and 20 in a run half as long. A script took 83 ms there, on a machine that had just booted.
 
 **The writes** that are left are the rows' one pass through Pebble's log, the flushing and compaction of both rows and entries, and pages that are synced again. We did not measure their shares.
 
-**The rate** is bound by the parent's loop, whose profile is now flat. Finishing and archiving are a sixth of it, agreeing a sixth, and encoding rows and sizing messages an eighth.
+**The rate.** The busiest loop is the parent's, whose profile on 4 cores is now flat. Finishing and archiving are a sixth of it, agreeing a sixth, and encoding rows and sizing messages an eighth.
 Twice the rate needs fewer steps for each workflow, or a second loop.
 
 **The launch** starts the whole program twice, as the watchdog and as the launcher. Of those two, package initialisers are 28%, protobuf's first use 10% and the runtime's own start 7%.
