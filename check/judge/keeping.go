@@ -37,6 +37,7 @@ func (t *trial) revoking(call *record.Call) bool {
 
 // A sequel is what a job did after a restore.
 type sequel struct {
+	expired bool
 	end     *record.Seen
 	scripts []record.Note
 	// asked has when each operation on it was first sent.
@@ -60,6 +61,7 @@ func (t *trial) judgeRestore(after *record.Record) {
 			id := call.Jobs[0].ID
 			t.check(freshIDs, id > highest || spared(id) && id > highestOf[id%1000], "%s is job %d", call.Name, id)
 		} else if s := sequels[call.ID]; s != nil {
+			s.expired = s.expired || call.Code == record.Expired
 			if s.asked[call.Op] = call.Sent; call.Op == record.Final && call.Outcome == record.OK {
 				s.end = &call.Jobs[0]
 			}
@@ -78,7 +80,7 @@ func (t *trial) judgeRestore(after *record.Record) {
 			backup = restore
 		}
 		if s.end == nil {
-			t.check(backedUp, j.acked > backup.Sent || t.Keep && j.overBy(backup.Back), "%v is gone", j)
+			t.check(backedUp, j.acked > backup.Sent || t.Keep && s.expired && j.overBy(backup.Back), "%v is gone", j)
 			continue
 		}
 		t.check(backedUp, s.end.Name == j.Name && j.firstSent(record.Submit) < backup.Back, "%v is there, as %s", j, s.end.Name)

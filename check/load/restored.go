@@ -56,5 +56,19 @@ func AfterRestore(ctx context.Context, config Config, restore record.Call) (err 
 	p.settle()
 	stopArchiving()
 	p.living = ctx
-	return errors.Join(err, p.readEnds())
+	return errors.Join(err, p.readEnds(), p.readExpired())
+}
+
+// readExpired asks for the first run's jobs by id, since a listing cannot tell one that has expired from one that is lost.
+func (p *player) readExpired() error {
+	if !p.Keep {
+		return nil
+	}
+	calls, err := record.Lines[record.Call](filepath.Join(p.Out, record.CallsFile))
+	for _, call := range calls {
+		if call.Op == record.Final && !p.archived[call.ID] {
+			p.call(p.admin, final(call.ID))
+		}
+	}
+	return err
 }
