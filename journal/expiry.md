@@ -41,3 +41,10 @@ jobs that stayed, and a rule for clocks that are put back. The price is reading 
 - The audit's new rule on named jobs failed in the explorer's 31st seed with `keep`: a cluster's new leader did not know what its loaded jobs named. It is now a planted bug.
 - The ledger first had the letter of the replica's own row of layouts. Every unit test passed, since their host has no such row, and every seed failed.
 - The outside check's first run with `keep` failed one rule 187 times: it took "expired" for no answer at all. That rule now leaves such answers to the three new ones, and the same record passes.
+
+## A second reading
+
+The outside check let any finished job be absent after a restore, if jobs expire. It now asks for each by id, and takes only the answer that it has expired.
+On a crowded machine it failed six rules, because it read ends one at a time and fell behind expiry. None of those that it missed was under 31 s old, with a keep of 30. It now reads them side by side.
+
+`tutti export` waited for ever for a scheduler that was away. It now gives up after a silence.

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 
+	"golang.org/x/sync/errgroup"
+
 	"tutti/check/record"
 	"tutti/client"
 )
@@ -17,10 +19,19 @@ func (p *player) archive(ctx context.Context) (stop func()) {
 		for p.Keep && record.Sleep(ctx, 1) {
 			// By then a charge has had its corrections. The next look makes up for one that fails.
 			jobs, _ := p.admin.client.History(ctx, client.Search{Until: p.epoch + record.Now() - record.KeepFor/2})
-			for _, job := range jobs {
-				if id := job.GetId(); !p.archived[id] {
-					p.archived[id] = p.call(p.admin, final(id)).Outcome == record.OK
-				}
+			// One at a time, the reads would fall behind expiry on a busy machine.
+			var readers errgroup.Group
+			readers.SetLimit(32)
+			read := make([]bool, len(jobs))
+			for i, job := range jobs {
+				readers.Go(func() error {
+					read[i] = p.archived[job.GetId()] || p.call(p.admin, final(job.GetId())).Outcome == record.OK
+					return nil
+				})
+			}
+			_ = readers.Wait() // None fails.
+			for i, job := range jobs {
+				p.archived[job.GetId()] = read[i]
 			}
 		}
 	}()
