@@ -61,6 +61,8 @@ func TestJobsAreExportedAndExpireAndTheirBillsStay(t *testing.T) {
 
 	sh.run(0, "backup", dir, "site.zip")
 	sh.run(0, "restore", "site.zip")
+	sh.shows(sh.run(5, "export", "--timeout", "1s"), "is unavailable")
+	sh.shows(sh.run(0, "export", "--help"), "default 2m")
 	sh.up()
 	check("--dir=" + filepath.Join(sh.home, ".tutti"))
 }

@@ -2,10 +2,14 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,19 +35,23 @@ func newExportCommand() *cobra.Command {
 		Short: "Print finished jobs in full, one JSON object on each line",
 		Long: `Print all that is known of finished jobs, with their charges, as JSON Lines. Scripts
 and environments are included for their owner and for admins. Adjoining periods have
-each job once. If jobs of the period have expired, it prints the rest and exits with 7.`,
+each job once. If jobs of the period have expired, it prints the rest and exits with 7.
+The timeout is for each answer, and not for the whole export.`,
 		Example: `  tutti export --since 2027-03-01 --until 2027-04-01 | gzip > march.jsonl.gz`,
 		Args:    cobra.NoArgs,
 	}
 	wanted := addHistoryFlags(cmd, "")
-	return asUserVerb(cmd, 0, func(ctx context.Context, v *userVerb, _ []string) error {
+	return asUserVerb(cmd, historyTimeout, func(ctx context.Context, v *userVerb, _ []string) error {
 		if err := wanted.parse(v); err != nil {
 			return err
 		}
-		ctx, cancel := v.timed(ctx)
-		defer cancel()
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		v.timeout = cmp.Or(v.timeout, math.MaxInt64)
+		patience := time.AfterFunc(v.timeout, func() { cancel(fmt.Errorf("nothing came for %v", v.timeout)) })
+		defer patience.Stop()
 		out := bufio.NewWriter(v.stdout)
-		e := &export{userVerb: v, lines: json.NewEncoder(out)}
+		e := &export{userVerb: v, lines: json.NewEncoder(out), patience: patience}
 		err := v.HistoryPages(ctx, wanted.search, func(page *tuttiv1.HistoryResponse) error { return e.print(ctx, page) })
 		if e.expiredUntil != 0 && wanted.since != "" {
 			err = errors.Join(err, exitError{errors.New(expiredUntil(e.expiredUntil)), exitExpired})
@@ -55,10 +63,12 @@ each job once. If jobs of the period have expired, it prints the rest and exits 
 type export struct {
 	*userVerb
 	lines        *json.Encoder
+	patience     *time.Timer
 	expiredUntil float64
 }
 
 func (e *export) print(ctx context.Context, page *tuttiv1.HistoryResponse) error {
+	e.patience.Reset(e.timeout)
 	e.expiredUntil = max(e.expiredUntil, page.ExpiredUntil)
 	for listed := range slices.Chunk(page.Jobs, exportSlice) {
 		jobs, err := forEachJob(eachAsJSON(listed, (*tuttiv1.Summary).GetId), func(id uint64) (*tuttiv1.Job, error) {
@@ -68,6 +78,7 @@ func (e *export) print(ctx context.Context, page *tuttiv1.HistoryResponse) error
 			}
 			return job, err
 		})
+		e.patience.Stop() // The reader may be slow.
 		for i := 0; i < len(jobs) && err == nil; i++ {
 			if s := jobs[i].GetSummary(); s == nil {
 				e.expiredUntil = max(e.expiredUntil, jobspec.Recorded(listed[i]))
@@ -78,6 +89,7 @@ func (e *export) print(ctx context.Context, page *tuttiv1.HistoryResponse) error
 		if err != nil {
 			return err
 		}
+		e.patience.Reset(e.timeout)
 	}
 	return nil
 }
