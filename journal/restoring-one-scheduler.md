@@ -35,3 +35,5 @@ The explorer's first 60 seeds found that such a piece ran on alone after its par
 ## What stays
 
 A workflow that was submitted after the backup and was only waiting, or had finished before the loss, is gone with its charge. So are all later keys, and the count of signals that a piece on a Slurm cluster has had.
+
+A hold from before format 6 has no count of pieces. Its workflow was archived with too few, and a later report of another piece crashed the parent. A model found that by reading. Such a workflow is now released, and gone like the others.

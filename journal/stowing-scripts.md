@@ -46,6 +46,17 @@ The collector adds 40%. Reaching 0.5 GB needs about 3.3 KB. The first things to 
 | the parent's memory for 100,000 waiting workflows | | 1.35 GB, which misses the goal of 0.5 |
 
 At 2 million jobs with scripts, each has 366 bytes of disk and 9,331 written. Under another such load with three replicas, the parent's leader had 1.43 GB and its followers 0.76, where the last release had 4 GB.
-The followers' is what the heap profile and the collector's 40% account for. Our guess for the leader's excess is pages that the burst of submissions left. We have not shown that.
+The followers' is what the heap profile and the collector's 40% account for.
 
-The two releases have not been timed in turn on a quiet machine.
+## A second reading
+
+**The leader's excess** was the burst's. A heap profile had 540 MB of workflows and 220 MB of requests in flight, and the collector allows a flood 512 MB of garbage. At rest nothing then collects for minutes.
+Collecting once a flood has ebbed took the leader from 1,353 to 777 MB by itself, in one run each. The peak is as it was.
+
+**Timed in turn** with the last release, [most figures improved](../docs/performance.md), but finished jobs with scripts went through 11, 13 and 21% more slowly. Stowing is on the leader's loop, which is our guess at the cause.
+Runs of 2 million jobs were meant to follow. We had guessed 30,000 a second and allowed them 130 s, so none finished.
+
+**A script that cannot be read** made the leader panic, as it would have each next one. Now its job runs only a line that says so, and fails. We found no way to make one but by removing a row.
+
+**Scripts had stopped counting** against their owner's memory, though clusters have a promised workflow's whole. Adding them again would refuse one user's 72,000th workflow with 8 KB scripts.
+The parent and the clusters are separate processes, so a workflow now counts for the larger of the two.
