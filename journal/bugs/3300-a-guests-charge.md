@@ -1,6 +1,8 @@
-# A guest's charge differs between its sites
+# A guest's charge differed between its sites
 
-A host enters a guest in its ledger only once every attempt is forgotten, and one that lost a machine for good never is. In explorer seed 2199023256198 the ledgers have 533 of 1,956
-node-seconds. The cure is likely to enter it once it has finished, and correct it later, as the parent does for its own.
+The explorer compares the ledgers with the jobs' charges, and found two causes. Both are fixed.
 
-In seed 15393162788884, which has prologs and outlived nodes, the ledgers have 108.0 and the jobs 104.8. We suspect a stage-in that only the host counted, and have not traced it.
+- **Too little** (seed 2199023256198: 533 of 1,956 node-seconds). A host entered a guest only once every attempt was forgotten, and one that lost a machine for good never is.
+  Such a guest is now entered when it finishes, and a late word is a correction. Its row says so, or a guest that had expired meanwhile would be billed again.
+- **Too much** (seed 15393162788884: 108.0 for 104.8). We suspected a stage-in that only the host counted. In fact the host counted it twice: a repeated report came after the guest
+  had closed, and the host's parent took the archived guest for a workflow of its own.

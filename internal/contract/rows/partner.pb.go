@@ -143,9 +143,11 @@ type Guest struct {
 	Charges []*Guest_Charge `protobuf:"bytes,8,rep,name=charges,proto3" json:"charges,omitempty"`
 	Earlier float64         `protobuf:"fixed64,9,opt,name=earlier,proto3" json:"earlier,omitempty"`
 	// Runs, state and exit_code are those of the last of them.
-	Runs          []*tuttiv1.PieceRun `protobuf:"bytes,10,rep,name=runs,proto3" json:"runs,omitempty"`
-	State         tuttiv1.State       `protobuf:"varint,11,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
-	ExitCode      int32               `protobuf:"varint,12,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Runs     []*tuttiv1.PieceRun `protobuf:"bytes,10,rep,name=runs,proto3" json:"runs,omitempty"`
+	State    tuttiv1.State       `protobuf:"varint,11,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	ExitCode int32               `protobuf:"varint,12,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Archived is set once the history has it, so that what follows is a correction.
+	Archived      bool `protobuf:"varint,480,opt,name=archived,proto3" json:"archived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Guest) GetExitCode() int32 {
 		return x.ExitCode
 	}
 	return 0
+}
+
+func (x *Guest) GetArchived() bool {
+	if x != nil {
+		return x.Archived
+	}
+	return false
 }
 
 // Remote is a cluster that the partner has offered at some time.
@@ -388,7 +397,7 @@ const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\arevoked\x18\xe0\x03 \x03(\v2\x16.tutti.wire.RevocationR\arevoked\x1aQ\n" +
 	"\x06Remote\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x05R\x05group\x121\n" +
-	"\acluster\x18\x02 \x01(\v2\x17.tutti.v1.Terms.ClusterR\acluster\"\xc4\x03\n" +
+	"\acluster\x18\x02 \x01(\v2\x17.tutti.v1.Terms.ClusterR\acluster\"\xe1\x03\n" +
 	"\x05Guest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\x05R\apartner\x12\x14\n" +
@@ -402,7 +411,8 @@ const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\x04runs\x18\n" +
 	" \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12%\n" +
 	"\x05state\x18\v \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18\f \x01(\x05R\bexitCode\x1aE\n" +
+	"\texit_code\x18\f \x01(\x05R\bexitCode\x12\x1b\n" +
+	"\barchived\x18\xe0\x03 \x01(\bR\barchived\x1aE\n" +
 	"\x06Charge\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12!\n" +
 	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSecondsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"

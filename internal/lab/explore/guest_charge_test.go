@@ -1,12 +1,11 @@
 package explore
 
-import (
-	"errors"
-	"testing"
-
-	"tutti/internal/contract/knownbug"
-)
+import "testing"
 
 func TestBothSitesChargeAGuestAlike(t *testing.T) {
-	knownbug.Expect(t, "A guest's charge", errors.Join(Run(2199023256198, nil).Err, Run(15393162788884, nil).Err))
+	for trouble, seed := range map[string]uint64{"a machine that is lost for good": 2199023256198, "a late report of a stage-in": 15393162788884} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("with %s: %v", trouble, err)
+		}
+	}
 }

@@ -30,6 +30,8 @@ type guest struct {
 	withdrawn bool
 	// mentioned is set once the link's present opening has had it watched or asked about.
 	mentioned bool
+	// billed is set while the history is known to have its latest charges.
+	billed bool
 }
 
 // A way is a part as the child has been told of it.
@@ -57,6 +59,11 @@ type attempt struct {
 }
 
 func (a *attempt) ended() bool { return a.report.GetPhase() == wire.Phase_PHASE_ENDED }
+
+// awaitsMachine reports whether one that it lost has yet to be heard, which may be for ever.
+func (a *attempt) awaitsMachine() bool {
+	return slices.ContainsFunc(a.report.GetPieces(), func(run *wire.RunStatus) bool { return run.Unheard != "" })
+}
 
 // binds reports whether the attempt has a claim that it has not been told to give up, or may be running, if only in its grace.
 func (a *attempt) binds() bool { return (!a.released || a.went) && !a.ended() }
@@ -169,11 +176,25 @@ func (g *guest) closeIfOver() {
 		return
 	}
 	if g.reckon(); len(g.attempts) > 0 {
+		if !g.billed && slices.ContainsFunc(sorted(g.attempts), (*attempt).awaitsMachine) && g.archive() {
+			g.save()
+		}
 		return
 	}
 	delete(g.guests, g.row.HomeJob)
 	delete(g.byID, g.row.Id)
 	g.used = g.used.minus(g.counts)
 	g.env.Delete(core.NumberKey(Table, g.row.Id))
-	g.parent.GuestEnded(g.finalJob(), len(g.row.Charges) > 0 || g.row.Dismissed != "")
+	g.archive()
+	g.parent.GuestEnded(g.finalJob().Summary)
+}
+
+// archive enters the guest in the history, or corrects it there, and reports whether it was worth that.
+func (g *guest) archive() bool {
+	if len(g.row.Charges) == 0 && g.row.Dismissed == "" {
+		return false
+	}
+	g.parent.ArchiveGuest(g.finalJob(), g.row.Archived)
+	g.row.Archived, g.billed = true, true
+	return true
 }

@@ -33,8 +33,10 @@ const Table = 'g'
 type Parent interface {
 	// NewGuestID gives out an id that no workflow of the site's will have.
 	NewGuestID() uint64
-	// GuestEnded is told of a guest that is no longer live. It archives the job, if keep is set.
-	GuestEnded(job *tuttiv1.Job, keep bool)
+	// GuestEnded is told of a guest that is no longer live.
+	GuestEnded(job *tuttiv1.Summary)
+	// ArchiveGuest puts a finished one in the history. If that is done again, any change to its charge is a correction.
+	ArchiveGuest(job *tuttiv1.Job, again bool)
 	// Archived returns a finished job of any kind, or nil.
 	Archived(id uint64) *tuttiv1.Job
 }

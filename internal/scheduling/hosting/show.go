@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -116,6 +117,11 @@ func (g *guest) finalJob() *tuttiv1.Job {
 	return job
 }
 
+// WasGuest reports whether an archived job is a guest's, whose charges its host has already counted.
+func WasGuest(job *tuttiv1.Job) bool {
+	return job.GetAttempt() == 0 && strings.HasPrefix(job.GetSpec().GetComment(), GuestComment)
+}
+
 func usedBy(runs []*tuttiv1.PieceRun) (nodeSeconds float64) {
 	for _, run := range runs {
 		nodeSeconds += run.GetNodeSeconds()
@@ -157,6 +163,7 @@ func (g *guest) charge(report *wire.Report) {
 		row.Runs = runs
 		row.State, row.ExitCode = outcomeOf(report.Pieces)
 	}
+	g.billed = false
 	g.save()
 }
 

@@ -103,11 +103,15 @@ func (p served) CancelOn(group int, job uint64, reason string) {
 
 func (p served) NewGuestID() uint64 { return p.lobby.NewID() }
 
-func (p served) GuestEnded(job *tuttiv1.Job, keep bool) {
-	if keep {
-		p.lobby.History.Put(job.Summary.Id, job)
+func (p served) GuestEnded(job *tuttiv1.Summary) { p.lobby.Ended(job.Id, lobby.Job{State: job.State}) }
+
+func (p served) ArchiveGuest(job *tuttiv1.Job, again bool) {
+	if s := job.Summary; !again {
+		p.lobby.History.Put(s.Id, job)
+	} else if was := p.stored(s.Id); was != nil { // Otherwise it has expired.
+		s.Recorded, s.Corrections = was.Summary.Recorded, was.Summary.Corrections
+		p.correct(job)
 	}
-	p.lobby.Ended(job.Summary.Id, lobby.Job{State: job.Summary.State})
 }
 
 // guest describes a partner's workflow that this site hosts, or returns nil.

@@ -4,6 +4,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/hosting"
 )
 
 // stageInTable marks each attempt on each cluster whose stage-ins have been charged for.
@@ -22,7 +23,7 @@ func (r *runner) chargeStageIns(l *link, report *wire.Report) {
 	for _, s := range report.StageIns {
 		if w := r.live[report.Job]; w != nil {
 			r.chargeLive(w, int(s.Piece), l.cluster.Name, s.GetNodeSeconds())
-		} else if job := r.stored(report.Job); job != nil {
+		} else if job := r.stored(report.Job); job != nil && !hosting.WasGuest(job) {
 			addUse(job, int(s.Piece), l.cluster.Name, s.GetNodeSeconds())
 			r.correct(job)
 		}
