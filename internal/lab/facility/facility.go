@@ -6,6 +6,7 @@
 package facility
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -125,10 +126,13 @@ func (f *Facility) Partnerships(t *trace.Trace, otherUsers []string, card func(*
 			}
 		}
 	}
-	delete(accounts, "root")
 	offer := &tuttiv1.Offer{Clusters: f.Site.ClusterNames(), NodeHours: noQuota, UrgentNodeHours: noQuota, Priority: math.MaxInt32, Parts: math.MaxInt32}
 	for _, user := range slices.Sorted(maps.Keys(accounts)) {
-		offer.Users = append(offer.Users, &tuttiv1.Offer_User{Theirs: user, Ours: user, Account: accounts[user]})
+		granted := &tuttiv1.Offer_User{Theirs: user, Ours: user, Account: accounts[user]}
+		if user == "root" { // No guest may have that name.
+			granted.Ours, granted.Account = "root-abroad", cmp.Or(granted.Account, f.Site.HomeAccount(user))
+		}
+		offer.Users = append(offer.Users, granted)
 	}
 	for _, p := range f.partners {
 		requests = append(requests, &tuttiv1.PartnersRequest{Name: p.Site.Name, Change: &tuttiv1.PartnersRequest_Add{Add: card(p)}})
