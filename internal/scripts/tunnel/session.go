@@ -5,7 +5,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/libp2p/go-yamux/v5"
@@ -31,7 +33,7 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	config.EnableKeepAlive, config.ConnectionWriteTimeout, config.LogOutput = false, forEver, io.Discard
 	config.AcceptBacklog, config.MaxIncomingStreams, config.MaxStreamWindowSize = mostConnections, 2*mostConnections, widestWindow
 	if calling {
-		begin = yamux.Client
+		begin, config.MaxIncomingStreams = yamux.Client, 0 // Nobody would read them.
 	}
 	s, _ := begin(line{conn}, config, func() (yamux.MemoryManager, error) { return &growth{budget: e.memory}, nil }) // The configuration is sound.
 	e.mu.Lock()
@@ -82,18 +84,19 @@ func (g *growth) Done() { g.budget.Release(g.taken.Swap(0)) }
 // join copies both ways. An end of one way is passed on as that, and a failure as a reset, so that no reader takes a part for the whole.
 func (e *End) join(conn *net.TCPConn, stream *yamux.Stream) {
 	_ = conn.SetLinger(0) // If this process dies, that too is a reset.
+	script := &socket{conn: conn}
 	received, done := context.WithCancel(e.running)
 	defer done()
 	go func() {
 		defer done()
-		err := pump(conn, stream)
+		err := pump(script, stream)
 		if _, deaf := errors.AsType[*net.OpError](err); err == nil {
 			_ = conn.CloseWrite() // Reading fails too.
 		} else if !deaf { // Otherwise what the script wrote before it left is still to be read.
 			reset(conn)
 		}
 	}()
-	if err := pump(stream, conn); err != nil && !errors.Is(err, yamux.ErrStreamReset) {
+	if err := pump(stream, script); err != nil && !errors.Is(err, yamux.ErrStreamReset) {
 		_ = stream.Reset() // It fails only if the session has.
 	} else {
 		_ = stream.CloseWrite() // As above.
@@ -102,6 +105,45 @@ func (e *End) join(conn *net.TCPConn, stream *yamux.Stream) {
 	_ = stream.Reset()     // It does nothing to one that both sides have closed.
 	_ = conn.SetLinger(-1) // It fails if it has been reset.
 	conn.Close()
+}
+
+// A socket tells its reader of every reset. The kernel tells only the first call, and if that is a write, reads find a clean end.
+type socket struct {
+	conn *net.TCPConn
+	// writing guards wasReset.
+	writing  sync.Mutex
+	wasReset bool
+}
+
+func (s *socket) Write(data []byte) (int, error) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	n, err := s.conn.Write(data)
+	s.wasReset = s.wasReset || errors.Is(err, syscall.ECONNRESET)
+	return n, err
+}
+
+func (s *socket) Read(data []byte) (int, error) {
+	n, err := s.conn.Read(data)
+	if !errors.Is(err, io.EOF) || s.connected() {
+		return n, err
+	}
+	s.writing.Lock() // No write can wait now.
+	defer s.writing.Unlock()
+	if s.wasReset {
+		err = syscall.ECONNRESET
+	}
+	return n, err
+}
+
+func (s *socket) connected() (is bool) {
+	if raw, err := s.conn.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // It fails only if it is closed.
+			_, err := syscall.Getpeername(int(fd))
+			is = err == nil
+		})
+	}
+	return is
 }
 
 // pump is io.Copy with a buffer that grows while reads fill it, since most connections say little.
