@@ -15,7 +15,7 @@ import (
 
 var timeTunnel = flag.Duration("tunnel", 200*time.Millisecond, "how long TestTunnelAgainstDirectTLS sends on each path")
 
-// A run with -v -tunnel 4s on an idle machine gives the manual's figures.
+// A run with -v -tunnel 6s on an idle machine gives the manual's figures.
 func TestTunnelAgainstDirectTLS(t *testing.T) {
 	t.Parallel()
 	for _, roundTrip := range []time.Duration{0, 17 * time.Millisecond, 45 * time.Millisecond} {

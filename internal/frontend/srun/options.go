@@ -54,9 +54,10 @@ func newFlags(w *words) *pflag.FlagSet {
 	flags.SortFlags = false
 	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 		name = strings.ReplaceAll(name, "_", "-")
-		if name == "tasks-per-node" || name == "tasks" {
+		switch name {
+		case "tasks-per-node", "tasks":
 			name = "n" + name
-		} else if name == "pack-group" {
+		case "pack-group":
 			name = "het-group"
 		}
 		return pflag.NormalizedName(name)
