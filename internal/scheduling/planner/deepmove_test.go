@@ -10,6 +10,11 @@ import (
 
 // A survey has nudged for the first hold, so its quote is left to the background. The pass then goes past it, for the second.
 func TestAMoveThatIsLeftToTheBackgroundIsQuotedOnce(t *testing.T) {
+	t.Run("held", func(t *testing.T) { quoteInBackground(t, func(*rig, *Hold) {}) })
+	t.Run("retired meanwhile", func(t *testing.T) { quoteInBackground(t, func(r *rig, h *Hold) { r.Retire(h) }) })
+}
+
+func quoteInBackground(t *testing.T, meanwhile func(*rig, *Hold)) {
 	r := newRig(t, twoKinds)
 	r.add("", "zed", &tuttiv1.Piece{Nodes: 4, Gpus: 1}, 0, 120, 120)
 	r.policy.Horizon = 2 * time.Hour
@@ -30,6 +35,7 @@ func TestAMoveThatIsLeftToTheBackgroundIsQuotedOnce(t *testing.T) {
 		r.Ask(ask)
 	}
 	r.until(1.1)
+	meanwhile(r, r.Placed()[0])
 	r.world.Settle(machine{rig: r})
 	answers := [2]int{}
 	for _, q := range r.quotes {
