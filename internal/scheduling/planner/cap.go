@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tutti/internal/contract/site"
-	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -210,9 +209,6 @@ func (p *Planner) followCap(e *Entry) {
 		p.retract(e)
 		p.offer(e)
 	} else {
-		if pt.state == asked {
-			p.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.ID, Reason: e.WhyCapped()})
-		}
 		p.tellAgain(pt)
 		p.become(pt, watching)
 	}

@@ -185,6 +185,7 @@ func (p *Planner) reviewHolds(now core.Time) {
 func (p *Planner) beginPass(now core.Time, s scope) {
 	c := &p.pace
 	p.reviewHolds(now)
+	p.putOffOvertakenAsks()
 	p.index.prune()
 	pass, work, end := c.quick, 0, tooBold
 	var roomNow, started bool

@@ -259,6 +259,20 @@ func (p *pass) putOff(pt *part, at int64) {
 	p.answers = append(p.answers, answer{quote: q, part: pt})
 }
 
+// putOffOvertakenAsks comes before a pass, which answers only the parts that are still asked. Whatever has changed
+// another's state since its ask, the parent's round waits for a quote.
+func (p *Planner) putOffOvertakenAsks() {
+	for _, pt := range p.parts.asks {
+		switch {
+		case pt.state == asked:
+		case pt.capped():
+			p.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.ID, Reason: pt.WhyCapped()})
+		default:
+			p.host.Quote(&wire.Quote{Id: pt.ask.Id, Job: pt.spec.Job, Reason: "its place in the plan has just changed"})
+		}
+	}
+}
+
 func (p *Planner) dropAnsweredAsks() {
 	open := p.parts.asks[:0]
 	for _, pt := range p.parts.asks {
