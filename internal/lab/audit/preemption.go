@@ -87,8 +87,8 @@ func (h *history) mayHaveEvicted(u, victim *job, a *attempt) bool {
 			}
 			// A leader that fails may not have told of a commit which it saved.
 			committed := or(hold.Committed, never)
-			if h.faults.during(hold.Placed, told, struck, []string{hold.Cluster}) {
-				committed = min(committed, hold.Placed)
+			if hold.Committed == nil && h.faults.during(hold.Placed, told, struck, []string{hold.Cluster}) {
+				committed = hold.Placed
 			}
 			if committed > told+blur {
 				return false
@@ -105,7 +105,7 @@ func (h *history) mayHaveEvicted(u, victim *job, a *attempt) bool {
 // evictedLate reports whether a victim was told only as a fault of the job's schedulers ended, and so outlasted the beginning of a promise's hold.
 func (h *history) evictedLate(j *job, p *record.Promise) bool {
 	return j.mayEvict() && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool {
-		return hold.Attempt == p.Attempt && slices.ContainsFunc(h.Runs, func(run record.Run) bool {
+		return hold.Attempt == p.Attempt && hold.Revision == p.Revision && slices.ContainsFunc(h.Runs, func(run record.Run) bool {
 			told := or(run.Told, never)
 			return run.Outcome == record.Preempted && run.Cluster == hold.Cluster && p.At < told && told <= p.Start+window &&
 				endOf(&run) > hold.From && h.faults.during(told-lag, told, down|cut, j.groups())
