@@ -1,11 +1,9 @@
 package fleet
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
@@ -26,9 +24,13 @@ func TestAMachineThatDiesJustBeforeItsScriptEndsIsChargedToItsLastWord(t *testin
 	w.pass(5 * time.Second)
 	script.ranFor(w, 7*time.Second)
 	w.pass(5 * time.Minute)
-	var wrong error
-	if used, want := jobspec.Used(4, w.status(job1)), 2*7+2*2.0; used > want+1 {
-		wrong = fmt.Errorf("it is charged %.1f node-seconds, and not %v", used, want)
+	if used := jobspec.Used(4, w.status(job1)); used < 17.5 || used > 18.5 {
+		t.Errorf("two nodes ran for 7 s and two for 2, and the charge is %v", used)
 	}
-	knownbug.Expect(t, "A machine that dies", wrong)
+	// It was only cut off.
+	w.connectAll()
+	w.pass(10 * time.Second)
+	if used := jobspec.Used(4, w.status(job1)); used < 4*7-0.1 {
+		t.Errorf("after its return, the job is charged only %v", used)
+	}
 }

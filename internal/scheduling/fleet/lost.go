@@ -23,6 +23,9 @@ import (
 func (f *Fleet) giveUp(s *share, stopped core.Time, presumed *wire.End) {
 	left := f.outlive(s, presumed)
 	f.writeOff(s)
+	if s.started && !s.row.Lead {
+		s.setCharge(min(s.row.Charged, int64(s.lastedInTouch()))) // Its script may have outlasted it.
+	}
 	s.row.GivenUp, s.row.Fence, s.row.Started = int64(f.env.Now()), int64(stopped), s.started
 	if !s.row.Stopped && !left {
 		s.row.Presumed = presumed
