@@ -63,15 +63,16 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 			defer term.Restore(keyboard, usual) //nolint:errcheck // The terminal may be gone.
 		}
 	}
-	if keyboard, ok := r.keyboard(); ok {
-		signal.Ignore(syscall.SIGTTIN)
-		r.Stdin = foreground{r.Stdin, keyboard}
-	}
 	return r.attend(visit, signals)
 }
 
 func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int, err error) {
-	wait, ended := visit.Start(&r.Command), make(chan struct{})
+	command := r.Command
+	if keyboard, ok := r.keyboard(); ok {
+		signal.Ignore(syscall.SIGTTIN)
+		command.Stdin = foreground{r.Stdin, keyboard}
+	}
+	wait, ended := visit.Start(&command), make(chan struct{})
 	go func() {
 		defer close(ended)
 		code, err = wait()
