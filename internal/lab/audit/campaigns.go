@@ -73,7 +73,7 @@ func checkRequeues(v *Verdict, j *job, closed float64) {
 		}
 		asked++
 		ownEnd := slices.Contains([]string{record.Completed, record.Failed, record.Timeout}, j.final) && j.settleSent(j.final) == never &&
-			(j.submit == nil || j.submit.NoRequeue || j.mayFail > closed)
+			(j.submit == nil || j.submit.NoRequeue || !j.mayHaveHadNoStart(closed))
 		again := slices.ContainsFunc(j.attempts[min(1, len(j.attempts)):], func(a *attempt) bool { return a.firstStart > u.Sent })
 		if u.Answer == record.OK && !u.WholeArray && ownEnd && !again {
 			v.blame(j, "was requeued at %v, but ended as %q with no other run", moment(u.Replied), j.final)

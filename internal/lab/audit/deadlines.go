@@ -2,6 +2,7 @@ package audit
 
 import (
 	"math"
+	"slices"
 
 	"tutti/internal/lab/record"
 )
@@ -59,6 +60,11 @@ func (h *history) mayBeLate(j *job) float64 {
 		last = max(last, a.firstEnd-record.MergeWithin.Seconds())
 	}
 	return last
+}
+
+// mayHaveHadNoStart reports whether a job may have failed for want of another start. One that was shown as failed before mayFail did not.
+func (j *job) mayHaveHadNoStart(closed float64) bool {
+	return j.mayFail <= closed && !slices.ContainsFunc(j.answers, func(q *record.Query) bool { return q.State == record.Failed && q.Replied < j.mayFail })
 }
 
 // checkLastStart checks that a job neither starts nor is promised a start after that, and does not go on waiting.

@@ -45,7 +45,7 @@ type job struct {
 	// interrupted has the moves that an outage kept from reaching every cluster.
 	interrupted []*record.Promise
 
-	// mayFail is when a fault could first have failed a job that is not to be requeued, or never.
+	// mayFail is when it could first have failed for want of another start, or never.
 	mayFail float64
 	// uncapped is the time from which no cap kept it out, if one may have.
 	uncapped float64
@@ -131,7 +131,7 @@ func newHistory(r *record.Record) *history {
 		for _, a := range j.attempts {
 			h.findOutlived(j, a)
 		}
-		j.mayFail = min(h.firstLoss(j), h.mayBeLate(j))
+		j.mayFail = min(h.firstLoss(j), h.mayBeLate(j), h.submissionLost(j))
 	}
 	h.linkGates()
 	h.findUncapped()

@@ -146,7 +146,7 @@ func (h *history) checkFailure(v *Verdict, j *job, a *attempt, last bool) {
 		return
 	}
 	switch {
-	case a.short && last && j.final == record.Failed && !j.submit.NoRequeue && j.mayFail > h.closed && *first.End > a.firstStart+window:
+	case a.short && last && j.final == record.Failed && !j.submit.NoRequeue && !j.mayHaveHadNoStart(h.closed) && *first.End > a.firstStart+window:
 		v.blame(j, "failed for good at %v, though some of its nodes never started", moment(*first.End))
 	case a.short || last || j.workflow && !j.together(a) || a.has(record.NodeFailure, record.KilledAlone):
 	case a.preemptedAt() <= *first.End+record.MergeWithin.Seconds():

@@ -32,8 +32,8 @@ func slotAfter(r *record.Reserve, at float64) float64 {
 // checkReservations checks that each has its nodes, and that its jobs have no more than those. It returns how many runs it judged.
 func (h *history) checkReservations(v *Verdict) (judged int) {
 	for i := range h.Reserves {
-		r, removed := &h.Reserves[i], never
-		again := r.Remove
+		r := &h.Reserves[i]
+		again, removed := r.Remove, h.parentForgot(r.Sent, r.Replied)
 		for k, other := range h.Reserves {
 			if other.Reserve == r.Reserve && other.Answer != record.Refused && k != i {
 				again, removed = again || !other.Remove, min(removed, other.Sent)
@@ -88,9 +88,10 @@ func (h *history) checkWithin(v *Verdict, r *record.Reserve, j *job, own []*job)
 // awayUnder counts the nodes that some jobs have as a run starts, and that are drained or silent. A reservation has others in their place.
 func (h *history) awayUnder(jobs []*job, next *record.Run) (nodes int) {
 	var away []string
-	for _, u := range h.Upkeep {
+	for i, u := range h.Upkeep {
 		if u.Cluster == next.Cluster && u.Sent <= next.Start && u.Answer != record.Refused {
-			away = append(away, expand(u.Drain)...)
+			back := func(node string) bool { return h.resumed(&h.Upkeep[i], node)+lag < next.Start }
+			away = append(away, slices.DeleteFunc(expand(u.Drain), back)...)
 		}
 	}
 	for _, o := range h.faults {

@@ -4,7 +4,31 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
+
+// parentForgot returns when the parent lost its disks, if the backup from which it was restored may lack a request, or never.
+func (h *history) parentForgot(sent, replied float64) float64 {
+	for _, f := range h.Faults {
+		if f.Backup != nil && f.Target == trace.Parent && *f.Backup <= replied && sent <= f.At {
+			return f.At
+		}
+	}
+	return never
+}
+
+// submissionLost returns when a restored parent could first have failed a job that its backup lacks, or never.
+// That is only one which had yet to start, or was preempted.
+func (h *history) submissionLost(j *job) float64 {
+	if !j.workflow || j.submit == nil || j.final != "" && j.final != record.Failed {
+		return never
+	}
+	lost := h.parentForgot(j.sent(), j.submit.Replied)
+	if n := len(j.attempts); n > 0 {
+		return max(lost, j.attempts[n-1].preemptedAt())
+	}
+	return lost
+}
 
 // voidedByRestore reports whether one of some groups lost its disks while a promise stood, from one time until another.
 func (h *history) voidedByRestore(from, until float64, groups []string) bool {

@@ -172,6 +172,11 @@ func wholeAttempts(attempts []uint32, pieces int) (whole int) {
 	return whole
 }
 
+// laterSays picks out the answers in which the restored scheduler gave a job some state.
+func (s *setback) laterSays(id, state string) func(record.Query) bool {
+	return func(q record.Query) bool { return q.ID == id && q.State == state && q.Replied > s.back }
+}
+
 // explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget, or fail as lost.
 // It held others, of which it says that it does not know whether they have run. A cluster's holds went with its disks.
 func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
@@ -180,9 +185,11 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 		if s.lacks(submit) && (job == nil || strings.HasPrefix(job.Summary.Reason, "its submission was lost")) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
+			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Missing))
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.back, Reason: job.Summary.Reason})
 			played.Finals[final].State = record.Unknown
+			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Pending))
 		}
 	}
 	played.Faults[0].Backup = &s.taken
