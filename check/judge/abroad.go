@@ -79,7 +79,7 @@ func (h *hearing) parted(sites ...string) (all spans) {
 	return union(all)
 }
 
-// leaderless gives the times at which any of some sites had just lost a replica.
+// leaderless gives the times at which any of some sites had just lost its parent's leader. Only such a fault has a note.
 func (h *hearing) leaderless(sites []string) (all spans) {
 	for _, fault := range h.Faults {
 		if slices.Contains(sites, path.Dir(fault.Note)) {

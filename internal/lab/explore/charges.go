@@ -79,7 +79,7 @@ func (b bill) check(played *record.Record) error {
 			}
 		}
 		got := b.jobs[submit.Job].GetNodeSeconds()
-		if got < least || got > most {
+		if got < least || got > most+1e-9 { // The two are summed in different orders.
 			return fmt.Errorf("%s is charged %.1f node-seconds, but used from %.1f to %.1f", submit.ID, got, least, most)
 		}
 		charged[submit.User] += got

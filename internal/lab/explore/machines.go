@@ -137,6 +137,13 @@ func (r *run) losesOneForGood() bool {
 	return slices.ContainsFunc(r.trace.Lines, func(line *trace.Line) bool { return line.Forever })
 }
 
+// hostsOneThatIsGone reports whether a group is the parent of a cluster that loses a machine for good.
+func (r *run) hostsOneThatIsGone(group int) bool {
+	return r.hasFacilities() && slices.ContainsFunc(r.trace.Lines, func(line *trace.Line) bool {
+		return line.Forever && r.site.FacilityOf(line.Agents(r.site)[0].Group).Group == group
+	})
+}
+
 // goneForGood lists those of a group's nodes that never return.
 func (r *run) goneForGood(group int) (nodes []string) {
 	for _, line := range r.trace.Lines {

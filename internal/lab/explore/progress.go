@@ -96,7 +96,8 @@ func (r *run) checkIdle(idleRows [][]core.Key) error {
 			// Counters have no more to their keys than a table, and usage is kept by user.
 			usage := slices.ContainsFunc(everyone, func(user string) bool { return strings.Contains(string(key), user) })
 			// Some rows wait for the report of a machine that is gone, which would correct its charges.
-			awaiting := gone != nil || r.losesOneForGood() && r.site.Group(group) == nil && (key.Table() == lossTable || key.Table() == hosting.Table)
+			awaiting := gone != nil || r.losesOneForGood() && r.site.Group(group) == nil && key.Table() == lossTable ||
+				key.Table() == hosting.Table && r.hostsOneThatIsGone(group)
 			if len(key) > 1 && !usage && !awaiting && !slices.Contains(idleRows[group], key) {
 				return fmt.Errorf("%s still has the row %c %x", name, key.Table(), string(key[1:]))
 			}

@@ -1,15 +1,20 @@
 package fleet
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
 )
 
-func TestAMachineThatDiesJustBeforeItsScriptEndsIsChargedToItsLastWord(t *testing.T) {
+// outlastedByItsScript has a script run for 7 s on two machines, the second of which falls silent after 2.
+func outlastedByItsScript(t *testing.T) *world {
+	t.Helper()
 	w, script := newWorld(t, newCluster(2, 2, 1)), &unheard{}
 	lead := w.hosts[0]
 	w.cut(lead)
@@ -23,6 +28,11 @@ func TestAMachineThatDiesJustBeforeItsScriptEndsIsChargedToItsLastWord(t *testin
 	w.cut(w.hosts[1])
 	w.pass(5 * time.Second)
 	script.ranFor(w, 7*time.Second)
+	return w
+}
+
+func TestAMachineThatDiesJustBeforeItsScriptEndsIsChargedToItsLastWord(t *testing.T) {
+	w := outlastedByItsScript(t)
 	w.pass(5 * time.Minute)
 	if used := jobspec.Used(4, w.status(job1)); used < 17.5 || used > 18.5 {
 		t.Errorf("two nodes ran for 7 s and two for 2, and the charge is %v", used)
@@ -33,4 +43,19 @@ func TestAMachineThatDiesJustBeforeItsScriptEndsIsChargedToItsLastWord(t *testin
 	if used := jobspec.Used(4, w.status(job1)); used < 4*7-0.1 {
 		t.Errorf("after its return, the job is charged only %v", used)
 	}
+}
+
+func TestADeadMachineThatBootsAgainIsStillChargedToItsLastWord(t *testing.T) {
+	var wrong error
+	for _, away := range []time.Duration{time.Minute, 5 * time.Minute} {
+		w := outlastedByItsScript(t)
+		w.pass(away)
+		w.restart(w.hosts[1])
+		w.connectAll()
+		w.pass(5 * time.Minute)
+		if used := jobspec.Used(4, w.status(job1)); used > 18.5 {
+			wrong = errors.Join(wrong, fmt.Errorf("back after %v, it is charged %.1f node-seconds, and not 18", away, used))
+		}
+	}
+	knownbug.Expect(t, "A dead machine that boots again", wrong)
 }
