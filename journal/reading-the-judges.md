@@ -45,3 +45,36 @@ A model that had not written them read each for a record that failed before it a
 | 4f40846f | Other users' later jobs could take the room that a declared death had made, for up to ten minutes. Now anyone's later job or workflow counts as idle nodes, unless it has a higher admin priority or had been promised. A forged record shows it |
 
 The last is still wider than the first rule, which demanded a start in 30 s even on a full cluster. It may now blame a later job that passed by a better fair-share, which cannot be seen from outside. The first rule did too.
+
+## Reservations, deadlines and partners
+
+A model that had not written these read them in the same way.
+
+| Commit | Finding |
+| --- | --- |
+| 5699f653 | Stricter: delays, idleness and room are now judged beside reservations and caps. Its excuse for a requeue was as wide as the next one |
+| 191b148d | Any deadline within the record excused a failure for good, even one that clients had seen long before. That is blamed again. A record has no time for a final state, so a failure that nobody asked about is still excused |
+| 8f610564 | A drain gave a reservation an extra node for ever. It now does so until the node is resumed |
+| 7649772b, 0373ad11, c37fd8a1 | Each is as narrow as its cause |
+| 90651498 | Its comment spoke of any replica, but the plan notes only a parent's leader |
+| 295d5953 | A machine that was lost for good excused guests' rows at every site. It now does so only at its own |
+| 61831730, fe3874e5 | Each only adds conditions to an excuse |
+
+Seeds 15393162789030 and 15393162789093 passed a charge's bound by 2e-16 node-seconds, so the bound now allows 1e-9.
+
+## A restore beside urgent jobs and reservations
+
+Six of the first 78 seeds from 21392098230009856 failed, and mending those showed four more among 700. Each time the system did what the manual says of a restore.
+The plain seeds of a restore ask for no status, and have no preemption or reservation, so the audit had never met these.
+
+| Seeds' last digits | What happened | What the judge now allows |
+| --- | --- | --- |
+| 868, 885, 914, 918, 929 | A promised workflow that the backup lacked was shown as failed | That, from the loss on |
+| 925 | Such a workflow had been preempted, and had no scripts to run again | That, from its preemption on |
+| 973 | Such a workflow had been cancelled, and was then missing | That answer, after the restore |
+| 10064 | One that had completed since the backup was shown as held | That answer, after the restore |
+| 10274 | One that had missed its last slot since the backup came back held | Its failure before the loss |
+| 10115 | A reservation that the backup lacked was gone | Others may have its nodes, from the loss on |
+
+Seed 7890095440920939 still fails. An urgent job's only node dies, and its cluster's scheduler is then down for 105 s. The node's fence, which a replacement must await, falls at 601 s, past the job's limit at 538 s.
+The job is requeued and completes. `endsAttempt` reckons the fence with no regard to an outage, so the judge is probably wrong. We did not check that the fence had to be so late, and left the rule alone.

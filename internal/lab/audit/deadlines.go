@@ -48,7 +48,9 @@ func (h *history) mayBeLate(j *job) float64 {
 	if j.isReserved() {
 		last = min(last, h.reservedUntil(j, math.Min)-j.longest()-max(0, or(j.submit.Grace, 0)-grace))
 	}
-	if last == never || j.final != "" && j.final != record.Failed {
+	// A restore brings back, held, one that failed after its backup.
+	revived := j.final == record.Unknown && h.voidedByRestore(last-clockSlack, never, j.groups())
+	if last == never || j.final != "" && j.final != record.Failed && !revived {
 		return never
 	}
 	last -= clockSlack

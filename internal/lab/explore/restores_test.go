@@ -15,7 +15,7 @@ func TestARestoreBesideUrgentJobsAndReservations(t *testing.T) {
 	t.Parallel()
 	for what, seed := range map[string]uint64{
 		"a promised job is seen to have failed": 12, "a preempted one cannot run again": 69, "a cancelled one is forgotten": 117,
-		"a completed one is seen held": 208, "a reservation is forgotten": 259,
+		"a completed one is seen held": 208, "a reservation is forgotten": 259, "one that had missed its slot is held": 418,
 	} {
 		if err := Run(restoreSeeds|reservedSeeds|urgentSeeds|seed, nil).Err; err != nil {
 			t.Errorf("%s: %v", what, err)
