@@ -36,3 +36,5 @@ A model that had not written the code typed the same lines into Tutti and a real
 - `--immediate` took a prolog for busy nodes, and `salloc` lacked it.
 
 One difference stays: Slurm sends the tasks SIGINT at the second Ctrl-C, and shows what they then write. Tutti stops them as at any other end.
+
+Letting `srun` run in the background wrapped its input, after which it no longer looked like a terminal, and each resize sent 80 by 24. `TestAShellInAJobHasAWindowAndHeedsControlC` caught that. Only the copy that is read is wrapped now.

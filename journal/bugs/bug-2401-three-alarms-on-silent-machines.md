@@ -56,3 +56,8 @@ The fifth was the judge's. A `no_requeue` script had SIGTERM at its limit, its a
 
 `machines --seed 7` followed, on the same cores, and the machine ran out of memory during it. The kernel killed processes, and scripts stood still for 26 s. It failed 11 rules, among them 44 lost starts, 2 charges under 1 s too low and 15 too high.
 One of those, `dies-under-step`, was 67 node-seconds over, and has not been looked into. No rule of promises 1 to 4 failed in either run. Neither run confirms the fixes, and both need an idle machine.
+
+## At de5bac9d, on nine cores each
+
+`machines` with seed 7 passed. `mixed` with seed 4 broke one rule, for one workflow: it was shown as `unknown` for half a second, 4.5 s after a piece had failed, and then rightly as `failed`.
+Its other piece was on a Slurm cluster whose controller was down from before that failure until after. Whether the bridge or the rule is at fault is not known.
