@@ -71,7 +71,6 @@ Scripts, steps and a workflow of format 5 ran through an upgrade with the real o
 
 ## What is left
 
-- A `no_requeue` job is launched on a node that is slow to rehearse if there is no spare, and may then be lost. To wait for the verdict would take more than the window, and to refuse would cost a start for every slow automount. A longer phase before the start would cure both.
 - Past a user's bound, or where most nodes lack the mount, jobs use up their tries and are held. None is failed unless all who are asked lack it.
 - A user who links a folder of their own to a missing place of root's, on a few nodes only, can still drain those, within the bound.
 - A mount that only the script's own commands need is not tried.

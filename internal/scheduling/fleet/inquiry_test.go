@@ -214,6 +214,7 @@ func TestAJobThatHasBegunLeavesABadNodeOnlyIfItMayRunAgain(t *testing.T) {
 func TestNoFaultDuringAVettingStrandsARun(t *testing.T) {
 	for name, fault := range map[string]func(*world){
 		"nothing":     func(*world) {},
+		"slow leader": func(w *world) { w.failOver(); w.pass(2 * vettingPatience) },
 		"failover":    (*world).failOver,
 		"suspect cut": func(w *world) { w.cut(w.hosts[1]) },
 		"jury cut":    func(w *world) { w.cut(w.hosts[2]); w.cut(w.hosts[3]) },

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -16,12 +15,11 @@ import (
 // vettingPatience is how much of its window a run spends on this, before it looks for other nodes.
 const vettingPatience = time.Second
 
-// vet follows an order to arm.
+// vet follows an order to arm, however late that comes: a missed start costs such a job only time.
 func (f *Fleet) vet(s *share) {
-	r, now := s.run, f.env.Now()
-	until := min(now, core.Time(r.row.Start)).Add(vettingPatience)
+	r := s.run
 	alone := !r.leased() && r.size() == 1
-	if !r.row.Task.NoRequeue || r.script == nil || alone || r.Going || r.decided() || s.inquiry != nil || now >= until {
+	if !r.row.Task.NoRequeue || r.script == nil || alone || r.Going || r.decided() || s.inquiry != nil {
 		return
 	}
 	r.vetting++
@@ -34,7 +32,7 @@ func (f *Fleet) vet(s *share) {
 		}
 	}
 	f.askToRehearse(s, asked, nil)
-	f.timers.Set(&s.inquiry.timer, until, func() {
+	f.timers.Set(&s.inquiry.timer, f.env.Now().Add(vettingPatience), func() {
 		// With nowhere else to go, the run waits for the answers, and would rather miss its start than begin without them.
 		if f.shun(s) {
 			f.endVetting(s)
