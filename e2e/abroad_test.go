@@ -3,20 +3,18 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"io"
 	"math"
-	"net"
 	"os"
 	"os/user"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
+	lab "tutti/internal/lab/facility"
 	"tutti/internal/server/launch"
 )
 
@@ -65,68 +63,17 @@ func guestAccount(t *testing.T) *user.User {
 	return must(user.Current())(t)
 }
 
-// A road is the only way between two sites. It leads to the ports of one's parent, and takes some time.
-type road struct {
-	addresses []string
-	cut       atomic.Bool
-}
-
-func newRoad(to *facility, roundTrip time.Duration) *road {
-	return roadTo(to.T, roundTrip, to.Admin.Schedulers[parent].Addresses...)
-}
-
-func roadTo(t *testing.T, roundTrip time.Duration, addresses ...string) *road {
-	r := &road{}
-	for _, address := range addresses {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
-		t.Cleanup(func() { listener.Close() })
-		r.addresses = append(r.addresses, listener.Addr().String())
-		go func() {
-			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
-				if far, err := net.Dial("tcp", address); err != nil {
-					near.Close()
-				} else {
-					go r.carry(near, far, roundTrip/2)
-					go r.carry(far, near, roundTrip/2)
-				}
-			}
-		}()
-	}
+func roadTo(t *testing.T, roundTrip time.Duration, addresses ...string) *lab.Road {
+	r := must(lab.NewRoad(addresses, roundTrip/2))(t)
+	t.Cleanup(r.Close)
 	return r
 }
 
-func (r *road) carry(from io.Reader, to net.Conn, delay time.Duration) {
-	type parcel struct {
-		data []byte
-		due  time.Time
-	}
-	parcels := make(chan parcel, 1024)
-	defer close(parcels)
-	go func() {
-		defer to.Close()
-		lost := false
-		for p := range parcels {
-			time.Sleep(time.Until(p.due))
-			if lost = lost || r.cut.Load(); !lost {
-				_, _ = to.Write(p.data) // The reader finds out too.
-			}
-		}
-	}()
-	for {
-		data := make([]byte, 32<<10)
-		n, err := from.Read(data)
-		if err != nil {
-			return
-		}
-		parcels <- parcel{data[:n], time.Now().Add(delay)}
-	}
-}
-
 // join makes two sites partners, as their admins would. Only the first can dial.
-func join(dials, listens *facility, roundTrip time.Duration) *road {
-	r, cards := newRoad(listens, roundTrip), dials.TempDir()
+func join(dials, listens *facility, roundTrip time.Duration) *lab.Road {
+	r, cards := roadTo(listens.T, roundTrip, listens.Admin.Schedulers[parent].Addresses...), dials.TempDir()
 	dials.run(0, "partner", "card", filepath.Join(cards, "dials"), "--no-address")
-	listens.run(0, "partner", "card", filepath.Join(cards, "listens"), "--address", strings.Join(r.addresses, ","))
+	listens.run(0, "partner", "card", filepath.Join(cards, "listens"), "--address", strings.Join(r.Addresses, ","))
 	listens.run(0, "partner", "add", filepath.Join(cards, "dials"))
 	dials.run(0, "partner", "add", filepath.Join(cards, "listens"))
 	return r
@@ -272,7 +219,7 @@ func TestAPromiseAcrossSitesOutlivesBothLeadersAndEndsWithTheLink(t *testing.T) 
 	if holds(coast) != 1 {
 		t.Fatal("the host holds nothing")
 	}
-	road.cut.Store(true)
+	road.Cut.Store(true)
 	cut := time.Now()
 	home.finish(home.submit(home.spec(1, time.Second, "true")).Id, tuttiv1.State_STATE_COMPLETED)
 	gone := home.eventually("the holds to go", func() bool { return holds(coast)+holds(home) == 0 })
@@ -280,7 +227,7 @@ func TestAPromiseAcrossSitesOutlivesBothLeadersAndEndsWithTheLink(t *testing.T) 
 	if gone.Sub(cut) < core.LinkLease-time.Second {
 		t.Errorf("the holds went after only %v", gone.Sub(cut))
 	}
-	road.cut.Store(false)
+	road.Cut.Store(false)
 	home.eventually("a new promise", func() bool { return holds(coast)+holds(home) == 2 })
 }
 
@@ -320,11 +267,11 @@ func TestARestoredHostWaitsForItsAdminAndNothingRunsAgainByItself(t *testing.T) 
 	id := home.submit(home.across(coast, "echo run >> runs; sleep 600", "echo run >> runs; sleep 600")).Id
 	home.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 
-	road.cut.Store(true)
+	road.Cut.Store(true)
 	check(t, coast.Down())
 	coast.run(0, "restore", "coast.zip")
 	coast.Site = must(launch.Up(coast.ctx, launch.Options{Dir: string(coast.Folder), Test: true}))(t)
-	road.cut.Store(false)
+	road.Cut.Store(false)
 	coast.sh.shows(coast.run(0, "partner", "list"), "paused")
 	coast.run(0, "partner", "resume", "home")
 	job := home.await(id, "the hold", func(job *tuttiv1.Job) bool { return job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES })
@@ -355,11 +302,11 @@ func TestARestoredHomeEndsWhatItDoesNotKnowAndRunsNothingTwiceAtOnce(t *testing.
 	unknown := home.submit(remote("echo $$ > second; exec sleep 600")).Id
 	scripts := pids{coast.read("first"), coast.read("second")}
 
-	road.cut.Store(true)
+	road.Cut.Store(true)
 	check(t, home.Down())
 	home.run(0, "restore", "home.zip")
 	home.Site = must(launch.Up(home.ctx, launch.Options{Dir: string(home.Folder)}))(t)
-	road.cut.Store(false)
+	road.Cut.Store(false)
 	home.run(0, "release", fmt.Sprint(known))
 	home.run(0, "partner", "resume", "coast")
 	home.finish(known, tuttiv1.State_STATE_COMPLETED)
@@ -383,7 +330,7 @@ func TestARestoredHomeTakesNoOtherAlternativeWhileAnOldPieceRunsAbroad(t *testin
 	old := pids{coast.read("first")}
 	time.Sleep(8 * time.Second) // Its lease grows meanwhile.
 
-	road.cut.Store(true)
+	road.Cut.Store(true)
 	check(t, home.Down())
 	home.run(0, "restore", "home.zip")
 	home.Site = must(launch.Up(home.ctx, launch.Options{Dir: string(home.Folder)}))(t)

@@ -144,7 +144,7 @@ func TestAPartnerRefusesAReplicaThatItsSiteHasRevoked(t *testing.T) {
 	home.eventually("its refusal", func() bool { return !welcomed(stolen) })
 	home.finish(home.submit(home.across(coast, "true", "true")).Id, tuttiv1.State_STATE_COMPLETED)
 
-	road.cut.Store(true)
+	road.Cut.Store(true)
 	coast.kill(parent, "leader")
 	sound := must(pki.Load(home.process("parent-replica-1").Credential()))(t)
 	home.eventually("a new leader", func() bool { return welcomed(sound) })

@@ -170,8 +170,8 @@ func TestATunnelOutlastsItsGatewaysAndEndsWithThePartnership(t *testing.T) {
 		})
 	}
 	through(func() func() error {
-		road.cut.Store(true)
-		time.AfterFunc(8*time.Second, func() { road.cut.Store(false) })
+		road.Cut.Store(true)
+		time.AfterFunc(8*time.Second, func() { road.Cut.Store(false) })
 		return func() error { return nil }
 	})
 	coast.run(0, "partner", "end", "home")

@@ -27,7 +27,7 @@ func TestTunnelAgainstDirectTLS(t *testing.T) {
 			s.serve(1, answerAndCount)
 			listener := must(tls.Listen("tcp", "127.0.0.1:0", lock))(t)
 			serveAll(t, listener, answerAndCount)
-			direct := roadTo(t, roundTrip, listener.Addr().String()).addresses[0]
+			direct := roadTo(t, roundTrip, listener.Addr().String()).Addresses[0]
 			timePath(t, "direct", func() halfCloser { return must(tls.Dial("tcp", direct, lock))(t) })
 			timePath(t, "tunnel", func() halfCloser { return s.dial(0, 1) })
 		})
