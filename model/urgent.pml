@@ -1,6 +1,6 @@
 /*
  * With URGENT, each cluster's nodes are running a preemptible job. It may end by itself at any moment, and takes
- * any time to go once it is told. An order to evict is not saved, by the parent or by a child.
+ * any time to go once it is told. Only a child saves an order to evict.
  */
 
 #define RUNS    0
@@ -52,7 +52,7 @@ byte has_committed[2];
 		sent_evict[i] = decided; send(i, evict, decided) } \
 	:: d_step { stranded(i) -> assert(false) }
 
-/* A child's change of leader cuts its link, and loses the order. */
+/* A child's change of leader cuts its link, and may come before it has saved the order. */
 #define clear_hold(i) \
 	:: d_step { me.phase == COMMITTED && !me.tentative && may_evict(i) && victim[i] == RUNS -> \
 		victim[i] = TOLD; assert(has_committed[1 - i] >= me.revision) } \

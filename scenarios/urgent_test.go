@@ -293,3 +293,40 @@ func TestTheUrgentAccountPaysForTheWorkThatIsLostAndTheVictimPaysHalf(t *testing
 		}
 	}
 }
+
+// The workflow has run for 50 s on 8 nodes of each cluster by the end of its grace.
+func TestTheUrgentAccountPaysOnceForEachClusterOfAVictim(t *testing.T) {
+	for _, pieces := range [][]trace.Piece{{on("a", 1)}, {on("a", 1), on("b", 1)}} {
+		for _, target := range []string{parent, "a", "c"} {
+			for _, after := range []float64{0.004, 0.007, 0.01, 0.013, 5} {
+				t.Run(fmt.Sprint(len(pieces), target, after), func(t *testing.T) {
+					s := onShift(t, sim.Options{Full: true})
+					s.send(0, preemptible("p", 20, on("a", 8), on("b", 8), on("c", 8)))
+					s.send(30, hurried("u", pieces...))
+					s.send(30+after, fault(trace.Kill, target, trace.Leader, 10))
+					s.send(45, &trace.Line{Cancel: "u"})
+					s.RunUntil(47)
+					for _, cluster := range []string{"a", "b", "c"} {
+						got := ask[*tuttiv1.ShareResponse](s, cluster, &tuttiv1.ShareRequest{User: "hal"}).Standings
+						if len(got) != 1 || got[0].Usage < 8*49 || got[0].Usage > 8*55 {
+							t.Errorf("on %s it is charged %v, want 400", cluster, got)
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestANewLeaderTellsVictimsInTimeThoughAPartnerIsCutOff(t *testing.T) {
+	s := onShift(t, sim.Options{Full: true})
+	s.send(0, preemptible("p", 40, on("a", 8)))
+	u := hurried("u", on("a", 8), on("b", 8))
+	u.Begin = new(100.0)
+	s.send(10, u)
+	s.send(50, fault(trace.Isolate, "b", trace.WholeCluster, 20))
+	s.send(51, fault(trace.Kill, "a", trace.Leader, 10))
+	r := s.finish(120)
+	r.wantPreempted(55, 60, "p")
+	r.wantStart("u", 99, 101)
+}

@@ -917,8 +917,11 @@ type ChildHold struct {
 	StageIns []*wire.RunStatus `protobuf:"bytes,400,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
 	// Room is as in a Report.
 	Room *wire.Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
-	// Emptied is as in a Report.
-	Emptied       int32 `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// Emptied and payer are as in a Report.
+	Emptied int32       `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	Payer   *wire.Payer `protobuf:"bytes,740,opt,name=payer,proto3" json:"payer,omitempty"`
+	// EvictsFor is the revision for which the parent has let it evict.
+	EvictsFor     uint32 `protobuf:"varint,741,opt,name=evicts_for,json=evictsFor,proto3" json:"evicts_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,6 +1106,20 @@ func (x *ChildHold) GetRoom() *wire.Room {
 func (x *ChildHold) GetEmptied() int32 {
 	if x != nil {
 		return x.Emptied
+	}
+	return 0
+}
+
+func (x *ChildHold) GetPayer() *wire.Payer {
+	if x != nil {
+		return x.Payer
+	}
+	return nil
+}
+
+func (x *ChildHold) GetEvictsFor() uint32 {
+	if x != nil {
+		return x.EvictsFor
 	}
 	return 0
 }
@@ -1482,7 +1499,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x03 \x01(\x01R\vnodeSeconds\x12\x0e\n" +
 	"\x02at\x18\x04 \x01(\x03R\x02at\x12*\n" +
 	"\x04sure\x18\x05 \x01(\v2\x16.tutti.rows.ChildUsageR\x04sure\x12\x1b\n" +
-	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\xc8\t\n" +
+	"\thalf_life\x18\x06 \x01(\x03R\bhalfLife\"\x92\n" +
+	"\n" +
 	"\tChildHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12&\n" +
@@ -1506,7 +1524,10 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x05fatal\x18\xb6\x01 \x01(\bR\x05fatal\x123\n" +
 	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
-	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x1a\x95\x02\n" +
+	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x12(\n" +
+	"\x05payer\x18\xe4\x05 \x01(\v2\x11.tutti.wire.PayerR\x05payer\x12\x1e\n" +
+	"\n" +
+	"evicts_for\x18\xe5\x05 \x01(\rR\tevictsFor\x1a\x95\x02\n" +
 	"\x05Claim\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\rR\brevision\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x12\n" +
@@ -1573,7 +1594,8 @@ var file_tutti_rows_child_proto_goTypes = []any{
 	(*wire.Task)(nil),             // 22: tutti.wire.Task
 	(*wire.Hope)(nil),             // 23: tutti.wire.Hope
 	(*wire.Room)(nil),             // 24: tutti.wire.Room
-	(*wire.Reserved)(nil),         // 25: tutti.wire.Reserved
+	(*wire.Payer)(nil),            // 25: tutti.wire.Payer
+	(*wire.Reserved)(nil),         // 26: tutti.wire.Reserved
 }
 var file_tutti_rows_child_proto_depIdxs = []int32{
 	5,  // 0: tutti.rows.ChildState.absences:type_name -> tutti.rows.ChildAbsences
@@ -1600,13 +1622,14 @@ var file_tutti_rows_child_proto_depIdxs = []int32{
 	23, // 21: tutti.rows.ChildHold.hope:type_name -> tutti.wire.Hope
 	14, // 22: tutti.rows.ChildHold.stage_ins:type_name -> tutti.wire.RunStatus
 	24, // 23: tutti.rows.ChildHold.room:type_name -> tutti.wire.Room
-	25, // 24: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
-	13, // 25: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	25, // 24: tutti.rows.ChildHold.payer:type_name -> tutti.wire.Payer
+	26, // 25: tutti.rows.ChildReservation.spec:type_name -> tutti.wire.Reserved
+	13, // 26: tutti.rows.ChildReservation.takes:type_name -> tutti.rows.ChildReservation.Take
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_child_proto_init() }

@@ -1176,6 +1176,7 @@ type ParentProgress_Culprit struct {
 	// State is FAILED, TIMEOUT or CANCELLED if the piece ended by its own
 	// doing, and WAITING if it was lost. It is PENDING if it was preempted or, with a piece of -1, for a recall.
 	State         tuttiv1.State `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	Payer         *wire.Payer   `protobuf:"bytes,740,opt,name=payer,proto3" json:"payer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1225,13 @@ func (x *ParentProgress_Culprit) GetState() tuttiv1.State {
 	return tuttiv1.State(0)
 }
 
+func (x *ParentProgress_Culprit) GetPayer() *wire.Payer {
+	if x != nil {
+		return x.Payer
+	}
+	return nil
+}
+
 var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_parent_proto_rawDesc = "" +
@@ -1242,8 +1250,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xf4\n" +
-	"\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\x9e\v\n" +
 	"\x0eParentProgress\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x126\n" +
@@ -1283,10 +1290,11 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\rpiece_signals\x18\xc9\x01 \x03(\v2\x13.tutti.wire.SignalsR\fpieceSignals\x12\x15\n" +
 	"\x05noted\x18\xdc\x01 \x03(\rR\x05noted\x12\x19\n" +
 	"\aevicted\x18\xa4\x03 \x01(\bR\aevicted\x12\x19\n" +
-	"\aretries\x18\xc2\x03 \x01(\bR\aretries\x1aF\n" +
+	"\aretries\x18\xc2\x03 \x01(\bR\aretries\x1ap\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\"a\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12(\n" +
+	"\x05payer\x18\xe4\x05 \x01(\v2\x11.tutti.wire.PayerR\x05payer\"a\n" +
 	"\x05Stage\x12\x0e\n" +
 	"\n" +
 	"STAGE_OPEN\x10\x00\x12\x13\n" +
@@ -1383,6 +1391,7 @@ var file_tutti_rows_parent_proto_goTypes = []any{
 	(*tuttiv1.ClusterUse)(nil),     // 20: tutti.v1.ClusterUse
 	(*wire.RunStatus)(nil),         // 21: tutti.wire.RunStatus
 	(*tuttiv1.Reservation)(nil),    // 22: tutti.v1.Reservation
+	(*wire.Payer)(nil),             // 23: tutti.wire.Payer
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
 	12, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
@@ -1403,11 +1412,12 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	19, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
 	22, // 16: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
 	14, // 17: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	23, // 18: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

@@ -3349,7 +3349,9 @@ type Release struct {
 	// child waits for a silent node only until its piece has surely stopped.
 	Hopeless bool `protobuf:"varint,40,opt,name=hopeless,proto3" json:"hopeless,omitempty"`
 	// ScriptEnded is when a hetjob's script was gone, or surely will be, if that is known. If it was not, the release is repeated once it is.
-	ScriptEnded   int64 `protobuf:"varint,41,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
+	ScriptEnded int64 `protobuf:"varint,41,opt,name=script_ended,json=scriptEnded,proto3" json:"script_ended,omitempty"`
+	// Payer is charged for the runs that this stops.
+	Payer         *Payer `protobuf:"bytes,740,opt,name=payer,proto3" json:"payer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3426,6 +3428,66 @@ func (x *Release) GetScriptEnded() int64 {
 	return 0
 }
 
+func (x *Release) GetPayer() *Payer {
+	if x != nil {
+		return x.Payer
+	}
+	return nil
+}
+
+// A Payer owns the job for which an attempt was preempted.
+type Payer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	User          string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payer) Reset() {
+	*x = Payer{}
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payer) ProtoMessage() {}
+
+func (x *Payer) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payer.ProtoReflect.Descriptor instead.
+func (*Payer) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Payer) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Payer) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
 // Forget says that the parent has saved the attempt's end.
 type Forget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3439,7 +3501,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3513,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[35]
+	mi := &file_tutti_wire_link_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3526,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{35}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Forget) GetJob() uint64 {
@@ -3505,7 +3567,7 @@ type Standby struct {
 
 func (x *Standby) Reset() {
 	*x = Standby{}
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3517,7 +3579,7 @@ func (x *Standby) String() string {
 func (*Standby) ProtoMessage() {}
 
 func (x *Standby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[36]
+	mi := &file_tutti_wire_link_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3530,7 +3592,7 @@ func (x *Standby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standby.ProtoReflect.Descriptor instead.
 func (*Standby) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{36}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Standby) GetJob() uint64 {
@@ -3580,7 +3642,7 @@ type Partners struct {
 
 func (x *Partners) Reset() {
 	*x = Partners{}
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3654,7 @@ func (x *Partners) String() string {
 func (*Partners) ProtoMessage() {}
 
 func (x *Partners) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[37]
+	mi := &file_tutti_wire_link_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3667,7 @@ func (x *Partners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partners.ProtoReflect.Descriptor instead.
 func (*Partners) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{37}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Partners) GetJob() uint64 {
@@ -3641,7 +3703,7 @@ type Inventory struct {
 
 func (x *Inventory) Reset() {
 	*x = Inventory{}
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3715,7 @@ func (x *Inventory) String() string {
 func (*Inventory) ProtoMessage() {}
 
 func (x *Inventory) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[38]
+	mi := &file_tutti_wire_link_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3728,7 @@ func (x *Inventory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Inventory.ProtoReflect.Descriptor instead.
 func (*Inventory) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{38}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Inventory) GetReports() []*Report {
@@ -3693,7 +3755,7 @@ type Recount struct {
 
 func (x *Recount) Reset() {
 	*x = Recount{}
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3705,7 +3767,7 @@ func (x *Recount) String() string {
 func (*Recount) ProtoMessage() {}
 
 func (x *Recount) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[39]
+	mi := &file_tutti_wire_link_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3718,7 +3780,7 @@ func (x *Recount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recount.ProtoReflect.Descriptor instead.
 func (*Recount) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{39}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Recount) GetId() uint64 {
@@ -3761,14 +3823,16 @@ type Report struct {
 	// Room answers the last Prolong.
 	Room *Room `protobuf:"bytes,280,opt,name=room,proto3" json:"room,omitempty"`
 	// Emptied counts the nodes of the jobs that have been told to stop for it.
-	Emptied       int32 `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	Emptied int32 `protobuf:"varint,420,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// Payer is set if this cluster has preempted the attempt.
+	Payer         *Payer `protobuf:"bytes,740,opt,name=payer,proto3" json:"payer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3780,7 +3844,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[40]
+	mi := &file_tutti_wire_link_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3793,7 +3857,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{40}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Report) GetJob() uint64 {
@@ -3901,6 +3965,13 @@ func (x *Report) GetEmptied() int32 {
 	return 0
 }
 
+func (x *Report) GetPayer() *Payer {
+	if x != nil {
+		return x.Payer
+	}
+	return nil
+}
+
 // Places tells an attempt's scripts where its pieces are, once all have started and after each change. It leaves
 // out those of which the parent has no word. Each session repeats it.
 type Places struct {
@@ -3914,7 +3985,7 @@ type Places struct {
 
 func (x *Places) Reset() {
 	*x = Places{}
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3926,7 +3997,7 @@ func (x *Places) String() string {
 func (*Places) ProtoMessage() {}
 
 func (x *Places) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[41]
+	mi := &file_tutti_wire_link_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3939,7 +4010,7 @@ func (x *Places) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Places.ProtoReflect.Descriptor instead.
 func (*Places) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{41}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Places) GetJob() uint64 {
@@ -3975,7 +4046,7 @@ type Prolong struct {
 
 func (x *Prolong) Reset() {
 	*x = Prolong{}
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3987,7 +4058,7 @@ func (x *Prolong) String() string {
 func (*Prolong) ProtoMessage() {}
 
 func (x *Prolong) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[42]
+	mi := &file_tutti_wire_link_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4000,7 +4071,7 @@ func (x *Prolong) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
 func (*Prolong) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{42}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Prolong) GetJob() uint64 {
@@ -4039,7 +4110,7 @@ type Room struct {
 
 func (x *Room) Reset() {
 	*x = Room{}
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4051,7 +4122,7 @@ func (x *Room) String() string {
 func (*Room) ProtoMessage() {}
 
 func (x *Room) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[43]
+	mi := &file_tutti_wire_link_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4064,7 +4135,7 @@ func (x *Room) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Room.ProtoReflect.Descriptor instead.
 func (*Room) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{43}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Room) GetLimit() int64 {
@@ -4107,7 +4178,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4119,7 +4190,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[44]
+	mi := &file_tutti_wire_link_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4132,7 +4203,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{44}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Reserve) GetNumber() uint64 {
@@ -4168,7 +4239,7 @@ type Reserved struct {
 
 func (x *Reserved) Reset() {
 	*x = Reserved{}
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4180,7 +4251,7 @@ func (x *Reserved) String() string {
 func (*Reserved) ProtoMessage() {}
 
 func (x *Reserved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[45]
+	mi := &file_tutti_wire_link_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4193,7 +4264,7 @@ func (x *Reserved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserved.ProtoReflect.Descriptor instead.
 func (*Reserved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{45}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Reserved) GetName() string {
@@ -4264,7 +4335,7 @@ type Lacks struct {
 
 func (x *Lacks) Reset() {
 	*x = Lacks{}
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4276,7 +4347,7 @@ func (x *Lacks) String() string {
 func (*Lacks) ProtoMessage() {}
 
 func (x *Lacks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[46]
+	mi := &file_tutti_wire_link_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4289,7 +4360,7 @@ func (x *Lacks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks.ProtoReflect.Descriptor instead.
 func (*Lacks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Lacks) GetNumber() uint64 {
@@ -4322,7 +4393,7 @@ type Remnant struct {
 
 func (x *Remnant) Reset() {
 	*x = Remnant{}
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4334,7 +4405,7 @@ func (x *Remnant) String() string {
 func (*Remnant) ProtoMessage() {}
 
 func (x *Remnant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[47]
+	mi := &file_tutti_wire_link_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4347,7 +4418,7 @@ func (x *Remnant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remnant.ProtoReflect.Descriptor instead.
 func (*Remnant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Remnant) GetJob() uint64 {
@@ -4401,7 +4472,7 @@ type JobNews_End struct {
 
 func (x *JobNews_End) Reset() {
 	*x = JobNews_End{}
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4413,7 +4484,7 @@ func (x *JobNews_End) String() string {
 func (*JobNews_End) ProtoMessage() {}
 
 func (x *JobNews_End) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[48]
+	mi := &file_tutti_wire_link_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4546,7 @@ type JobNews_Probe struct {
 
 func (x *JobNews_Probe) Reset() {
 	*x = JobNews_Probe{}
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4487,7 +4558,7 @@ func (x *JobNews_Probe) String() string {
 func (*JobNews_Probe) ProtoMessage() {}
 
 func (x *JobNews_Probe) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[49]
+	mi := &file_tutti_wire_link_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4566,7 +4637,7 @@ type JobNews_Naming struct {
 
 func (x *JobNews_Naming) Reset() {
 	*x = JobNews_Naming{}
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4578,7 +4649,7 @@ func (x *JobNews_Naming) String() string {
 func (*JobNews_Naming) ProtoMessage() {}
 
 func (x *JobNews_Naming) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[50]
+	mi := &file_tutti_wire_link_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4641,7 +4712,7 @@ type Lacks_Lack struct {
 
 func (x *Lacks_Lack) Reset() {
 	*x = Lacks_Lack{}
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4724,7 @@ func (x *Lacks_Lack) String() string {
 func (*Lacks_Lack) ProtoMessage() {}
 
 func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_link_proto_msgTypes[51]
+	mi := &file_tutti_wire_link_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4737,7 @@ func (x *Lacks_Lack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacks_Lack.ProtoReflect.Descriptor instead.
 func (*Lacks_Lack) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_link_proto_rawDescGZIP(), []int{46, 0}
+	return file_tutti_wire_link_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *Lacks_Lack) GetName() string {
@@ -4965,14 +5036,18 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05begin\x18\x03 \x03(\x05R\x05begin\x12\x16\n" +
 	"\x06finish\x18\x04 \x03(\x05R\x06finish\x12\x16\n" +
-	"\x06cancel\x18\x05 \x03(\x05R\x06cancel\"\xd5\x01\n" +
+	"\x06cancel\x18\x05 \x03(\x05R\x06cancel\"\xff\x01\n" +
 	"\aRelease\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12-\n" +
 	"\aoutcome\x18\x03 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x120\n" +
 	"\bfallback\x182 \x01(\v2\x14.tutti.wire.FallbackR\bfallback\x12\x1a\n" +
 	"\bhopeless\x18( \x01(\bR\bhopeless\x12!\n" +
-	"\fscript_ended\x18) \x01(\x03R\vscriptEnded\"Y\n" +
+	"\fscript_ended\x18) \x01(\x03R\vscriptEnded\x12(\n" +
+	"\x05payer\x18\xe4\x05 \x01(\v2\x11.tutti.wire.PayerR\x05payer\"5\n" +
+	"\x05Payer\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\"Y\n" +
 	"\x06Forget\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12#\n" +
@@ -4991,7 +5066,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
 	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xd0\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xfa\x03\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -5007,7 +5082,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12\x1b\n" +
 	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
-	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\"_\n" +
+	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x12(\n" +
+	"\x05payer\x18\xe4\x05 \x01(\v2\x11.tutti.wire.PayerR\x05payer\"_\n" +
 	"\x06Places\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12)\n" +
@@ -5067,7 +5143,7 @@ func file_tutti_wire_link_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_link_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_tutti_wire_link_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_tutti_wire_link_proto_goTypes = []any{
 	(Phase)(0),             // 0: tutti.wire.Phase
 	(*ToChild)(nil),        // 1: tutti.wire.ToChild
@@ -5105,32 +5181,33 @@ var file_tutti_wire_link_proto_goTypes = []any{
 	(*SignalPart)(nil),     // 33: tutti.wire.SignalPart
 	(*Cues)(nil),           // 34: tutti.wire.Cues
 	(*Release)(nil),        // 35: tutti.wire.Release
-	(*Forget)(nil),         // 36: tutti.wire.Forget
-	(*Standby)(nil),        // 37: tutti.wire.Standby
-	(*Partners)(nil),       // 38: tutti.wire.Partners
-	(*Inventory)(nil),      // 39: tutti.wire.Inventory
-	(*Recount)(nil),        // 40: tutti.wire.Recount
-	(*Report)(nil),         // 41: tutti.wire.Report
-	(*Places)(nil),         // 42: tutti.wire.Places
-	(*Prolong)(nil),        // 43: tutti.wire.Prolong
-	(*Room)(nil),           // 44: tutti.wire.Room
-	(*Reserve)(nil),        // 45: tutti.wire.Reserve
-	(*Reserved)(nil),       // 46: tutti.wire.Reserved
-	(*Lacks)(nil),          // 47: tutti.wire.Lacks
-	(*Remnant)(nil),        // 48: tutti.wire.Remnant
-	(*JobNews_End)(nil),    // 49: tutti.wire.JobNews.End
-	(*JobNews_Probe)(nil),  // 50: tutti.wire.JobNews.Probe
-	(*JobNews_Naming)(nil), // 51: tutti.wire.JobNews.Naming
-	(*Lacks_Lack)(nil),     // 52: tutti.wire.Lacks.Lack
-	(*Visit)(nil),          // 53: tutti.wire.Visit
-	(*tuttiv1.Piece)(nil),  // 54: tutti.v1.Piece
-	(*Task)(nil),           // 55: tutti.wire.Task
-	(*Meeting)(nil),        // 56: tutti.wire.Meeting
-	(*Signals)(nil),        // 57: tutti.wire.Signals
-	(Outcome)(0),           // 58: tutti.wire.Outcome
-	(*RunStatus)(nil),      // 59: tutti.wire.RunStatus
-	(*Place)(nil),          // 60: tutti.wire.Place
-	(tuttiv1.State)(0),     // 61: tutti.v1.State
+	(*Payer)(nil),          // 36: tutti.wire.Payer
+	(*Forget)(nil),         // 37: tutti.wire.Forget
+	(*Standby)(nil),        // 38: tutti.wire.Standby
+	(*Partners)(nil),       // 39: tutti.wire.Partners
+	(*Inventory)(nil),      // 40: tutti.wire.Inventory
+	(*Recount)(nil),        // 41: tutti.wire.Recount
+	(*Report)(nil),         // 42: tutti.wire.Report
+	(*Places)(nil),         // 43: tutti.wire.Places
+	(*Prolong)(nil),        // 44: tutti.wire.Prolong
+	(*Room)(nil),           // 45: tutti.wire.Room
+	(*Reserve)(nil),        // 46: tutti.wire.Reserve
+	(*Reserved)(nil),       // 47: tutti.wire.Reserved
+	(*Lacks)(nil),          // 48: tutti.wire.Lacks
+	(*Remnant)(nil),        // 49: tutti.wire.Remnant
+	(*JobNews_End)(nil),    // 50: tutti.wire.JobNews.End
+	(*JobNews_Probe)(nil),  // 51: tutti.wire.JobNews.Probe
+	(*JobNews_Naming)(nil), // 52: tutti.wire.JobNews.Naming
+	(*Lacks_Lack)(nil),     // 53: tutti.wire.Lacks.Lack
+	(*Visit)(nil),          // 54: tutti.wire.Visit
+	(*tuttiv1.Piece)(nil),  // 55: tutti.v1.Piece
+	(*Task)(nil),           // 56: tutti.wire.Task
+	(*Meeting)(nil),        // 57: tutti.wire.Meeting
+	(*Signals)(nil),        // 58: tutti.wire.Signals
+	(Outcome)(0),           // 59: tutti.wire.Outcome
+	(*RunStatus)(nil),      // 60: tutti.wire.RunStatus
+	(*Place)(nil),          // 61: tutti.wire.Place
+	(tuttiv1.State)(0),     // 62: tutti.v1.State
 }
 var file_tutti_wire_link_proto_depIdxs = []int32{
 	6,  // 0: tutti.wire.ToChild.watch:type_name -> tutti.wire.Watch
@@ -5142,7 +5219,7 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	31, // 6: tutti.wire.ToChild.go:type_name -> tutti.wire.Go
 	32, // 7: tutti.wire.ToChild.extend:type_name -> tutti.wire.Extend
 	35, // 8: tutti.wire.ToChild.release:type_name -> tutti.wire.Release
-	36, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
+	37, // 9: tutti.wire.ToChild.forget:type_name -> tutti.wire.Forget
 	12, // 10: tutti.wire.ToChild.withdraw:type_name -> tutti.wire.Withdraw
 	30, // 11: tutti.wire.ToChild.doubt:type_name -> tutti.wire.Doubt
 	13, // 12: tutti.wire.ToChild.rank:type_name -> tutti.wire.Rank
@@ -5152,68 +5229,70 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	7,  // 16: tutti.wire.ToChild.watched:type_name -> tutti.wire.Watched
 	19, // 17: tutti.wire.ToChild.ask_estimates:type_name -> tutti.wire.AskEstimates
 	33, // 18: tutti.wire.ToChild.signal:type_name -> tutti.wire.SignalPart
-	37, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
-	38, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
-	40, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
-	42, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
-	53, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
+	38, // 19: tutti.wire.ToChild.standby:type_name -> tutti.wire.Standby
+	39, // 20: tutti.wire.ToChild.partners:type_name -> tutti.wire.Partners
+	41, // 21: tutti.wire.ToChild.recount:type_name -> tutti.wire.Recount
+	43, // 22: tutti.wire.ToChild.places:type_name -> tutti.wire.Places
+	54, // 23: tutti.wire.ToChild.visit:type_name -> tutti.wire.Visit
 	34, // 24: tutti.wire.ToChild.cues:type_name -> tutti.wire.Cues
-	43, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
-	45, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
+	44, // 25: tutti.wire.ToChild.prolong:type_name -> tutti.wire.Prolong
+	46, // 26: tutti.wire.ToChild.reserve:type_name -> tutti.wire.Reserve
 	27, // 27: tutti.wire.ToChild.retime:type_name -> tutti.wire.Retime
-	39, // 28: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
+	40, // 28: tutti.wire.ToParent.inventory:type_name -> tutti.wire.Inventory
 	16, // 29: tutti.wire.ToParent.quote:type_name -> tutti.wire.Quote
 	22, // 30: tutti.wire.ToParent.nudge:type_name -> tutti.wire.Nudge
 	24, // 31: tutti.wire.ToParent.held:type_name -> tutti.wire.Held
-	41, // 32: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
+	42, // 32: tutti.wire.ToParent.report:type_name -> tutti.wire.Report
 	14, // 33: tutti.wire.ToParent.job_news:type_name -> tutti.wire.JobNews
 	8,  // 34: tutti.wire.ToParent.survey:type_name -> tutti.wire.Survey
 	3,  // 35: tutti.wire.ToParent.traits:type_name -> tutti.wire.Traits
 	20, // 36: tutti.wire.ToParent.estimates:type_name -> tutti.wire.Estimates
-	47, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
-	54, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
+	48, // 37: tutti.wire.ToParent.lacks:type_name -> tutti.wire.Lacks
+	55, // 38: tutti.wire.Part.pieces:type_name -> tutti.v1.Piece
 	5,  // 39: tutti.wire.Part.order:type_name -> tutti.wire.SharedOrder
 	4,  // 40: tutti.wire.Watch.part:type_name -> tutti.wire.Part
 	9,  // 41: tutti.wire.Survey.parts:type_name -> tutti.wire.Openings
 	11, // 42: tutti.wire.Aims.parts:type_name -> tutti.wire.Aim
-	49, // 43: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
-	50, // 44: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
-	51, // 45: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
-	48, // 46: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
+	50, // 43: tutti.wire.JobNews.end:type_name -> tutti.wire.JobNews.End
+	51, // 44: tutti.wire.JobNews.probe:type_name -> tutti.wire.JobNews.Probe
+	52, // 45: tutti.wire.JobNews.naming:type_name -> tutti.wire.JobNews.Naming
+	49, // 46: tutti.wire.JobNews.remnant:type_name -> tutti.wire.Remnant
 	4,  // 47: tutti.wire.Ask.part:type_name -> tutti.wire.Part
 	18, // 48: tutti.wire.Quote.growth:type_name -> tutti.wire.Growth
 	17, // 49: tutti.wire.Quote.hope:type_name -> tutti.wire.Hope
 	16, // 50: tutti.wire.Estimates.quotes:type_name -> tutti.wire.Quote
 	4,  // 51: tutti.wire.Hold.part:type_name -> tutti.wire.Part
-	55, // 52: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
+	56, // 52: tutti.wire.Hold.tasks:type_name -> tutti.wire.Task
 	26, // 53: tutti.wire.Commit.fallback:type_name -> tutti.wire.Fallback
-	55, // 54: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
+	56, // 54: tutti.wire.Commit.tasks:type_name -> tutti.wire.Task
 	17, // 55: tutti.wire.Commit.hope:type_name -> tutti.wire.Hope
-	56, // 56: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
-	57, // 57: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
-	57, // 58: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
-	58, // 59: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
+	57, // 56: tutti.wire.Go.meeting:type_name -> tutti.wire.Meeting
+	58, // 57: tutti.wire.SignalPart.signals:type_name -> tutti.wire.Signals
+	58, // 58: tutti.wire.SignalPart.of_pieces:type_name -> tutti.wire.Signals
+	59, // 59: tutti.wire.Release.outcome:type_name -> tutti.wire.Outcome
 	26, // 60: tutti.wire.Release.fallback:type_name -> tutti.wire.Fallback
-	41, // 61: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
-	0,  // 62: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
-	59, // 63: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
-	59, // 64: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
-	44, // 65: tutti.wire.Report.room:type_name -> tutti.wire.Room
-	60, // 66: tutti.wire.Places.places:type_name -> tutti.wire.Place
-	44, // 67: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
-	46, // 68: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
-	54, // 69: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
-	52, // 70: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
-	4,  // 71: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
-	55, // 72: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	57, // 73: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
-	61, // 74: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	49, // 75: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	76, // [76:76] is the sub-list for method output_type
-	76, // [76:76] is the sub-list for method input_type
-	76, // [76:76] is the sub-list for extension type_name
-	76, // [76:76] is the sub-list for extension extendee
-	0,  // [0:76] is the sub-list for field type_name
+	36, // 61: tutti.wire.Release.payer:type_name -> tutti.wire.Payer
+	42, // 62: tutti.wire.Inventory.reports:type_name -> tutti.wire.Report
+	0,  // 63: tutti.wire.Report.phase:type_name -> tutti.wire.Phase
+	60, // 64: tutti.wire.Report.pieces:type_name -> tutti.wire.RunStatus
+	60, // 65: tutti.wire.Report.stage_ins:type_name -> tutti.wire.RunStatus
+	45, // 66: tutti.wire.Report.room:type_name -> tutti.wire.Room
+	36, // 67: tutti.wire.Report.payer:type_name -> tutti.wire.Payer
+	61, // 68: tutti.wire.Places.places:type_name -> tutti.wire.Place
+	45, // 69: tutti.wire.Prolong.room:type_name -> tutti.wire.Room
+	47, // 70: tutti.wire.Reserve.reservations:type_name -> tutti.wire.Reserved
+	55, // 71: tutti.wire.Reserved.pieces:type_name -> tutti.v1.Piece
+	53, // 72: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
+	4,  // 73: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
+	56, // 74: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
+	58, // 75: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
+	62, // 76: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	50, // 77: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }
@@ -5273,7 +5352,7 @@ func file_tutti_wire_link_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_link_proto_rawDesc), len(file_tutti_wire_link_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,13 +21,15 @@ import (
 type Arrears struct {
 	until    core.Time
 	halfLife time.Duration
-	holds    map[core.Key]*rows.ChildHold
-	owed     map[core.Key]*rows.ChildUsage
+	// preemptibleRate is the site's.
+	preemptibleRate float64
+	holds           map[core.Key]*rows.ChildHold
+	owed            map[core.Key]*rows.ChildUsage
 }
 
 // NewArrears takes the time of the backup, and the half-life of rows that name none.
-func NewArrears(until core.Time, halfLife time.Duration) *Arrears {
-	return &Arrears{until, halfLife, map[core.Key]*rows.ChildHold{}, map[core.Key]*rows.ChildUsage{}}
+func NewArrears(until core.Time, halfLife time.Duration, preemptibleRate float64) *Arrears {
+	return &Arrears{until, halfLife, preemptibleRate, map[core.Key]*rows.ChildHold{}, map[core.Key]*rows.ChildUsage{}}
 }
 
 // Drop takes a row that is not kept.
@@ -46,7 +48,11 @@ func (a *Arrears) Drop(key core.Key, value []byte) error {
 	if part := hold.Part; i >= 0 && i < len(part.GetPieces()) {
 		owner := core.TextKey(tableUsage, part.Account, part.User)
 		a.owed[owner] = cmp.Or(a.owed[owner], &rows.ChildUsage{Account: part.Account, User: part.User, At: int64(a.until), HalfLife: int64(a.halfLife)})
-		a.owed[owner].NodeSeconds += jobspec.Machines(part.Pieces[i].Nodes, run.Status) * max(0, a.until.Sub(core.Time(run.Status.Started)).Seconds())
+		used := jobspec.Machines(part.Pieces[i].Nodes, run.Status) * max(0, a.until.Sub(core.Time(run.Status.Started)).Seconds())
+		if run.Task.GetPreemptible() {
+			used *= a.preemptibleRate
+		}
+		a.owed[owner].NodeSeconds += used
 	}
 	return nil
 }

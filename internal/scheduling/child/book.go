@@ -178,6 +178,7 @@ func (b *book) Commit(m *wire.Commit) (found bool) {
 		b.witness(h, row.Committed, &wire.Witness{Kind: wire.Witness_KIND_HOLD_COMMITTED})
 	} else if m.Evict {
 		b.planner.LetEvict(&h.Hold, m.Revision)
+		b.save(h)
 	} else if m.Hope != nil {
 		b.planner.SetHope(&h.Hold, m.Hope)
 		b.planner.Replan()

@@ -39,18 +39,33 @@ func (o *occupant) forfeit(now core.Time) float64 {
 	return (max(time.Second, now.Sub(core.Time(o.run.Status.Started))) + o.run.Grace()).Seconds()
 }
 
-// Clear charges the hold's owner for the work that is lost on this cluster. The parent stops a workflow's other parts.
+// chargeForEmptying comes before a run is preempted, and reports whether anything is left to stop.
+func (b *book) chargeForEmptying(o *occupant, payer *wire.Payer) bool {
+	if o == nil || o.run.Status.GetStarted() == 0 || o.run.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED {
+		return false
+	}
+	b.occupancy.spend(b.planner.Tree.Member(payer.Account, payer.User), o.machines()*o.forfeit(b.env.Now()))
+	b.state.Emptied += int64(o.nodes)
+	b.env.Put(CounterKey, b.state)
+	return true
+}
+
+// Clear stops the victims' runs on this cluster. The parent stops a workflow's other parts, and names the payer to their clusters.
 func (c evictor) Clear(room *planner.Hold, take []int32, victims []planner.Victim) {
 	h, part := c.book.of(room), room.Row.Part
+	payer := &wire.Payer{Account: part.Account, User: part.User}
 	for _, v := range victims {
 		for _, o := range slices.Clone(c.occupancy.preemptible[v.Job()]) {
-			if o.run.Status.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
-				c.occupancy.spend(c.planner.Tree.Member(part.Account, part.User), o.machines()*o.forfeit(c.env.Now()))
-				h.Row.Emptied, c.state.Emptied = h.Row.Emptied+o.nodes, c.state.Emptied+int64(o.nodes)
-				c.env.Put(CounterKey, c.state)
-				c.fleet.Preempt(o.run, fmt.Sprint("for job ", part.Job))
-				c.occupancy.followPreemptible(o)
+			if !c.book.chargeForEmptying(o, payer) {
+				continue
 			}
+			if victim := c.book.find(o.run.ID.Job, o.run.ID.Attempt); victim != nil {
+				victim.Row.Payer = payer
+				c.book.save(victim)
+			}
+			h.Row.Emptied += o.nodes
+			c.fleet.Preempt(o.run, fmt.Sprint("for job ", part.Job))
+			c.occupancy.followPreemptible(o)
 		}
 	}
 	h.Row.Committed.Take, h.Row.Committed.Cleared = take, true

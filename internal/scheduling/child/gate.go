@@ -236,6 +236,9 @@ func (b *book) Release(m *wire.Release) (found bool) {
 		b.keepFallback(h, m.Fallback)
 		for _, run := range h.runs {
 			b.fleet.ScriptEnded(run.ID, core.Time(m.ScriptEnded))
+			if m.Payer != nil {
+				b.chargeForEmptying(b.occupancy.runs[run.ID], m.Payer)
+			}
 		}
 		b.release(h, m.Outcome, "")
 		if m.Hopeless {

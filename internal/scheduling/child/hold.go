@@ -110,7 +110,7 @@ func (h *hold) describe() *wire.Report {
 	row := h.Row
 	r := &wire.Report{
 		Job: h.id.Job, Attempt: h.id.Number, Reason: row.Reason, Room: row.Room, Fatal: row.Fatal, Progress: h.progress(), Start: row.Committed.GetStart(),
-		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(), Lasting: row.Tentative != nil, Emptied: row.Emptied,
+		Revision: row.Committed.GetRevision(), Tentative: row.Tentative.GetRevision(), Lasting: row.Tentative != nil, Emptied: row.Emptied, Payer: row.Payer,
 	}
 	switch {
 	case row.Phase == ended:

@@ -87,7 +87,7 @@ func (r *runner) stop(w *workflow, v verdict) {
 	w.row.Stage = rows.ParentProgress_STAGE_STOPPING
 	w.row.Culprit = &rows.ParentProgress_Culprit{Piece: int32(v.piece), State: v.state()}
 	if v.outcome == wire.Outcome_OUTCOME_PREEMPTED {
-		w.row.Culprit.State = tuttiv1.State_STATE_PENDING
+		w.row.Culprit.State, w.row.Culprit.Payer = tuttiv1.State_STATE_PENDING, w.payer()
 	}
 	r.announce(w, w.row.State, core.Time(w.row.ShownStart), "stopping: "+w.describe(v))
 	r.stepStopping(w)

@@ -46,7 +46,9 @@ func (g *registry) sendAbort(w *workflow, pt *part, revision uint32) {
 func (g *registry) sendRelease(l *link, job uint64, attempt uint32, outcome wire.Outcome) {
 	release := &wire.Release{Job: job, Attempt: attempt, Outcome: outcome, ScriptEnded: g.scriptEnded(job, attempt)}
 	if w := g.live[job]; w != nil {
-		release.Fallback = w.row.Fallback
+		if release.Fallback = w.row.Fallback; outcome == wire.Outcome_OUTCOME_PREEMPTED {
+			release.Payer = w.row.Culprit.GetPayer()
+		}
 	}
 	g.send(l, &wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
 }

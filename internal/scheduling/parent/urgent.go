@@ -1,6 +1,8 @@
 package parent
 
 import (
+	"cmp"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -39,4 +41,12 @@ func partnersOutcome(c *rows.ParentProgress_Culprit) wire.Outcome {
 		return wire.Outcome_OUTCOME_PREEMPTED
 	}
 	return outcomeFor(c.State)
+}
+
+// payer returns whom a preempted attempt was stopped for. That is nil if it was at another site.
+func (w *workflow) payer() (payer *wire.Payer) {
+	for _, pt := range w.parts {
+		payer = cmp.Or(payer, pt.report.GetPayer())
+	}
+	return payer
 }

@@ -25,9 +25,9 @@ type clearing struct {
 	timer timers.Timer
 }
 
-// LetEvict takes the parent's word that every cluster has committed a revision of a hold.
+// LetEvict takes the parent's word that every cluster has committed a revision of a hold. The caller saves it.
 func (p *Planner) LetEvict(h *Hold, revision uint32) {
-	h.evictsFor = revision
+	h.Row.EvictsFor = revision
 	p.Replan() // A part that needs no victims offers to move, in case its partners' leave early.
 	p.lookAgain()
 }
@@ -78,7 +78,7 @@ func (p *Planner) ClearHolds(now core.Time) {
 	}
 	for _, pt := range c.parts {
 		h := pt.hold
-		if h == nil || h.Row.Tentative != nil || h.Uncleared() && h.evictsFor != h.Row.Committed.Revision {
+		if h == nil || h.Row.Tentative != nil || h.Uncleared() && h.Row.EvictsFor != h.Row.Committed.Revision {
 			continue
 		}
 		if h.nextLook <= now {

@@ -38,9 +38,8 @@ type Hold struct {
 	roomAt int64
 	// foundBySurvey is set from a survey's nudge until the next quote from the background.
 	foundBySurvey bool
-	// evictsFor is the revision for which the parent has let it evict, and nextLook when that is next considered.
-	evictsFor uint32
-	nextLook  core.Time
+	// nextLook is when it is next considered whom it must evict.
+	nextLook core.Time
 	// slot is its index in the list of placed holds, or of armed ones.
 	slot int
 }

@@ -191,7 +191,7 @@ func (b *Backup) Seed(config replica.Config) error {
 	} else if config.Site.Group(group).Slurm != nil {
 		counter, restore = bridge.StateKey, b.restoreBridge
 	}
-	arrears := child.NewArrears(core.Time(b.Begun.UnixNano()), cmp.Or(config.Site.FirstHalfLife, config.Site.Policy.HalfLife))
+	arrears := child.NewArrears(core.Time(b.Begun.UnixNano()), cmp.Or(config.Site.FirstHalfLife, config.Site.Policy.HalfLife), config.Site.Policy.PreemptibleRate)
 	if group != core.ParentGroup && config.Site.Group(group).Slurm == nil {
 		restore = charging(arrears, restore)
 	}
