@@ -57,3 +57,18 @@ func TestIdleMachinesAreSlicedAnewAndKeepTheirAgents(t *testing.T) {
 		}
 	}
 }
+
+func TestMachinesThatAreOnlyNamedLikeSlicesStayWhole(t *testing.T) {
+	told := filepath.Join(t.TempDir(), "told")
+	program := writeFile(t, "program", "#!/bin/sh\necho $SLURM_SCRIPT_CONTEXT $SLURMD_NODENAME >>"+told)
+	check(t, os.Chmod(program, 0o700))
+	sh, s := newOperatedSite(t, strings.NewReplacer("ash[1-4]", "x-slice[1-3],x", `"ash"`, fmt.Sprintf("'ash'\nprolog = %q\nhealth = %[1]q", program)).Replace(smallSite))
+	s.finish(s.submit(s.spec(4, time.Minute, "echo $TUTTI_NODES $SLURM_JOB_NODELIST $SLURMD_NODENAME $(srun printenv HOSTNAME | sort) >seen")).Id, tuttiv1.State_STATE_COMPLETED)
+	if seen := s.read("seen"); seen != "x-slice[1-3],x x-slice[1-3],x x-slice1 x x-slice1 x-slice2 x-slice3" {
+		t.Errorf("the script saw %s", seen)
+	}
+	sh.shows(string(must(os.ReadFile(told))(t)), "prolog_slurmd x-slice2", "(?m)^x-slice2$")
+	sh.run(0, "drain", "x")
+	shown, _ := s.slurmShell()("sinfo -h -p ash -o '%n %t'")
+	sh.shows(shown, "x drain", "x-slice1 idle")
+}

@@ -29,7 +29,7 @@ func namesOfNodes(nodes *tuttiv1.NodesResponse) (all []string) {
 		names, _ := hostlist.Expand(set.Names) // the scheduler wrote it
 		all = append(all, names...)
 		for _, name := range names {
-			if machine, number := hostlist.CutSlice(name); number == 1 {
+			if machine, number := hostlist.Naming(set.Attributes.GetSlices() > 0).CutSlice(name); number == 1 {
 				all = append(all, machine)
 			}
 		}

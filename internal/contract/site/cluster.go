@@ -111,7 +111,7 @@ func (r *reader) addNodes(t tomlfile.Table, c *Cluster) {
 	c.Classes[index].Count += len(names)
 	c.Nodes = slices.Grow(c.Nodes, len(names))
 	for _, name := range names {
-		if machine, number := hostlist.CutSlice(name); number <= 1 {
+		if machine, number := hostlist.Naming(class.Slices > 0).CutSlice(name); number <= 1 {
 			if other, taken := r.nodes[machine]; taken {
 				t.Fail("names", "the node %q is already in the cluster %q", machine, other.cluster.Name)
 				return
@@ -148,7 +148,7 @@ type division struct {
 // at least two, so that losing one agent does not lose the cluster.
 func (c *Cluster) blockAgents(t tomlfile.Table) {
 	c.division = division{size: t.Int("nodes_per_agent", 1, MaxNodes), host: readHost(t, "agent_host")}
-	c.divide(0, cmp.Or(c.division.size, evenly(machinesIn(c.Nodes), 2)))
+	c.divide(0, cmp.Or(c.division.size, evenly(c.machinesFrom(0), 2)))
 	if err := c.nameHosts(); err != nil {
 		t.Fail("agent_host", "%v", err)
 	}
@@ -162,9 +162,9 @@ func evenly(nodes, agents int) int {
 
 // divide gives the nodes from first on to their machines' agents, or to new ones of size machines each.
 func (c *Cluster) divide(first, size int) {
-	known, machines := c.agentsByMachine(first), 0
+	known, naming, machines := c.agentsByMachine(first), c.Naming(), 0
 	for i := first; i < len(c.Nodes); i++ {
-		machine, number := hostlist.CutSlice(c.Nodes[i].Name)
+		machine, number := naming.CutSlice(c.Nodes[i].Name)
 		if known[machine] == 0 && number <= 1 {
 			if machines%size == 0 {
 				c.Agents = append(c.Agents, Agent{})
@@ -176,8 +176,9 @@ func (c *Cluster) divide(first, size int) {
 }
 
 func (c *Cluster) nameHosts() (err error) {
+	naming := c.Naming()
 	for i := 0; i < len(c.Agents) && err == nil; i++ {
-		c.Agents[i].Host, err = hostOf(c.division.host, hostlist.Machine(c.Nodes[c.Agents[i].Nodes[0]].Name))
+		c.Agents[i].Host, err = hostOf(c.division.host, naming.Machine(c.Nodes[c.Agents[i].Nodes[0]].Name))
 	}
 	return err
 }

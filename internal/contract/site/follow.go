@@ -57,6 +57,9 @@ func (c *Cluster) follow(was ClusterRoster) error {
 		err = c.followClasses(was, old)
 	}
 	if err == nil {
+		err = cmp.Or(c.checkNaming(old), c.checkNaming(c.Nodes))
+	}
+	if err == nil {
 		err = c.followAgents(was, len(old))
 	}
 	if err != nil {
@@ -197,13 +200,13 @@ func (c *Cluster) followAgents(was ClusterRoster, known int) error {
 	}
 	find, inFile := c.finder(), c.Agents
 	c.Agents = nil
-	tableOf := map[string]int{}
+	tableOf, naming := map[string]int{}, c.Naming()
 	for _, n := range c.Nodes {
 		if !n.Removed {
-			tableOf[hostlist.Machine(n.Name)] = n.Agent
+			tableOf[naming.Machine(n.Name)] = n.Agent
 		}
 	}
-	table := func(node int) int { return tableOf[hostlist.Machine(c.Nodes[node].Name)] }
+	table := func(node int) int { return tableOf[naming.Machine(c.Nodes[node].Name)] }
 	// tables counts the old agents that are still listed. One whose nodes have all gone is not.
 	tables := 0
 	for i, list := range was.Agents {
@@ -228,20 +231,20 @@ func (c *Cluster) followAgents(was ClusterRoster, known int) error {
 	if listed {
 		return c.followListedAgents(inFile, tables, known)
 	}
-	fresh := machinesIn(c.Nodes[known:])
+	fresh := c.machinesFrom(known)
 	c.divide(known, cmp.Or(c.division.size, evenly(fresh, 1)))
 	return c.nameHosts()
 }
 
 // followListedAgents takes the file's agents after the first so many, once the old ones have their nodes.
 func (c *Cluster) followListedAgents(inFile []Agent, tables, known int) error {
-	unlisted, had := len(c.Agents)-tables, c.agentsByMachine(known)
+	unlisted, had, naming := len(c.Agents)-tables, c.agentsByMachine(known), c.Naming()
 	for _, agent := range inFile[tables:] {
 		c.Agents = append(c.Agents, Agent{Host: agent.Host})
 	}
 	for i := known; i < len(c.Nodes); i++ {
 		n := &c.Nodes[i]
-		if agent := had[hostlist.Machine(n.Name)]; agent != 0 {
+		if agent := had[naming.Machine(n.Name)]; agent != 0 {
 			c.give(i, agent)
 			continue
 		}

@@ -86,6 +86,7 @@ func Parse(filename string, data []byte) (*Site, error) {
 		}
 	}
 	if top.Err() == nil {
+		r.checkSliceNames(top, s)
 		s.readFacilities(top)
 	}
 	if err := top.Err(); err != nil {

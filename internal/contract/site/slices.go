@@ -2,6 +2,7 @@ package site
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"tutti/api/tuttiv1"
@@ -12,6 +13,7 @@ import (
 // A machine may be offered as equal slices, each of which is a node.
 //  1. A machine's slices are of one class, which has no whole machine, and have one agent.
 //  2. A piece gets slices only if it says how much it needs, or if no whole machine suits it.
+//  3. In a cluster that has ever had slices, no whole machine has ever been named like one. In any other, names mean nothing.
 
 // maxSlices bounds those of one machine.
 const maxSlices = 1024
@@ -21,9 +23,6 @@ const mebibyte = 1 << 20
 
 // slice turns a table's machines into its nodes.
 func slice(t tomlfile.Table, machine Class, machines []string) (Class, []string) {
-	if i := slices.IndexFunc(machines, func(name string) bool { return hostlist.Machine(name) != name }); i >= 0 {
-		t.Fail("names", "%q is how a slice is named: name its machine, and set slices", machines[i])
-	}
 	n := t.Int("slices", 1, maxSlices)
 	switch {
 	case n < 2 || t.Err() != nil:
@@ -48,6 +47,37 @@ func slice(t tomlfile.Table, machine Class, machines []string) (Class, []string)
 	return each, names
 }
 
+// Naming says how the names of the cluster's nodes are read.
+func (c *Cluster) Naming() hostlist.Naming { return hostlist.Naming(c.HasSlices()) }
+
+// checkNaming keeps rule 3 among some of the nodes that a cluster has or had.
+func (c *Cluster) checkNaming(nodes []Node) error {
+	naming := c.Naming()
+	for _, n := range nodes {
+		if c.Classes[n.Class].Slices == 0 && naming.Machine(n.Name) != n.Name {
+			return fmt.Errorf("%q is how a slice is named, so %s cannot have both such a machine and slices, even in turn", n.Name, c.Name)
+		}
+	}
+	return nil
+}
+
+// checkSliceNames also sees that no machine is named like a slice of another cluster.
+func (r *reader) checkSliceNames(top tomlfile.Table, s *Site) {
+	if !slices.ContainsFunc(s.Clusters, (*Cluster).HasSlices) {
+		return
+	}
+	for _, c := range s.Clusters {
+		if err := c.checkNaming(c.Nodes); err != nil {
+			top.Fail("cluster", "%v", err)
+		}
+		for _, n := range c.Nodes {
+			if other, taken := r.nodes[n.Name]; taken && other.cluster != c {
+				top.Fail("cluster", "the slice %q is already in the cluster %q, as a machine", n.Name, other.cluster.Name)
+			}
+		}
+	}
+}
+
 // SliceOf returns a node's number among its machine's slices, and their class. The number is
 // zero for a whole machine. For an agent, the node must be one of its own.
 func (c *Cluster) SliceOf(node int) (number int, class *Class) {
@@ -62,7 +92,7 @@ func (c *Cluster) SliceOf(node int) (number int, class *Class) {
 		name, index = c.Nodes[node].Name, c.Nodes[node].Class
 	}
 	if class = &c.Classes[index]; class.Slices > 0 {
-		_, number = hostlist.CutSlice(name)
+		_, number = hostlist.WithSlices.CutSlice(name)
 	}
 	return number, class
 }
@@ -150,10 +180,11 @@ func (c *Cluster) bySize(a, b *Class) int {
 	return slices.Compare(size(a), size(b))
 }
 
-// machinesIn counts those of some nodes.
-func machinesIn(nodes []Node) (machines int) {
-	for _, n := range nodes {
-		if _, number := hostlist.CutSlice(n.Name); number <= 1 {
+// machinesFrom counts those of the nodes from one on.
+func (c *Cluster) machinesFrom(first int) (machines int) {
+	naming := c.Naming()
+	for _, n := range c.Nodes[first:] {
+		if _, number := naming.CutSlice(n.Name); number <= 1 {
 			machines++
 		}
 	}
@@ -162,9 +193,9 @@ func machinesIn(nodes []Node) (machines int) {
 
 // agentsByMachine returns those of the cluster's first so many nodes. A machine keeps its agent when its slices change.
 func (c *Cluster) agentsByMachine(nodes int) map[string]int {
-	agents := map[string]int{}
+	agents, naming := map[string]int{}, c.Naming()
 	for _, n := range c.Nodes[:nodes] {
-		agents[hostlist.Machine(n.Name)] = n.Agent
+		agents[naming.Machine(n.Name)] = n.Agent
 	}
 	return agents
 }
@@ -177,12 +208,12 @@ func (c *Cluster) noteResliced(old []Node) {
 	was := map[string]int{}
 	for _, n := range old {
 		if !n.Removed {
-			was[hostlist.Machine(n.Name)]++
+			was[hostlist.WithSlices.Machine(n.Name)]++
 		}
 	}
 	var machines []string
 	for i, n := range c.Nodes {
-		if machine, number := hostlist.CutSlice(n.Name); number <= 1 && !n.Removed && was[machine] != 0 && was[machine] != c.slicesOf(i) {
+		if machine, number := hostlist.WithSlices.CutSlice(n.Name); number <= 1 && !n.Removed && was[machine] != 0 && was[machine] != c.slicesOf(i) {
 			machines = append(machines, machine)
 		}
 	}

@@ -1355,7 +1355,9 @@ type Setting struct {
 	// BatchEnv is set by a pilot. It has what Slurm told its job, which the script is told too.
 	BatchEnv []string `protobuf:"bytes,20,rep,name=batch_env,json=batchEnv,proto3" json:"batch_env,omitempty"`
 	// Slices is set if the share's nodes are slices of a machine. It must then be confined to them.
-	Slices        *Slices `protobuf:"bytes,570,opt,name=slices,proto3" json:"slices,omitempty"`
+	Slices *Slices `protobuf:"bytes,570,opt,name=slices,proto3" json:"slices,omitempty"`
+	// WithSlices says that those of the nodes which are named like slices are so.
+	WithSlices    bool `protobuf:"varint,760,opt,name=with_slices,json=withSlices,proto3" json:"with_slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1467,13 @@ func (x *Setting) GetSlices() *Slices {
 		return x.Slices
 	}
 	return nil
+}
+
+func (x *Setting) GetWithSlices() bool {
+	if x != nil {
+		return x.WithSlices
+	}
+	return false
 }
 
 // Slices is some of one machine's.
@@ -3282,7 +3291,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
 	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\"\n" +
-	"\fscript_bytes\x18\xb4\x01 \x01(\x03R\vscriptBytes\"\xb3\x02\n" +
+	"\fscript_bytes\x18\xb4\x01 \x01(\x03R\vscriptBytes\"\xd5\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -3294,7 +3303,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04gpus\x182 \x01(\x05R\x04gpus\x12\x1b\n" +
 	"\tnode_gpus\x183 \x03(\x05R\bnodeGpus\x12\x1b\n" +
 	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\x12+\n" +
-	"\x06slices\x18\xba\x04 \x01(\v2\x12.tutti.wire.SlicesR\x06slices\"\x97\x01\n" +
+	"\x06slices\x18\xba\x04 \x01(\v2\x12.tutti.wire.SlicesR\x06slices\x12 \n" +
+	"\vwith_slices\x18\xf8\x05 \x01(\bR\n" +
+	"withSlices\"\x97\x01\n" +
 	"\x06Slices\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x05R\anumbers\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\x05R\x03all\x12!\n" +

@@ -767,7 +767,9 @@ type NodeList struct {
 	// Names is a host list.
 	Names string `protobuf:"bytes,1,opt,name=names,proto3" json:"names,omitempty"`
 	// Cpus has the count of each node, in the order of names.
-	Cpus          []int32 `protobuf:"varint,2,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	Cpus []int32 `protobuf:"varint,2,rep,packed,name=cpus,proto3" json:"cpus,omitempty"`
+	// WithSlices is as in a Setting.
+	WithSlices    bool `protobuf:"varint,760,opt,name=with_slices,json=withSlices,proto3" json:"with_slices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -814,6 +816,13 @@ func (x *NodeList) GetCpus() []int32 {
 		return x.Cpus
 	}
 	return nil
+}
+
+func (x *NodeList) GetWithSlices() bool {
+	if x != nil {
+		return x.WithSlices
+	}
+	return false
 }
 
 // End is something that ended a run, or would have if it had come first.
@@ -1617,10 +1626,12 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"rendezvous\x12\x14\n" +
 	"\x05ports\x18\x03 \x03(\x05R\x05ports\x12,\n" +
 	"\x06groups\x18\x04 \x03(\v2\x14.tutti.wire.NodeListR\x06groups\x12\x15\n" +
-	"\x05sites\x18\xd8\x04 \x03(\x05R\x05sites\"4\n" +
+	"\x05sites\x18\xd8\x04 \x03(\x05R\x05sites\"V\n" +
 	"\bNodeList\x12\x14\n" +
 	"\x05names\x18\x01 \x01(\tR\x05names\x12\x12\n" +
-	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\"\xb0\x01\n" +
+	"\x04cpus\x18\x02 \x03(\x05R\x04cpus\x12 \n" +
+	"\vwith_slices\x18\xf8\x05 \x01(\bR\n" +
+	"withSlices\"\xb0\x01\n" +
 	"\x03End\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.tutti.wire.OutcomeR\aoutcome\x12\x0e\n" +
 	"\x02at\x18\x02 \x01(\x03R\x02at\x12\x18\n" +

@@ -18,6 +18,10 @@ type node struct {
 	name, cluster string
 }
 
+func (n node) machine() string {
+	return hostlist.Naming(n.GetAttributes().GetSlices() > 0).Machine(n.name)
+}
+
 // nodes returns the nodes of each cluster in turn, in order of name. No clusters means all.
 func (c *command) nodes(ctx context.Context, clusters []string) ([]node, error) {
 	return client.Each(ctx, c.Client, clusters, func(ctx context.Context, cluster string) (nodes []node, _ error) {

@@ -222,7 +222,7 @@ func (s *selection) admits(r *row) bool {
 	}
 	if s.hosts != nil {
 		names, _ := hostlist.Expand(r.hosts()) // a job without nodes has no names
-		if !slices.ContainsFunc(names, func(name string) bool { return s.hosts[name] || s.hosts[hostlist.Machine(name)] }) {
+		if !slices.ContainsFunc(names, func(name string) bool { return s.hosts[name] || s.hosts[r.naming().Machine(name)] }) {
 			return false
 		}
 	}

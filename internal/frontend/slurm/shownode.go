@@ -23,7 +23,7 @@ func (c *command) showNodes(ctx context.Context, s *scope, lists list, oneLine b
 	}
 	w, missing := &records{oneLine: oneLine}, maps.Clone(wanted)
 	for _, n := range nodes {
-		if machine := hostlist.Machine(n.name); wanted == nil || wanted[n.name] || wanted[machine] {
+		if machine := n.machine(); wanted == nil || wanted[n.name] || wanted[machine] {
 			delete(missing, n.name)
 			delete(missing, machine)
 			(&group{node: n}).record(w)
@@ -37,7 +37,7 @@ func (c *command) showNodes(ctx context.Context, s *scope, lists list, oneLine b
 }
 
 func (g *group) record(w *records) {
-	machine, has := hostlist.Machine(g.name), g.Attributes
+	machine, has := g.machine(), g.Attributes
 	cpus, megabytes := strconv.Itoa(g.cpus()), fmt.Sprint(has.GetMemory()/mebibyte)
 	all := fmt.Sprintf("cpu=%s,mem=%s", cpus, memory(has.GetMemory(), ""))
 	if has.GetGpus() > 0 {

@@ -9,7 +9,6 @@ import (
 
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/text/hostlist"
 	"tutti/internal/text/term"
 )
 
@@ -118,7 +117,7 @@ func nodeFilter(nodeLists, states list) (func(node) bool, error) {
 	busy := slices.Contains(ranks, int(site.Busy))
 	return func(n node) bool {
 		also := down && n.Down || drain && n.Drained || busy && n.Busy && !n.Down
-		return (hosts == nil || hosts[n.name] || hosts[hostlist.Machine(n.name)]) && (ranks == nil || also || slices.Contains(ranks, n.rank()))
+		return (hosts == nil || hosts[n.name] || hosts[n.machine()]) && (ranks == nil || also || slices.Contains(ranks, n.rank()))
 	}, nil
 }
 
@@ -146,7 +145,7 @@ func nodeFields(clusters []string, limits map[string]float64) fields[group] {
 		word("T StateLong", "STATE", 0, func(g *group) string { return nodeStates[g.rank()].long }).by(byState),
 		word("E Reason", "REASON", 0, (*group).reason),
 		word("N NodeList", "NODELIST", summed, (*group).hosts),
-		word("n NodeHost", "HOSTNAMES", single, func(g *group) string { return hostlist.Machine(g.name) }),
+		word("n NodeHost", "HOSTNAMES", single, func(g *group) string { return g.machine() }),
 		count("D Nodes", "NODES", summed, func(g *group) int { return len(g.members) }),
 		word("A NodeAI", "NODES(A/I)", summed|whole, tally("%[1]d/%[2]d", one)),
 		word("F NodeAIOT", "NODES(A/I/O/T)", summed|whole, tally("%d/%d/%d/%d", one)),

@@ -181,9 +181,11 @@ func (r *row) hostsOrReason() string {
 	return r.hosts()
 }
 
+func (r *row) naming() hostlist.Naming { return r.piece < len(r.Portions) && r.Portions[r.piece] != 0 }
+
 func (r *row) firstHost() string {
 	if names, _ := hostlist.Expand(r.hosts()); len(names) > 0 {
-		return hostlist.Machine(names[0])
+		return r.naming().Machine(names[0])
 	}
 	return "n/a"
 }

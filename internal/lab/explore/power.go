@@ -70,7 +70,7 @@ func (r *run) checkSwitching(played *record.Record, s switching) error {
 	const lag = 5
 	silentAt := func(node string, from, until float64) bool {
 		return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
-			return f.At <= from && until <= f.At+f.For && slices.Contains(hostlist.Machines(expand(f.Nodes)), node)
+			return f.At <= from && until <= f.At+f.For && slices.Contains(hostlist.WithSlices.Machines(expand(f.Nodes)), node)
 		})
 	}
 	if !silentAt(s.node, s.at, s.at-lag) {
@@ -79,7 +79,7 @@ func (r *run) checkSwitching(played *record.Record, s switching) error {
 	cluster := r.site.Cluster(strings.TrimRight(s.node, "0123456789"))
 	nodes, silent := cluster.Agents, 0
 	for _, n := range nodes {
-		if silentAt(hostlist.Machine(cluster.Nodes[n.Nodes[0]].Name), s.at-lag, s.at) {
+		if silentAt(hostlist.WithSlices.Machine(cluster.Nodes[n.Nodes[0]].Name), s.at-lag, s.at) {
 			silent++
 		}
 	}
@@ -88,7 +88,7 @@ func (r *run) checkSwitching(played *record.Record, s switching) error {
 	}
 	for _, run := range played.Runs {
 		once := slices.ContainsFunc(played.Submits, func(job record.Submit) bool { return job.ID == run.ID && job.NoRequeue })
-		if once && slices.Contains(hostlist.Machines(expand(run.Nodes)), s.node) && run.Start < s.at && (run.End == nil || *run.End > s.at) {
+		if once && slices.Contains(hostlist.WithSlices.Machines(expand(run.Nodes)), s.node) && run.Start < s.at && (run.End == nil || *run.End > s.at) {
 			return fmt.Errorf("%s was switched off at %.1f s, under %s, which may not be requeued", s.node, s.at, run.ID)
 		}
 	}

@@ -29,10 +29,10 @@ func SlicesAmong(cluster *site.Cluster, agent int, nodes ...int32) (own *wire.Sl
 func isShared(cluster *site.Cluster, agent int) bool {
 	var last string
 	for _, name := range cluster.NodesOf(agent) {
-		if last != "" && hostlist.Machine(name) != last {
+		if last != "" && hostlist.WithSlices.Machine(name) != last {
 			return true
 		}
-		last = hostlist.Machine(name)
+		last = hostlist.WithSlices.Machine(name)
 	}
 	return false
 }

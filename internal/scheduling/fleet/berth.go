@@ -114,7 +114,7 @@ func (f *Fleet) inProlog(b *Berth) (count int) {
 
 func (f *Fleet) describeJob(id RunID, task *wire.Task, nodes []int32) *wire.StartShare {
 	job := &wire.StartShare{Job: id.Job, Attempt: id.Attempt, Task: task}
-	job.Setting = &wire.Setting{Cluster: f.cluster.Name, Nodes: f.hostList(f.inOrder(slices.Clone(nodes))), Dir: task.Script.GetDir()}
+	job.Setting = &wire.Setting{Cluster: f.cluster.Name, Nodes: f.hostList(f.inOrder(slices.Clone(nodes))), Dir: task.Script.GetDir(), WithSlices: f.cluster.HasSlices()}
 	return job
 }
 

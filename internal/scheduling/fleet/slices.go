@@ -30,7 +30,7 @@ func (f *Fleet) machinesOf(nodes []int32) []string {
 	for _, n := range nodes {
 		names = append(names, f.cluster.Nodes[n].Name)
 	}
-	return hostlist.Machines(names)
+	return f.cluster.Naming().Machines(names)
 }
 
 // Find returns the nodes in a host list, in order and once each. A machine's name stands for all that it is, or has been, offered as.
@@ -38,7 +38,7 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 	if f.sliced == nil && f.cluster.HasSlices() {
 		f.sliced = map[string][]int32{}
 		for i, n := range f.cluster.Nodes {
-			if machine, number := hostlist.CutSlice(n.Name); number > 0 {
+			if machine, number := hostlist.WithSlices.CutSlice(n.Name); number > 0 {
 				f.sliced[machine] = append(f.sliced[machine], int32(i))
 			}
 		}
@@ -48,9 +48,9 @@ func (f *Fleet) Find(list string) ([]int32, error) {
 
 // SpreadDrains drains all the nodes of each machine of some, if any of those is drained, or was when it was removed.
 func (f *Fleet) SpreadDrains(nodes []int32) {
-	reasonOf, byReason := map[string]string{}, map[string][]int32{}
+	reasonOf, byReason, naming := map[string]string{}, map[string][]int32{}, f.cluster.Naming()
 	for _, n := range nodes {
-		machine, reason := hostlist.Machine(f.cluster.Nodes[n].Name), f.pool.nodes[n].drained
+		machine, reason := naming.Machine(f.cluster.Nodes[n].Name), f.pool.nodes[n].drained
 		if reason == removedReason {
 			reason = f.shelved[n]
 		}
@@ -59,7 +59,7 @@ func (f *Fleet) SpreadDrains(nodes []int32) {
 		}
 	}
 	for _, n := range nodes {
-		if reason := reasonOf[hostlist.Machine(f.cluster.Nodes[n].Name)]; reason != "" {
+		if reason := reasonOf[naming.Machine(f.cluster.Nodes[n].Name)]; reason != "" {
 			byReason[reason] = append(byReason[reason], n)
 		}
 	}

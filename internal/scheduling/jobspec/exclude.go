@@ -52,8 +52,9 @@ func checkLeft(s *site.Site, own *site.Cluster, piece *tuttiv1.Piece) error {
 	}
 	need, lost := own.Need(piece), 0
 	for _, c := range s.Clusters {
+		naming := c.Naming()
 		for _, n := range c.Nodes {
-			node, machine := listed(n.Name), listed(hostlist.Machine(n.Name))
+			node, machine := listed(n.Name), listed(naming.Machine(n.Name))
 			if (node || machine) && c.Name == own.Name && !n.Removed && c.Classes[n.Class].Meets(&need) {
 				lost++
 			}

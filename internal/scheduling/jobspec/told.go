@@ -13,7 +13,7 @@ import (
 func Groups(order *wire.StartShare) []*wire.NodeList {
 	groups := slices.Clone(order.Setting.GetMeeting().GetGroups())
 	if own := int(order.Task.GetPiece()); own < len(groups) {
-		groups[own] = &wire.NodeList{Names: order.Setting.Nodes, Cpus: order.Setting.Cpus}
+		groups[own] = &wire.NodeList{Names: order.Setting.Nodes, Cpus: order.Setting.Cpus, WithSlices: order.Setting.WithSlices}
 	}
 	return groups
 }

@@ -43,7 +43,8 @@ func Direct(visit *wire.Visit, cluster *site.Cluster, run *tuttiv1.PieceRun, fil
 		return cannotVisit("the nodes of job %d are not known", visit.Job)
 	}
 	visit.Node, visit.HostJob = cmp.Or(visit.Node, nodes[0]), run.HostJob
-	if i := slices.IndexFunc(nodes, func(node string) bool { return hostlist.Machine(node) == visit.Node }); i >= 0 {
+	naming := hostlist.Naming(run.Portion != 0 || cluster != nil && cluster.HasSlices())
+	if i := slices.IndexFunc(nodes, func(node string) bool { return naming.Machine(node) == visit.Node }); i >= 0 {
 		visit.Node = nodes[i]
 	}
 	switch {

@@ -25,7 +25,7 @@ func (r *runner) groupsOf(w *workflow, runs []*wire.RunStatus) (groups []*wire.N
 }
 
 func nodesOf(run *wire.RunStatus) *wire.NodeList {
-	return &wire.NodeList{Names: run.GetNodes(), Cpus: run.GetCpus()}
+	return &wire.NodeList{Names: run.GetNodes(), Cpus: run.GetCpus(), WithSlices: run.GetPortion() != 0}
 }
 
 // correctGroups takes in any swaps, and has go sent again if there were some.

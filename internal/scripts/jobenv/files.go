@@ -38,9 +38,19 @@ type Place struct {
 func PlaceOfScript(order *wire.StartShare) Place {
 	place := Place{Step: -1}
 	if names := NodeNames(order.Setting.GetNodes()); len(names) > 0 {
-		place.Node = hostlist.Machine(names[0])
+		place.Node = NamingOf(order).Machine(names[0])
 	}
 	return place
+}
+
+// NamingOf says how the names of an order's nodes are read.
+func NamingOf(order *wire.StartShare) hostlist.Naming {
+	return hostlist.Naming(order.GetSetting().GetWithSlices())
+}
+
+// ownNodes returns an order's host list as its script knows it.
+func ownNodes(order *wire.StartShare) string {
+	return NamingOf(order).ForScript(order.Setting.GetNodes())
 }
 
 // FileName fills in Slurm's patterns, such as %j and %3a, and leaves other text

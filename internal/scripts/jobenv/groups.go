@@ -23,7 +23,7 @@ func ofGroups(order *wire.StartShare, given []string) []string {
 	if len(task.Sizes) == 0 {
 		return nil
 	}
-	env := []string{fmt.Sprint("SLURM_HET_SIZE=", len(task.Sizes)), InGroup("SLURM_JOB_NODELIST="+hostlist.ForScript(order.Setting.GetNodes()), int(task.Piece))}
+	env := []string{fmt.Sprint("SLURM_HET_SIZE=", len(task.Sizes)), InGroup("SLURM_JOB_NODELIST="+ownNodes(order), int(task.Piece))}
 	add := func(group int, entries ...string) {
 		for _, entry := range entries {
 			env = append(env, InGroup(entry, group))
@@ -39,7 +39,7 @@ func ofGroups(order *wire.StartShare, given []string) []string {
 		}
 	}
 	for group, nodes := range jobspec.Groups(order) {
-		add(group, "SLURM_JOB_NODELIST="+hostlist.ForScript(nodes.Names))
+		add(group, "SLURM_JOB_NODELIST="+hostlist.Naming(nodes.WithSlices).ForScript(nodes.Names))
 		add(group, ofCPUs(nodes.Cpus, func(name string) int { return Count(given, fmt.Sprint(name, groupMark, group)) })...)
 	}
 	return env

@@ -41,7 +41,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprint("TUTTI_PIECE=", task.Piece),
 		"TUTTI_CLUSTER=" + setting.GetCluster(),
 		fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
-		"TUTTI_NODES=" + hostlist.ForScript(setting.GetNodes()),
+		"TUTTI_NODES=" + ownNodes(order),
 		"TUTTI_LEADS=" + strings.Join(setting.GetMeeting().GetLeads(), ","),
 		"TUTTI_RENDEZVOUS=" + rendezvous(order),
 		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),

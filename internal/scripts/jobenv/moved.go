@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
-	"tutti/internal/text/hostlist"
 )
 
 // WithNodes returns the environment of a script's process as it would be had the script started on its
@@ -22,7 +21,7 @@ func WithNodes(env []string, order *wire.StartShare, roster *wire.Roster) []stri
 		given = append(slices.Clip(env), "SLURM_NTASKS=") // It follows from the nodes.
 	}
 	describe := func(order *wire.StartShare) []string {
-		nodes := hostlist.ForScript(order.Setting.Nodes)
+		nodes := ownNodes(order)
 		return append(ofNodes(order, given), "TUTTI_NODES="+nodes, InGroup(fmt.Sprint("SLURM_JOB_NODELIST=", nodes), int(order.Task.Piece)))
 	}
 	moved := proto.CloneOf(order)

@@ -22,7 +22,7 @@ const SharedMemory = "/dev/shm/tutti-"
 
 // unbound keeps Open MPI from binding ranks where a job has several slices of one machine. It would give those of each the same cores.
 func unbound(order *wire.StartShare) []string {
-	if list := order.Setting.GetNodes(); hostlist.ForScript(list) == list || len(hostlist.Machines(NodeNames(list))) == len(NodeNames(list)) {
+	if list := order.Setting.GetNodes(); ownNodes(order) == list || len(hostlist.WithSlices.Machines(NodeNames(list))) == len(NodeNames(list)) {
 		return nil
 	}
 	return []string{"OMPI_MCA_hwloc_base_binding_policy=none", "PRTE_MCA_hwloc_default_binding_policy=none"}

@@ -9,7 +9,6 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/text/hostlist"
 )
 
 // programPath is for the admin's programs. Slurm gives them none.
@@ -21,8 +20,8 @@ func OfCluster(cluster string) []string {
 }
 
 // OfNode returns what one that runs for a node is told of it.
-func OfNode(node string) []string {
-	return []string{"TUTTI_NODE=" + node, "SLURMD_NODENAME=" + hostlist.Machine(node)}
+func OfNode(node, machine string) []string {
+	return []string{"TUTTI_NODE=" + node, "SLURMD_NODENAME=" + machine}
 }
 
 // ofJobOn describes a job to a process that runs for one of its nodes, before or after it. Owner may be nil.
@@ -30,8 +29,8 @@ func ofJobOn(order *wire.StartShare, node string, owner *user.User) []string {
 	task, setting := order.Task, order.Setting
 	owner = cmp.Or(owner, &user.User{Username: task.User})
 	nodes := NodeNames(cmp.Or(setting.GetNodes(), node))
-	list, place := hostlist.ForScript(cmp.Or(setting.GetNodes(), node)), slices.Index(nodes, node)
-	env := append(OfNode(node),
+	list, place := NamingOf(order).ForScript(cmp.Or(setting.GetNodes(), node)), slices.Index(nodes, node)
+	env := append(OfNode(node, NamingOf(order).Machine(node)),
 		fmt.Sprint("TUTTI_JOB_ID=", order.Job), fmt.Sprint("TUTTI_PIECE=", task.Piece), "TUTTI_NODES="+list,
 		fmt.Sprint("SLURM_JOB_ID=", order.Job), fmt.Sprint("SLURM_JOBID=", order.Job), "SLURM_JOB_NAME="+task.Name,
 		"SLURM_JOB_USER="+owner.Username, "SLURM_JOB_UID="+owner.Uid, "SLURM_UID="+owner.Uid, "SLURM_JOB_GID="+owner.Gid,
@@ -53,7 +52,7 @@ func OfProlog(chore *wire.Chore, cluster string, gpus int, owner *user.User) []s
 	order, task, context := chore.Job, chore.Job.Task, "prolog_slurmd"
 	// It is not confined, so it is told the machine's own numbers of a slice's GPUs.
 	first, exclusive := 0, "NODE"
-	if _, slice := hostlist.CutSlice(chore.Node); slice > 0 {
+	if _, slice := NamingOf(order).CutSlice(chore.Node); slice > 0 {
 		first, exclusive = (slice-1)*gpus, "NO"
 	}
 	env := slices.Concat(OfCluster(cluster), ofJobOn(order, chore.Node, owner), ofGPUs(first, gpus, nil), []string{

@@ -10,7 +10,6 @@ import (
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/text/hostlist"
 )
 
 func ofJob(order *wire.StartShare, owner *user.User) []string {
@@ -38,7 +37,7 @@ func OfTimes(order *wire.StartShare) []string {
 
 // ofNodes describes the piece's nodes. Given has what was asked for at submission.
 func ofNodes(order *wire.StartShare, given []string) []string {
-	list, cpus := hostlist.ForScript(order.Setting.GetNodes()), order.Setting.GetCpus()
+	list, cpus := ownNodes(order), order.Setting.GetCpus()
 	nodes, first := len(NodeNames(list)), PlaceOfScript(order).Node
 	env := []string{
 		"SLURM_JOB_NODELIST=" + list, "SLURM_NODELIST=" + list, fmt.Sprint("SLURM_JOB_NUM_NODES=", nodes), fmt.Sprint("SLURM_NNODES=", nodes),

@@ -11,7 +11,7 @@ import (
 // readNames takes the group's nodes from its roster, as its script knows them.
 func (g *Group) readNames() {
 	roster := g.layout.Roster
-	list := hostlist.ForScript(roster.Nodes)
+	list := jobenv.NamingOf(g.layout.Order).ForScript(roster.Nodes)
 	g.names = jobenv.NodeNames(list)
 	if list == roster.Nodes {
 		return
@@ -19,7 +19,7 @@ func (g *Group) readNames() {
 	g.aliases, g.firstGPUs = map[string]string{}, map[int32]int32{}
 	byShare := map[int32]int32{}
 	for i, name := range jobenv.NodeNames(roster.Nodes) {
-		if node, share := int32(i), roster.Endpoint[i]; hostlist.Machine(name) != name {
+		if node, share := int32(i), roster.Endpoint[i]; hostlist.WithSlices.Machine(name) != name {
 			g.aliases[name], g.firstGPUs[node] = g.names[i], byShare[share]
 			byShare[share] += GPUsOn(g.layout, node)
 		}

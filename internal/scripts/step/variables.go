@@ -71,7 +71,7 @@ func (t *task) variables() []string {
 	}
 	env.set(t.Rank, "TUTTI_RANK", "SLURM_PROCID")
 	env.set(t.Node, "TUTTI_NODE", "SLURMD_NODENAME", "SLURM_TOPOLOGY_ADDR")
-	env.set(hostlist.Machine(t.Node), "HOSTNAME")
+	env.set(jobenv.NamingOf(t.part.layout.Order).Machine(t.Node), "HOSTNAME")
 	env.set(t.local, "SLURM_LOCALID")
 	env.set(t.NodeID, "SLURM_NODEID")
 	env.set(strings.Join(*t.siblings, ","), "SLURM_GTIDS")

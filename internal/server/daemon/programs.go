@@ -10,7 +10,6 @@ import (
 	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/watchdog"
-	"tutti/internal/text/hostlist"
 )
 
 // checksAtOnce bounds the health checks of an agent that stands for many nodes.
@@ -25,12 +24,13 @@ func (d *daemon) healthCheck(w *world) agent.HealthCheck {
 
 // checkNodes checks each machine once, for all of its slices.
 func (d *daemon) checkNodes(nodes []string) (words []string) {
-	machines, said := hostlist.Machines(nodes), map[string]string{}
+	naming := d.Site.Group(d.Addr.Group).Naming()
+	machines, said := naming.Machines(nodes), map[string]string{}
 	for i, text := range d.checkMachines(machines) {
 		said[machines[i]] = text
 	}
 	for _, node := range nodes {
-		words = append(words, said[hostlist.Machine(node)])
+		words = append(words, said[naming.Machine(node)])
 	}
 	return words
 }
@@ -41,7 +41,7 @@ func (d *daemon) checkMachines(nodes []string) []string {
 	checks.SetLimit(checksAtOnce)
 	for i, node := range nodes {
 		checks.Go(func() error {
-			words[i] = watchdog.RunProgram(d.home.Programs(), cluster.Health, d.log, append(jobenv.OfCluster(cluster.Name), jobenv.OfNode(node)...))
+			words[i] = watchdog.RunProgram(d.home.Programs(), cluster.Health, d.log, append(jobenv.OfCluster(cluster.Name), jobenv.OfNode(node, node)...))
 			return nil
 		})
 	}

@@ -17,18 +17,20 @@ func reslicedNow(s *site.Site, old *site.Cluster, before site.Roster) (names []s
 		return nil
 	}
 	inUse, was, is := namesInUse(before), map[string]int{}, map[string]int{}
-	for name := range inUse {
-		was[hostlist.Machine(name)]++
-	}
+	namings := map[int]hostlist.Naming{}
 	for _, c := range s.Clusters {
+		namings[c.Group] = c.Naming()
 		for _, n := range c.Nodes {
 			if !n.Removed {
-				is[hostlist.Machine(n.Name)]++
+				is[namings[c.Group].Machine(n.Name)]++
 			}
 		}
 	}
+	for name, group := range inUse {
+		was[namings[group].Machine(name)]++
+	}
 	for _, n := range old.Nodes {
-		if machine := hostlist.Machine(n.Name); inUse[n.Name] == old.Group && is[machine] != 0 && is[machine] != was[machine] {
+		if machine := namings[old.Group].Machine(n.Name); inUse[n.Name] == old.Group && is[machine] != 0 && is[machine] != was[machine] {
 			names = append(names, n.Name)
 		}
 	}
@@ -38,7 +40,7 @@ func reslicedNow(s *site.Site, old *site.Cluster, before site.Roster) (names []s
 // checkReslicing refuses such a revision unless they are idle and will stay so. A job on one would overlap the new ones.
 func checkReslicing(ctx context.Context, caller admin.Caller, s *site.Site, old *site.Cluster, before site.Roster) error {
 	if names := reslicedNow(s, old, before); checkRenames(ctx, caller, old, slices.Clone(names), mayGetBusy) != nil {
-		return fmt.Errorf("this edit changes the slices of %s: drain them, and wait until %s shows them idle", hostlist.Compress(hostlist.Machines(names)), old.Name)
+		return fmt.Errorf("this edit changes the slices of %s: drain them, and wait until %s shows them idle", hostlist.Compress(hostlist.WithSlices.Machines(names)), old.Name)
 	}
 	return nil
 }
