@@ -81,7 +81,7 @@ func (x ParentProgress_Stage) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ParentProgress_Stage.Descriptor instead.
 func (ParentProgress_Stage) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2, 0}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // ParentCounter numbers workflows.
@@ -96,7 +96,8 @@ type ParentCounter struct {
 	Watched int64 `protobuf:"varint,61,opt,name=watched,proto3" json:"watched,omitempty"`
 	Steady  int64 `protobuf:"varint,62,opt,name=steady,proto3" json:"steady,omitempty"`
 	// RestoredAlone says that the latest restore left the clusters as they were.
-	RestoredAlone bool `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
+	RestoredAlone bool           `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
+	Fences        []*ParentFence `protobuf:"bytes,700,rep,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +174,67 @@ func (x *ParentCounter) GetRestoredAlone() bool {
 	return false
 }
 
+func (x *ParentCounter) GetFences() []*ParentFence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+// ParentFence is a restored cluster's, and stands until that cluster says otherwise.
+type ParentFence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group int32                  `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	// Last is the latest workflow that the cluster may have forgotten.
+	Last          uint64 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParentFence) Reset() {
+	*x = ParentFence{}
+	mi := &file_tutti_rows_parent_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParentFence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParentFence) ProtoMessage() {}
+
+func (x *ParentFence) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_parent_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParentFence.ProtoReflect.Descriptor instead.
+func (*ParentFence) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ParentFence) GetGroup() int32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *ParentFence) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 // ParentSubmission is the part of an unfinished workflow that never changes.
 type ParentSubmission struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -189,7 +251,7 @@ type ParentSubmission struct {
 
 func (x *ParentSubmission) Reset() {
 	*x = ParentSubmission{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[1]
+	mi := &file_tutti_rows_parent_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +263,7 @@ func (x *ParentSubmission) String() string {
 func (*ParentSubmission) ProtoMessage() {}
 
 func (x *ParentSubmission) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[1]
+	mi := &file_tutti_rows_parent_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +276,7 @@ func (x *ParentSubmission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentSubmission.ProtoReflect.Descriptor instead.
 func (*ParentSubmission) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ParentSubmission) GetJob() uint64 {
@@ -321,7 +383,7 @@ type ParentProgress struct {
 
 func (x *ParentProgress) Reset() {
 	*x = ParentProgress{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[2]
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -333,7 +395,7 @@ func (x *ParentProgress) String() string {
 func (*ParentProgress) ProtoMessage() {}
 
 func (x *ParentProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[2]
+	mi := &file_tutti_rows_parent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -346,7 +408,7 @@ func (x *ParentProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentProgress.ProtoReflect.Descriptor instead.
 func (*ParentProgress) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ParentProgress) GetJob() uint64 {
@@ -611,7 +673,7 @@ type ParentLien struct {
 
 func (x *ParentLien) Reset() {
 	*x = ParentLien{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +685,7 @@ func (x *ParentLien) String() string {
 func (*ParentLien) ProtoMessage() {}
 
 func (x *ParentLien) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[3]
+	mi := &file_tutti_rows_parent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +698,7 @@ func (x *ParentLien) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLien.ProtoReflect.Descriptor instead.
 func (*ParentLien) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ParentLien) GetJob() uint64 {
@@ -708,7 +770,7 @@ type ParentDying struct {
 
 func (x *ParentDying) Reset() {
 	*x = ParentDying{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +782,7 @@ func (x *ParentDying) String() string {
 func (*ParentDying) ProtoMessage() {}
 
 func (x *ParentDying) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[4]
+	mi := &file_tutti_rows_parent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +795,7 @@ func (x *ParentDying) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentDying.ProtoReflect.Descriptor instead.
 func (*ParentDying) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ParentDying) GetJob() uint64 {
@@ -824,7 +886,7 @@ type ParentLoss struct {
 
 func (x *ParentLoss) Reset() {
 	*x = ParentLoss{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	mi := &file_tutti_rows_parent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +898,7 @@ func (x *ParentLoss) String() string {
 func (*ParentLoss) ProtoMessage() {}
 
 func (x *ParentLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[5]
+	mi := &file_tutti_rows_parent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +911,7 @@ func (x *ParentLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentLoss.ProtoReflect.Descriptor instead.
 func (*ParentLoss) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ParentLoss) GetJob() uint64 {
@@ -932,7 +994,7 @@ type ParentStandby struct {
 
 func (x *ParentStandby) Reset() {
 	*x = ParentStandby{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[6]
+	mi := &file_tutti_rows_parent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1006,7 @@ func (x *ParentStandby) String() string {
 func (*ParentStandby) ProtoMessage() {}
 
 func (x *ParentStandby) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[6]
+	mi := &file_tutti_rows_parent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1019,7 @@ func (x *ParentStandby) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentStandby.ProtoReflect.Descriptor instead.
 func (*ParentStandby) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ParentStandby) GetGroups() []int32 {
@@ -1004,7 +1066,7 @@ type ParentReservation struct {
 
 func (x *ParentReservation) Reset() {
 	*x = ParentReservation{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[7]
+	mi := &file_tutti_rows_parent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1078,7 @@ func (x *ParentReservation) String() string {
 func (*ParentReservation) ProtoMessage() {}
 
 func (x *ParentReservation) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[7]
+	mi := &file_tutti_rows_parent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1091,7 @@ func (x *ParentReservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentReservation.ProtoReflect.Descriptor instead.
 func (*ParentReservation) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{7}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ParentReservation) GetSpec() *tuttiv1.Reservation {
@@ -1072,7 +1134,7 @@ type ParentSearch struct {
 
 func (x *ParentSearch) Reset() {
 	*x = ParentSearch{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[8]
+	mi := &file_tutti_rows_parent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1146,7 @@ func (x *ParentSearch) String() string {
 func (*ParentSearch) ProtoMessage() {}
 
 func (x *ParentSearch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[8]
+	mi := &file_tutti_rows_parent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1159,7 @@ func (x *ParentSearch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentSearch.ProtoReflect.Descriptor instead.
 func (*ParentSearch) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{8}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ParentSearch) GetBefore() uint64 {
@@ -1127,7 +1189,7 @@ type ParentSurvivor struct {
 
 func (x *ParentSurvivor) Reset() {
 	*x = ParentSurvivor{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[9]
+	mi := &file_tutti_rows_parent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1201,7 @@ func (x *ParentSurvivor) String() string {
 func (*ParentSurvivor) ProtoMessage() {}
 
 func (x *ParentSurvivor) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[9]
+	mi := &file_tutti_rows_parent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1214,7 @@ func (x *ParentSurvivor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentSurvivor.ProtoReflect.Descriptor instead.
 func (*ParentSurvivor) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{9}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ParentSurvivor) GetGroups() []int32 {
@@ -1183,7 +1245,7 @@ type ParentProgress_Culprit struct {
 
 func (x *ParentProgress_Culprit) Reset() {
 	*x = ParentProgress_Culprit{}
-	mi := &file_tutti_rows_parent_proto_msgTypes[10]
+	mi := &file_tutti_rows_parent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1257,7 @@ func (x *ParentProgress_Culprit) String() string {
 func (*ParentProgress_Culprit) ProtoMessage() {}
 
 func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_parent_proto_msgTypes[10]
+	mi := &file_tutti_rows_parent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1270,7 @@ func (x *ParentProgress_Culprit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParentProgress_Culprit.ProtoReflect.Descriptor instead.
 func (*ParentProgress_Culprit) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{2, 0}
+	return file_tutti_rows_parent_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ParentProgress_Culprit) GetPiece() int32 {
@@ -1237,14 +1299,18 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xb3\x01\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xe5\x01\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x01R\astretch\x12\x1a\n" +
 	"\brestored\x18< \x01(\x04R\brestored\x12\x18\n" +
 	"\awatched\x18= \x01(\x03R\awatched\x12\x16\n" +
 	"\x06steady\x18> \x01(\x03R\x06steady\x12&\n" +
-	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\"\x9f\x01\n" +
+	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x120\n" +
+	"\x06fences\x18\xbc\x05 \x03(\v2\x17.tutti.rows.ParentFenceR\x06fences\"7\n" +
+	"\vParentFence\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x05R\x05group\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9f\x01\n" +
 	"\x10ParentSubmission\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
@@ -1366,58 +1432,60 @@ func file_tutti_rows_parent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_parent_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tutti_rows_parent_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tutti_rows_parent_proto_goTypes = []any{
 	(ParentProgress_Stage)(0),      // 0: tutti.rows.ParentProgress.Stage
 	(*ParentCounter)(nil),          // 1: tutti.rows.ParentCounter
-	(*ParentSubmission)(nil),       // 2: tutti.rows.ParentSubmission
-	(*ParentProgress)(nil),         // 3: tutti.rows.ParentProgress
-	(*ParentLien)(nil),             // 4: tutti.rows.ParentLien
-	(*ParentDying)(nil),            // 5: tutti.rows.ParentDying
-	(*ParentLoss)(nil),             // 6: tutti.rows.ParentLoss
-	(*ParentStandby)(nil),          // 7: tutti.rows.ParentStandby
-	(*ParentReservation)(nil),      // 8: tutti.rows.ParentReservation
-	(*ParentSearch)(nil),           // 9: tutti.rows.ParentSearch
-	(*ParentSurvivor)(nil),         // 10: tutti.rows.ParentSurvivor
-	(*ParentProgress_Culprit)(nil), // 11: tutti.rows.ParentProgress.Culprit
-	(*tuttiv1.JobSpec)(nil),        // 12: tutti.v1.JobSpec
-	(*wire.NodeList)(nil),          // 13: tutti.wire.NodeList
-	(tuttiv1.State)(0),             // 14: tutti.v1.State
-	(*tuttiv1.Event)(nil),          // 15: tutti.v1.Event
-	(*Ticket)(nil),                 // 16: tutti.rows.Ticket
-	(*wire.Fallback)(nil),          // 17: tutti.wire.Fallback
-	(*wire.Signals)(nil),           // 18: tutti.wire.Signals
-	(*tuttiv1.Piece)(nil),          // 19: tutti.v1.Piece
-	(*tuttiv1.ClusterUse)(nil),     // 20: tutti.v1.ClusterUse
-	(*wire.RunStatus)(nil),         // 21: tutti.wire.RunStatus
-	(*tuttiv1.Reservation)(nil),    // 22: tutti.v1.Reservation
-	(*wire.Payer)(nil),             // 23: tutti.wire.Payer
+	(*ParentFence)(nil),            // 2: tutti.rows.ParentFence
+	(*ParentSubmission)(nil),       // 3: tutti.rows.ParentSubmission
+	(*ParentProgress)(nil),         // 4: tutti.rows.ParentProgress
+	(*ParentLien)(nil),             // 5: tutti.rows.ParentLien
+	(*ParentDying)(nil),            // 6: tutti.rows.ParentDying
+	(*ParentLoss)(nil),             // 7: tutti.rows.ParentLoss
+	(*ParentStandby)(nil),          // 8: tutti.rows.ParentStandby
+	(*ParentReservation)(nil),      // 9: tutti.rows.ParentReservation
+	(*ParentSearch)(nil),           // 10: tutti.rows.ParentSearch
+	(*ParentSurvivor)(nil),         // 11: tutti.rows.ParentSurvivor
+	(*ParentProgress_Culprit)(nil), // 12: tutti.rows.ParentProgress.Culprit
+	(*tuttiv1.JobSpec)(nil),        // 13: tutti.v1.JobSpec
+	(*wire.NodeList)(nil),          // 14: tutti.wire.NodeList
+	(tuttiv1.State)(0),             // 15: tutti.v1.State
+	(*tuttiv1.Event)(nil),          // 16: tutti.v1.Event
+	(*Ticket)(nil),                 // 17: tutti.rows.Ticket
+	(*wire.Fallback)(nil),          // 18: tutti.wire.Fallback
+	(*wire.Signals)(nil),           // 19: tutti.wire.Signals
+	(*tuttiv1.Piece)(nil),          // 20: tutti.v1.Piece
+	(*tuttiv1.ClusterUse)(nil),     // 21: tutti.v1.ClusterUse
+	(*wire.RunStatus)(nil),         // 22: tutti.wire.RunStatus
+	(*tuttiv1.Reservation)(nil),    // 23: tutti.v1.Reservation
+	(*wire.Payer)(nil),             // 24: tutti.wire.Payer
 }
 var file_tutti_rows_parent_proto_depIdxs = []int32{
-	12, // 0: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
-	0,  // 1: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
-	13, // 2: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
-	11, // 3: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
-	14, // 4: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
-	15, // 5: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
-	16, // 6: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
-	17, // 7: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
-	18, // 8: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
-	19, // 9: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
-	20, // 10: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
-	18, // 11: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
-	16, // 12: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	14, // 13: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	21, // 14: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	19, // 15: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	22, // 16: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
-	14, // 17: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	23, // 18: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	2,  // 0: tutti.rows.ParentCounter.fences:type_name -> tutti.rows.ParentFence
+	13, // 1: tutti.rows.ParentSubmission.spec:type_name -> tutti.v1.JobSpec
+	0,  // 2: tutti.rows.ParentProgress.stage:type_name -> tutti.rows.ParentProgress.Stage
+	14, // 3: tutti.rows.ParentProgress.groups:type_name -> tutti.wire.NodeList
+	12, // 4: tutti.rows.ParentProgress.culprit:type_name -> tutti.rows.ParentProgress.Culprit
+	15, // 5: tutti.rows.ParentProgress.state:type_name -> tutti.v1.State
+	16, // 6: tutti.rows.ParentProgress.history:type_name -> tutti.v1.Event
+	17, // 7: tutti.rows.ParentProgress.ticket:type_name -> tutti.rows.Ticket
+	18, // 8: tutti.rows.ParentProgress.fallback:type_name -> tutti.wire.Fallback
+	19, // 9: tutti.rows.ParentProgress.signals:type_name -> tutti.wire.Signals
+	20, // 10: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
+	21, // 11: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
+	19, // 12: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
+	17, // 13: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	15, // 14: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	22, // 15: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	20, // 16: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	23, // 17: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
+	15, // 18: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	24, // 19: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }
@@ -1426,15 +1494,15 @@ func file_tutti_rows_parent_proto_init() {
 		return
 	}
 	file_tutti_rows_lobby_proto_init()
-	file_tutti_rows_parent_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tutti_rows_parent_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tutti_rows_parent_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tutti_rows_parent_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_parent_proto_rawDesc), len(file_tutti_rows_parent_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

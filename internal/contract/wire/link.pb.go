@@ -904,7 +904,9 @@ type Part struct {
 	// WasBooked marks a booking that has lost its run. No cap keeps it waiting.
 	WasBooked bool `protobuf:"varint,451,opt,name=was_booked,json=wasBooked,proto3" json:"was_booked,omitempty"`
 	// AllPieces counts the workflow's, so that a restored parent can tell whether it has found them all.
-	AllPieces     int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
+	AllPieces int32 `protobuf:"varint,540,opt,name=all_pieces,json=allPieces,proto3" json:"all_pieces,omitempty"`
+	// Deadline is the job's, for such a parent too.
+	Deadline      int64 `protobuf:"varint,700,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,12 +1102,21 @@ func (x *Part) GetAllPieces() int32 {
 	return 0
 }
 
+func (x *Part) GetDeadline() int64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
 // SharedOrder stands for a workflow's priority and id in the order of waiting workflows, since those differ from site to site.
 type SharedOrder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// MostPriority is the most that all of its hosts grant.
-	MostPriority  int64  `protobuf:"varint,1,opt,name=most_priority,json=mostPriority,proto3" json:"most_priority,omitempty"`
-	TieBreak      uint64 `protobuf:"fixed64,2,opt,name=tie_break,json=tieBreak,proto3" json:"tie_break,omitempty"`
+	MostPriority int64  `protobuf:"varint,1,opt,name=most_priority,json=mostPriority,proto3" json:"most_priority,omitempty"`
+	TieBreak     uint64 `protobuf:"fixed64,2,opt,name=tie_break,json=tieBreak,proto3" json:"tie_break,omitempty"`
+	// Since is its submit time or any later begin time, by its home's clock wherever it is read.
+	Since         uint64 `protobuf:"varint,700,opt,name=since,proto3" json:"since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1150,6 +1161,13 @@ func (x *SharedOrder) GetMostPriority() int64 {
 func (x *SharedOrder) GetTieBreak() uint64 {
 	if x != nil {
 		return x.TieBreak
+	}
+	return 0
+}
+
+func (x *SharedOrder) GetSince() uint64 {
+	if x != nil {
+		return x.Since
 	}
 	return 0
 }
@@ -1695,14 +1713,12 @@ type JobNews struct {
 	// from a true to the next false, as long as the true is repeated. One that starts no jobs may ignore it.
 	Midway *bool `protobuf:"varint,4,opt,name=midway,proto3,oneof" json:"midway,omitempty"`
 	// Fenced is true from a parent whose restored workflows wait for the old machines. A child answers false
-	// once its own have all been heard, or have surely stopped. A bridge is not asked.
+	// once its own have all been heard, or have surely stopped, and says so then even if it was not asked.
 	Fenced *bool `protobuf:"varint,5,opt,name=fenced,proto3,oneof" json:"fenced,omitempty"`
 	// Last is the sender's latest id, and heard the latest that it was ever told of the receiver's. Either may be left out.
 	Last   uint64          `protobuf:"varint,400,opt,name=last,proto3" json:"last,omitempty"`
 	Heard  uint64          `protobuf:"varint,401,opt,name=heard,proto3" json:"heard,omitempty"`
 	Naming *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
-	// Restored comes before each Inventory of a cluster that has been restored alone. It is true while the cluster's fence stands.
-	Restored *bool `protobuf:"varint,540,opt,name=restored,proto3,oneof" json:"restored,omitempty"`
 	// Remnant, from a restored parent, has only a job and an attempt. The child answers with the rest.
 	Remnant       *Remnant `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1793,13 +1809,6 @@ func (x *JobNews) GetNaming() *JobNews_Naming {
 		return x.Naming
 	}
 	return nil
-}
-
-func (x *JobNews) GetRestored() bool {
-	if x != nil && x.Restored != nil {
-		return *x.Restored
-	}
-	return false
 }
 
 func (x *JobNews) GetRemnant() *Remnant {
@@ -3696,7 +3705,11 @@ type Inventory struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reports []*Report              `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	// Answers is the id of a Recount, or zero if it opens a session.
-	Answers       uint64 `protobuf:"varint,300,opt,name=answers,proto3" json:"answers,omitempty"`
+	Answers uint64 `protobuf:"varint,300,opt,name=answers,proto3" json:"answers,omitempty"`
+	// RestoredAlone says that the child has been restored without its parent, and so has forgotten every earlier workflow.
+	RestoredAlone bool `protobuf:"varint,700,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
+	// Fenced says that pieces which a restore has made it forget may still be running.
+	Fenced        bool `protobuf:"varint,701,opt,name=fenced,proto3" json:"fenced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3743,6 +3756,20 @@ func (x *Inventory) GetAnswers() uint64 {
 		return x.Answers
 	}
 	return 0
+}
+
+func (x *Inventory) GetRestoredAlone() bool {
+	if x != nil {
+		return x.RestoredAlone
+	}
+	return false
+}
+
+func (x *Inventory) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
 }
 
 // Recount asks for an Inventory in the middle of a session, and changes nothing. A partner's link opens with one.
@@ -4822,7 +4849,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\boverhead\x18\x01 \x01(\x03R\boverhead\x12\x1d\n" +
 	"\n" +
 	"hold_delay\x18\x02 \x01(\x03R\tholdDelay\x12!\n" +
-	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\xfe\x04\n" +
+	"\fcommit_delay\x18\x03 \x01(\x03R\vcommitDelay\"\x9b\x05\n" +
 	"\x04Part\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -4850,10 +4877,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\n" +
 	"was_booked\x18\xc3\x03 \x01(\bR\twasBooked\x12\x1e\n" +
 	"\n" +
-	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\"O\n" +
+	"all_pieces\x18\x9c\x04 \x01(\x05R\tallPieces\x12\x1b\n" +
+	"\bdeadline\x18\xbc\x05 \x01(\x03R\bdeadline\"f\n" +
 	"\vSharedOrder\x12#\n" +
 	"\rmost_priority\x18\x01 \x01(\x03R\fmostPriority\x12\x1b\n" +
-	"\ttie_break\x18\x02 \x01(\x06R\btieBreak\"-\n" +
+	"\ttie_break\x18\x02 \x01(\x06R\btieBreak\x12\x15\n" +
+	"\x05since\x18\xbc\x05 \x01(\x04R\x05since\"-\n" +
 	"\x05Watch\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\"\t\n" +
 	"\aWatched\"x\n" +
@@ -4889,7 +4918,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xb3\x06\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x84\x06\n" +
 	"\aJobNews\x12\x16\n" +
 	"\x06awaits\x18\x01 \x03(\x04R\x06awaits\x12)\n" +
 	"\x03end\x18\x02 \x01(\v2\x17.tutti.wire.JobNews.EndR\x03end\x12/\n" +
@@ -4898,8 +4927,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06fenced\x18\x05 \x01(\bH\x01R\x06fenced\x88\x01\x01\x12\x13\n" +
 	"\x04last\x18\x90\x03 \x01(\x04R\x04last\x12\x15\n" +
 	"\x05heard\x18\x91\x03 \x01(\x04R\x05heard\x123\n" +
-	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x12 \n" +
-	"\brestored\x18\x9c\x04 \x01(\bH\x02R\brestored\x88\x01\x01\x12.\n" +
+	"\x06naming\x18\xfe\x03 \x01(\v2\x1a.tutti.wire.JobNews.NamingR\x06naming\x12.\n" +
 	"\aremnant\x18\x9d\x04 \x01(\v2\x13.tutti.wire.RemnantR\aremnant\x1aq\n" +
 	"\x03End\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12%\n" +
@@ -4921,8 +4949,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\banswered\x18\x04 \x01(\bR\banswered\x12\x12\n" +
 	"\x04jobs\x18\x05 \x03(\x04R\x04jobsB\t\n" +
 	"\a_midwayB\t\n" +
-	"\a_fencedB\v\n" +
-	"\t_restored\"\xbf\x01\n" +
+	"\a_fenced\"\xbf\x01\n" +
 	"\x03Ask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12$\n" +
 	"\x04part\x18\x02 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x12\n" +
@@ -5061,10 +5088,12 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\bPartners\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x19\n" +
-	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"T\n" +
+	"\bin_doubt\x18\x03 \x01(\bR\ainDoubt\"\x95\x01\n" +
 	"\tInventory\x12,\n" +
 	"\areports\x18\x01 \x03(\v2\x12.tutti.wire.ReportR\areports\x12\x19\n" +
-	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\"\x19\n" +
+	"\aanswers\x18\xac\x02 \x01(\x04R\aanswers\x12&\n" +
+	"\x0erestored_alone\x18\xbc\x05 \x01(\bR\rrestoredAlone\x12\x17\n" +
+	"\x06fenced\x18\xbd\x05 \x01(\bR\x06fenced\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\"\xfa\x03\n" +
 	"\x06Report\x12\x10\n" +

@@ -44,7 +44,7 @@ var bugs = []bug{
 	{"restores: ids do not jump", "scheduling/parent/restore.go", "counter.Last+r.Skip", "counter.Last"},
 	{"restores: later workflows are not looked for", "scheduling/parent/search.go", "later = p.lacks(report.Job) ||", "later ="},
 	{"restores: the first cluster to answer decides", "scheduling/parent/survivor.go", "&& !p.seenEnough(w, s, latest)", "&& false"},
-	{"restores: a forgotten piece runs again", "scheduling/child/link.go", "l.TellOfRestore(l.lobby.HasFence())", ""},
+	{"restores: a forgotten piece runs again", "scheduling/child/link.go", "return l.state.RestoredAlone,", "return false,"},
 	{"restores: a forgotten piece runs on alone", "scheduling/child/restore.go", "c.fleet.KillForgottenPieces(agent)", ""},
 	{"reserved: any job borrows", "scheduling/child/job.go", "j.Borrows = lobby.Preemptible(spec, row.Ticket) && ", "j.Borrows = "},
 	{"reserved: tenants take more than the room", "scheduling/planner/tenant.go", "swap(line, slices.Concat(s.idle, s.cover), nil)", "s.release(line)"},

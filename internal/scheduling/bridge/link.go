@@ -13,9 +13,6 @@ import (
 func (b *Bridge) Connected(core.Peer) {
 	b.traits, b.state.LinkLost, b.changed = nil, 0, true
 	b.saveState()
-	if b.state.RestoredAlone {
-		b.link.TellOfRestore(b.state.Fenced)
-	}
 	b.link.Connected()
 	b.sendTraits()
 }
@@ -70,6 +67,8 @@ func (l *line) JobNews(news *wire.JobNews) {
 func (s *shared) tell(news *wire.JobNews) {
 	s.link.Send(&wire.ToParent{Body: &wire.ToParent_JobNews{JobNews: news}})
 }
+
+func (l *line) Restored() (alone, fenced bool) { return l.state.RestoredAlone, l.state.Fenced }
 
 // Expire lets go of the reservations that were kept to fall back on.
 func (l *line) Expire() {

@@ -84,9 +84,6 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 		return o
 	case l.parts[spec.Job] != nil && l.probeJob(spec) == nil:
 		return wait("Slurm has yet to give its owner's priority")
-	case l.state.Fenced && crosses(spec):
-		// A guest's home does not hear of the fence.
-		return wait("a piece from before its restore may still be running")
 	case now < l.book.barred[spec.Job].until:
 		return wait("its last hold was given up: " + l.book.barred[spec.Job].reason)
 	case l.book.crowded(spec):

@@ -101,13 +101,14 @@ func TestARestoredBridgeIsFencedUntilNoOldPilotCanBeRunning(t *testing.T) {
 	}
 }
 
-func TestAGuestWaitsForARestoredBridgesFence(t *testing.T) {
-	r, guest := started(t).restored(), partOf(2000, 1)
-	r.slurm.state.Nodes[3].Down, guest.Order = true, &wire.SharedOrder{}
+func TestARestoredBridgesInventoryTellsOfItsFence(t *testing.T) {
+	r := started(t).restored()
+	r.slurm.state.Nodes[3].Down = true
 	for _, when := range []float64{650, 700} {
 		r.until(when)
-		if q := r.quote(guest); q.Turn != (when == 700) {
-			t.Errorf("at %g s its quote is %v", when, q)
+		r.say(&wire.ToChild{Body: &wire.ToChild_Recount{Recount: &wire.Recount{Id: 1}}})
+		if inventory := last(r, (*wire.ToParent).GetInventory); inventory.Fenced != (when == 650) {
+			t.Errorf("at %g s it is %v", when, inventory)
 		}
 	}
 }

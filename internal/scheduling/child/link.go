@@ -54,14 +54,13 @@ func (l *link) connected() {
 		l.awaitParts()
 	}
 	l.saveLoss(0)
-	if l.state.RestoredAlone {
-		l.TellOfRestore(l.lobby.HasFence())
-	}
 	l.Connected()
 	l.lobby.Connected(core.ParentGroup)
 	l.planner.ParentConnected()
 	l.timers.Set(&l.rewatch, l.env.Now().Add(rewatchWithin), l.planner.WithdrawUnmentioned)
 }
+
+func (l *link) Restored() (alone, fenced bool) { return l.state.RestoredAlone, l.lobby.HasFence() }
 
 func (l *link) lost(since core.Time) {
 	l.saveLoss(since)

@@ -97,7 +97,7 @@ func (c *Child) followMachines() {
 			c.state.Machines = machines
 			c.env.Put(CounterKey, c.state)
 		}
-	case c.state.Machines != 0 && c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines:
+	case c.state.Machines != 0 && c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines && !c.fleet.HasForgottenPieces():
 		c.lobby.LiftFence()
 	default:
 		c.followMachinesSoon()
@@ -116,7 +116,7 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 		c.followMachinesSoon()
 	}
 	c.fleet.Receive(agent, m)
-	if greets && c.state.RestoredAlone {
+	if greets && c.state.Jobs >= core.RestoredNumbers {
 		c.fleet.KillForgottenPieces(agent)
 	}
 }

@@ -11,8 +11,8 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.ToChild": `watch ask decline hold commit abort go extend release forget withdraw doubt settle aims watched ask_estimates
 		signal partners retime cues places visit rank prolong:stays job_news:stays standby:stays recount:stays reserve:stays`,
 	"tutti.wire.Part": `job:job user begin:time limit:span fixed_start pieces candidate_of:job way at_once limits:span slack:span no_requeue grace:span
-		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays reservation:stays evicts`,
-	"tutti.wire.SharedOrder":  `most_priority tie_break`,
+		account:stays priority order submitted:stays booked:stays was_booked:stays had:stays all_pieces:stays deadline:stays reservation:stays evicts`,
+	"tutti.wire.SharedOrder":  `most_priority tie_break since`,
 	"tutti.wire.Rank":         `job:job priority attempt`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
@@ -51,7 +51,7 @@ var fields = map[protoreflect.FullName]string{
 
 	// News.
 	"tutti.wire.ToParent":  `inventory quote nudge held report survey traits estimates job_news:stays lacks:stays`,
-	"tutti.wire.Inventory": `reports answers:stays`,
+	"tutti.wire.Inventory": `reports fenced answers:stays restored_alone:stays`,
 	"tutti.wire.Traits":    `overhead:span hold_delay:span commit_delay:span`,
 	"tutti.wire.Quote": `id job:job turn estimate:time reason from:time room kept_until:time serial surveyed refused likely:time latest:time
 		growth least hope overhead:span clear_by:time`,

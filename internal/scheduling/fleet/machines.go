@@ -49,10 +49,24 @@ func (f *Fleet) AllPresent() bool {
 func (f *Fleet) KillForgottenPieces(agent int) {
 	p := &f.agents[agent-1]
 	for _, id := range slices.Sorted(maps.Keys(p.strays)) {
-		if core.GroupOf(p.strays[id].job) == core.ParentGroup && p.lost[id] == nil {
+		if p.isForgottenPiece(id) {
 			f.killStray(p, id)
 		}
 	}
+}
+
+// HasForgottenPieces reports whether any of those has yet to end.
+func (f *Fleet) HasForgottenPieces() bool {
+	for i := range f.agents {
+		if p := &f.agents[i]; len(p.strays) > 0 && slices.ContainsFunc(slices.Sorted(maps.Keys(p.strays)), p.isForgottenPiece) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *peer) isForgottenPiece(stray uint64) bool {
+	return core.GroupOf(p.strays[stray].job) == core.ParentGroup && p.lost[stray] == nil
 }
 
 // Ordered returns a run's task, and whether that had a script.

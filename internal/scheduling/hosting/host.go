@@ -39,6 +39,8 @@ type Parent interface {
 	ArchiveGuest(job *tuttiv1.Job, again bool)
 	// Archived returns a finished job of any kind, or nil.
 	Archived(id uint64) *tuttiv1.Job
+	// SeeksGuests reports whether a cluster may be running some that the parent's restore has made it forget.
+	SeeksGuests(group int) bool
 }
 
 // A Host has a site's guests.
@@ -63,7 +65,9 @@ type Host struct {
 // A child is what the host knows of one of the site's clusters.
 type child struct {
 	// up lasts from a session's inventory to its end.
-	up     bool
+	up bool
+	// fenced is as in an inventory, until the child says otherwise.
+	fenced bool
 	traits *wire.Traits
 	// front is that of its latest survey.
 	front []uint64

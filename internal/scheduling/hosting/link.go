@@ -39,6 +39,8 @@ type link struct {
 	// counted is set once an inventory has said what attempts the guests have.
 	counted bool
 
+	// toldFenced is what the last inventory told the home.
+	toldFenced bool
 	// guests are by their ids at home.
 	guests map[uint64]*guest
 	// outbox has the orders that wait for a row to be saved, and those behind them.
@@ -138,7 +140,7 @@ func (l *link) recount() {
 
 // takeStock follows an inventory that the child made after all of the link's orders, and opens the link if the home is there.
 func (l *link) takeStock(inventory *wire.Inventory) {
-	guests, own := sorted(l.guests), &wire.Inventory{}
+	guests, own := sorted(l.guests), &wire.Inventory{Fenced: l.fenced()}
 	for _, g := range guests {
 		clear(g.attempts)
 	}
@@ -149,7 +151,7 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 			own.Reports = append(own.Reports, report)
 		}
 	}
-	l.counted = true
+	l.counted, l.toldFenced = true, own.Fenced
 	if l.presence == present {
 		l.openings++
 		l.state, l.opening = open, l.openings

@@ -21,6 +21,11 @@ func (h *Host) FromChild(group int, m *wire.ToParent) *wire.ToParent {
 			l.tell(m)
 		}
 		return m
+	case *wire.ToParent_JobNews:
+		if body.JobNews.Fenced != nil {
+			c.fenced = false
+			h.FollowFence(group)
+		}
 	}
 	if len(c.links) == 0 {
 		return m
@@ -57,13 +62,13 @@ func (h *Host) inventory(c *child, m *wire.Inventory) *wire.ToParent {
 		}
 		return nil
 	}
-	c.up = true
+	c.up, c.fenced = true, m.Fenced
 	rest := slices.DeleteFunc(slices.Clone(m.Reports), func(report *wire.Report) bool { return h.guestOn(c, report.Job) != nil })
 	for _, l := range c.links {
 		l.takeStock(m)
 		l.forgetIfEnded()
 	}
-	return &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Reports: rest}}}
+	return &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Reports: rest, RestoredAlone: m.RestoredAlone, Fenced: m.Fenced}}}
 }
 
 // hear takes a message about the guest alone.

@@ -86,14 +86,19 @@ func (l *Lobby) BehindFence(id uint64) string {
 	if l.fence.row == nil || id/core.MaxGroups > l.fence.row.Last {
 		return ""
 	}
-	job, _ := l.host.Live(id)
-	if a := l.arrays[job.Ticket.GetArray()]; a != nil {
-		job.Scripted = HasScript(l.specOf(a))
-	}
-	if !job.Scripted || job.Begun {
+	if job, _ := l.host.Live(id); job.Begun || !l.Scripted(id) {
 		return ""
 	}
 	return FencedReason
+}
+
+// Scripted reports whether a live job has a script, or its array has.
+func (l *Lobby) Scripted(id uint64) bool {
+	job, _ := l.host.Live(id)
+	if a := l.arrays[job.Ticket.GetArray()]; a != nil {
+		return HasScript(l.specOf(a))
+	}
+	return job.Scripted
 }
 
 // HasScript reports whether any piece of a spec has one, in any of its forms.

@@ -56,8 +56,9 @@ type link struct {
 	// strayedAt is since when this session has seen the clock out of step, or zero.
 	strayedAt core.Time
 	// search is the parent's, if it has one.
-	search      *search
-	restoration restoration
+	search *search
+	// restoredAlone is as in its last inventory.
+	restoredAlone bool
 }
 
 func (g *registry) link(group int) *link {

@@ -140,7 +140,7 @@ func (g *registry) guestsIn(ls *listing, ids []uint64) []*tuttiv1.Summary {
 // forgottenRuns stands for the pieces of an attempt that had go, and that a partner, or a cluster that was restored alone, no longer
 // knows. Only a restore does that. So they may have completed, or still be running, and no attempt follows by itself.
 func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus) {
-	if !pt.link.remote() && pt.link.restoration == unrestored || !w.begun() {
+	if !pt.link.remote() && !pt.link.restoredAlone || !w.begun() {
 		return nil
 	}
 	known := w.runs()

@@ -97,6 +97,9 @@ func (p *Parent) pollSearch() {
 			}
 		}
 		p.settleSurvivors()
+		for _, cluster := range p.site.Clusters {
+			p.partners.Host.FollowFence(cluster.Group)
+		}
 		p.pollSearch()
 	})
 }
@@ -214,7 +217,9 @@ func (p *Parent) askForRemnant(l *link, report *wire.Report) {
 func (p *Parent) takeRemnant(l *link, remnant *wire.Remnant) {
 	if p.search != nil && p.search.survivors[remnant.Job].isOn(l) {
 		if f := p.search.survivors[remnant.Job].find(l, remnant.Attempt); f != nil {
-			f.remnant = remnant
+			if f.remnant = remnant; f.isGuest() && f.report.Phase != wire.Phase_PHASE_ENDED {
+				p.sendRelease(l, remnant.Job, remnant.Attempt, wire.Outcome_OUTCOME_CANCELLED)
+			}
 			p.settleSurvivor(remnant.Job)
 		}
 	}
@@ -271,4 +276,23 @@ func (p *Parent) checkSearch(id uint64) error {
 		return connect.Errorf(connect.CodeUnavailable, "job %d is later than the backup that was restored, and not every cluster has said what it has of it", id)
 	}
 	return nil
+}
+
+// isGuest reports whether a find is known to be a partner's. Its home will be told that it is forgotten, so it is only stopped.
+func (f *find) isGuest() bool {
+	part := f.remnant.GetPart()
+	return part.GetOrder() != nil && part.AllPieces == 0
+}
+
+func (p served) SeeksGuests(group int) bool {
+	if p.search == nil {
+		return false
+	}
+	l, isOwn := p.link(group), func(f *find) bool { return f.remnant != nil && !f.isGuest() }
+	for id, s := range p.search.survivors { //nolint:gocritic // any will do
+		if s.isOn(l) && p.live[id] == nil && !slices.ContainsFunc(s.finds, isOwn) {
+			return true
+		}
+	}
+	return p.search.awaits(l)
 }

@@ -72,7 +72,7 @@ func (s *survivor) latest(lacked bool) []*find {
 func (p *Parent) seenEnough(w *workflow, s *survivor, latest []*find) bool {
 	if !every(s.row.Groups, func(group int32) bool { return p.link(int(group)).open }) {
 		return false
-	} else if !p.counter.RestoredAlone {
+	} else if !p.counter.RestoredAlone || slices.ContainsFunc(s.finds, (*find).isGuest) {
 		return every(s.finds, (*find).gone)
 	}
 	described := every(latest, func(f *find) bool { return f.remnant != nil || f.link.remote() })

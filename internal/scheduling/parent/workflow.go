@@ -135,6 +135,7 @@ func (g *registry) splitParts(id uint64, spec *tuttiv1.JobSpec, pieces []*tuttiv
 				Priority:    int64(spec.Priority),
 				Submitted:   int64(submitted),
 				Begin:       int64(core.TimeOf(spec.Begin)),
+				Deadline:    int64(core.TimeOf(spec.Deadline)),
 				AllPieces:   int32(len(pieces)),
 				AtOnce:      len(pieces) == 1 && !spec.Book && !evicts(spec),
 				Evicts:      evicts(spec),
@@ -189,7 +190,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Fenced(g.fenceOf(w.id))
 	case w.eligible() && g.lobby.BehindFence(w.id) != "":
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, g.lobby.BehindFence(w.id)
-	case w.eligible() && w.behindAClustersFence():
+	case w.eligible() && g.behindAClustersFence(w):
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, lobby.FencedReason
 	case w.spec.Begin > s.Submitted && start <= core.TimeOf(w.spec.Begin):
 		s.Cause = tuttiv1.Cause_CAUSE_BEGIN

@@ -19,6 +19,7 @@ func (d *Desk) OrderOf(job uint64, spec *tuttiv1.JobSpec, submitted core.Time) *
 	name := fnv.New32a()
 	name.Write([]byte(d.site.Name))
 	order := &wire.SharedOrder{MostPriority: math.MaxInt64, TieBreak: core.TieBreak(submitted, job, name.Sum32())}
+	order.Since = uint64(max(submitted, core.TimeOf(spec.Begin)))
 	for option := range jobspec.EveryOption(spec.Pieces) {
 		if r := d.byName[option.Cluster]; r != nil && !spec.Urgent {
 			order.MostPriority = min(order.MostPriority, int64(r.row.Terms.GetPriority()))

@@ -15,6 +15,8 @@ type Queue interface {
 	AskEstimates(m *wire.AskEstimates)
 	Decline(m *wire.Decline)
 	JobNews(m *wire.JobNews)
+	// Restored returns what an inventory says of that.
+	Restored() (alone, fenced bool)
 	// Expire follows the end of the link's lease, once the holds have been given up.
 	Expire()
 }

@@ -2,9 +2,6 @@ package uplink
 
 import "tutti/internal/contract/wire"
 
-// TellOfRestore must precede Connected in a cluster that has been restored alone.
-func (l *Link) TellOfRestore(fenced bool) { l.tell(&wire.JobNews{Restored: &fenced}) }
-
 // jobNews answers a restored parent's question about an attempt, and leaves any other news to the queue.
 func (l *Link) jobNews(news *wire.JobNews) {
 	if news.Remnant == nil {

@@ -46,11 +46,12 @@ func (l *Link) Connected() {
 }
 
 func (l *Link) sendInventory(answers uint64) {
-	reports := l.book.Inventory()
-	for _, r := range reports {
+	inventory := &wire.Inventory{Reports: l.book.Inventory(), Answers: answers}
+	inventory.RestoredAlone, inventory.Fenced = l.queue.Restored()
+	for _, r := range inventory.Reports {
 		l.addDoubt(r)
 	}
-	l.Send(&wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{Reports: reports, Answers: answers}}})
+	l.Send(&wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: inventory}})
 }
 
 // Lost starts the countdown of the lease that holds live on. The caller saves since, so that
