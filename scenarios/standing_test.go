@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
@@ -197,6 +196,35 @@ func TestABookingsRetryPassesAWorkflowThatWasPromisedItsEnd(t *testing.T) {
 }
 
 func TestARetryThatAwaitsItsLostNodeKeepsTheOthers(t *testing.T) {
-	start := retryBeforeAPromise(t, 8).runs("next")[0].Start
-	knownbug.Expect(t, "a retry that awaits its lost node", errorIf(start < 200, "the lower workflow took them at %.1f", start))
+	r := retryBeforeAPromise(t, 8)
+	r.wantRerun("beam", 105, 110)
+	r.wantCompleted("beam")
+	r.wantStart("next", 205, 215)
+}
+
+// awaitLostNode has work of a higher priority, with all of a, lose a node for some seconds while a workflow is promised its end.
+func awaitLostNode(t *testing.T, high *trace.Line, down float64) result {
+	s := cappedStage(t)
+	s.send(0, ranked(1, high))
+	s.send(1, job("next", "ann", 100, on("a", 4), on("b", 1)))
+	s.send(2, job("short", "ann", 20, on("a", 2)))
+	s.send(50, nodeDown("a1", down))
+	return s.finish(700)
+}
+
+func TestAHigherPriorityThatAwaitsItsLostNodeKeepsTheOthers(t *testing.T) {
+	for _, high := range []*trace.Line{job("high", "cy", 100, on("a", 8)), job("high", "cy", 100, on("a", 8), on("b", 8))} {
+		t.Run(fmt.Sprint(len(high.Pieces), " pieces"), func(t *testing.T) {
+			r := awaitLostNode(t, high, 5)
+			r.wantRerun("high", 55, 60)
+			r.wantStart("next", 155, 165)
+			r.wantStart("short", 155, 165)
+		})
+	}
+}
+
+func TestAPromiseDoesNotYieldForANodeThatStaysAway(t *testing.T) {
+	r := awaitLostNode(t, job("high", "cy", 100, on("a", 8), on("b", 8)), 300)
+	r.wantStart("next", 115, 116)
+	r.wantRerun("high", 350, 355)
 }

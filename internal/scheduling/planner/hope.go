@@ -104,7 +104,7 @@ func (s *sweep) reserveHope(e *Entry, hope *wire.Hope, last int64, own []Span) [
 	}
 	second, more := s.reserveSecond(e, first, last, own...)
 	if second.Take == nil {
-		return s.borrow(e, first, last, held)
+		return s.borrow(e, noClout, first, last, held) // A pass has lifted the lower holds already.
 	}
 	return append(more, s.reserveSlip(e, second, hope.Until, held)...)
 }

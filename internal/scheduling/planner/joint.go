@@ -1,8 +1,6 @@
 package planner
 
 import (
-	"math"
-
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fairshare"
@@ -64,7 +62,7 @@ func (s *sweep) waiter() waiter { return waiterOf(s.item) }
 
 func waiterOf(item *fairshare.Item[*Entry]) waiter {
 	if item.Kind == kindCapped {
-		return waiter{Entry: item.Value, from: plan.Never, clout: math.MinInt32}
+		return waiter{Entry: item.Value, from: plan.Never, clout: noClout}
 	}
 	return waiter{Entry: item.Value, from: item.From, clout: cloutOf(item.Value, item.Priority)}
 }
@@ -94,7 +92,7 @@ func (s *sweep) reserveWaiter(w waiter) (reserved Span, more []Span) {
 		s.asSurveyed(&reserved)
 	}
 	reserved.reserve(&s.line.Timeline)
-	more = s.borrow(w.Entry, max(w.from, w.NotBefore), s.limit(), reserved)
+	more = s.borrow(w.Entry, w.clout, max(w.from, w.NotBefore), s.limit(), reserved)
 	if reserved.Take != nil && w.slipsUntil > reserved.From {
 		more = append(more, s.reserveSlip(w.Entry, reserved, w.slipsUntil)...)
 	}

@@ -65,6 +65,8 @@ type loans struct {
 	until  int64
 	stock  *stock
 	free   *plan.Pass
+	// overLower counts the entries whose loans have been tried over lower holds.
+	overLower int
 }
 
 func (p *Planner) newLoans(now int64) loans {
@@ -77,7 +79,7 @@ func (p *Planner) newLoans(now int64) loans {
 	}
 	free := &plan.Pass{}
 	free.Borrow(a.stock.line, now+soonest)
-	return loans{a.absent, a.until, a.stock, free}
+	return loans{absent: a.absent, until: a.until, stock: a.stock, free: free}
 }
 
 // serve reports whether a family could use any absent node.
@@ -157,8 +159,8 @@ func (s *sweep) earliestWith(d loan, e *Entry, first, last int64) int64 {
 }
 
 // borrow keeps what an entry would need, beyond its reserved span, to start sooner if the
-// absent nodes came back. It returns the spans that this adds.
-func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
+// absent nodes came back, and the holds below its clout gave way. It returns the spans that this adds.
+func (s *sweep) borrow(e *Entry, clout, first, last int64, reserved Span) []Span {
 	if reserved.Take != nil {
 		last = min(last, reserved.From-1)
 	}
@@ -168,16 +170,41 @@ func (s *sweep) borrow(e *Entry, first, last int64, reserved Span) []Span {
 		return nil
 	}
 	var d loan
+	var way []*obstacle
 	hoped, more := s.reserveAlso(e, func() (at int64, needs []plan.Need) {
+		way = s.liftForLoans(offers, e, clout, first)
 		at, d = s.bestOf(offers, e, first, last)
 		return at, d.others
 	}, reserved)
+	swap(&s.line.Timeline, nil, spansOf(way))
 	if hoped.Take == nil {
 		return nil
 	}
 	lent, _ := s.loans.free.Take(d.absent, hoped.From, e.Length, nil)
 	s.loans.free.Reserve(hoped.From, hoped.Until, lent)
 	return append(more, s.reserveSlip(e, hoped, s.loans.until, reserved)...)
+}
+
+// mostOverLower bounds the entries for which one sweep looks whether lower holds are in the way of a loan.
+const mostOverLower = 16
+
+// liftForLoans takes lower holds off the line, if only they stop an entry from starting with one of some loans as soon as it may.
+// They yield once the absent nodes are back. Until then nothing lower may take the rest of its nodes.
+func (s *sweep) liftForLoans(offers []loan, e *Entry, clout, first int64) []*obstacle {
+	if !s.outranks(clout) || s.loans.overLower == mostOverLower {
+		return nil
+	}
+	at := max(first, s.now+soonest)
+	offers = slices.DeleteFunc(slices.Clone(offers), func(d loan) bool { return !s.loans.free.Fits(d.absent, at, e.Length) })
+	fits := func() bool {
+		return slices.ContainsFunc(offers, func(d loan) bool { return s.line.Fits(d.others, at, e.Length) })
+	}
+	if len(offers) == 0 || fits() {
+		return nil
+	}
+	s.loans.overLower++
+	s.line.Looks += len(s.obstacles)
+	return s.liftWay(clout, at, at+e.Length, fits)
 }
 
 // reserveSlip keeps what room there is for a start to slip until a time, beyond a span that the

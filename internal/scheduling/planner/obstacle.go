@@ -86,11 +86,14 @@ func (p *Planner) topClout() int64 {
 	return top
 }
 
+// noClout is below every obstacle.
+const noClout = math.MinInt32
+
 // cloutOf returns the priority below which obstacles give way to an entry that has some priority. None
 // does to a booking that may yet be refused, or to a part that evicts.
 func cloutOf(e *Entry, priority int64) int64 {
 	if e.part != nil && (e.part.spec.Booked || e.part.spec.Evicts) && priority != core.KeptPriority {
-		return math.MinInt32
+		return noClout
 	}
 	return priority
 }
@@ -137,20 +140,29 @@ func putBack(lifted []*obstacle, fits func() bool, lines ...*plan.Timeline) (way
 	return way
 }
 
+// liftWay is for something that does not fit in [from, until). It takes the fewest obstacles below a clout off the line
+// that let it, and returns those. If all are too few, it takes none.
+func (s *sweep) liftWay(clout, from, until int64, fits func() bool) []*obstacle {
+	line, lower := &s.line.Timeline, below(s.obstacles, clout, from, until)
+	swap(line, spansOf(lower), nil)
+	if len(lower) == 0 || !fits() {
+		swap(line, nil, spansOf(lower))
+		return nil
+	}
+	return putBack(lower, fits, line)
+}
+
 // overLower returns the room that an entry would have at a time if the fewest lower obstacles gave
 // way, and those. The span has no take if that is not enough. It leaves the line as it was.
 func (s *sweep) overLower(w waiter, at int64) (span Span, way []*obstacle) {
-	line, lower := &s.line.Timeline, below(s.obstacles, w.clout, at, at+w.Length)
+	line := &s.line.Timeline
 	fits := func() bool {
 		s.line.Looks += len(w.family.classes)
 		return line.Fits(w.Needs, at, w.Length)
 	}
-	swap(line, spansOf(lower), nil)
-	if len(lower) == 0 || !fits() {
-		swap(line, nil, spansOf(lower))
+	if way = s.liftWay(w.clout, at, at+w.Length, fits); way == nil {
 		return Span{}, nil
 	}
-	way = putBack(lower, fits, line)
 	span = Span{Job: w.ID, From: at, Until: at + w.Length}
 	span.Take, _ = s.line.Take(w.Needs, at, w.Length, nil)
 	swap(line, nil, spansOf(way))

@@ -45,7 +45,7 @@ func (p *pass) place(e *Entry, from int64, found Span) Span {
 	from = max(from, e.NotBefore)
 	mayBorrow := p.loans.serve(e.family)
 	if mayBorrow {
-		p.keep(p.borrow(e, from, p.lastStart(e.family), reserved))
+		p.keep(p.borrow(e, e.clout(), from, p.lastStart(e.family), reserved))
 	}
 	if found.From == leftOut && from <= p.now && e.family.single && (!mayBorrow || e.Nodes == 1) {
 		p.skips.limit(e.family, e.Nodes, e.Length-1)
