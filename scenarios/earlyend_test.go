@@ -9,7 +9,7 @@ import (
 
 // Each node has an agent of its own, so the first job ends on them one at a time.
 func TestANarrowJobDoesNotTakeTheFirstNodesOfAnEarlyEnd(t *testing.T) {
-	kinds := map[string][]trace.Piece{"job": {on("a", 4)}, "workflow": {on("a", 4), on("b", 2)}}
+	kinds := map[string][]trace.Piece{"job": {on("a", 4)}, "workflow": {on("a", 4), on("b", 2)}, "pair of pieces": {on("a", 2), on("a", 2)}}
 	for first, ending := range kinds {
 		for next, wide := range kinds {
 			for how, runtime := range map[string]float64{"completes": 20, "is cancelled": hour} {
@@ -41,4 +41,14 @@ func TestASilentMachineDoesNotKeepTheOtherNodesOfAnEarlyEnd(t *testing.T) {
 	s.At(20, func() { s.silence(trace.Isolate, "a4", 60) })
 	s.send(20, &trace.Line{Cancel: "first"})
 	s.wantAt(27, "low", running)
+}
+
+// The second piece has a limit of its own.
+func TestAPieceThatGoesOnDoesNotKeepTheNodesOfOneThatHasEnded(t *testing.T) {
+	s := machines(t)
+	brief := on("a", 2)
+	brief.Limit = 20
+	s.send(0, job("first", "ann", hour, on("a", 2), brief))
+	s.send(3, job("low", "cy", hour, on("a", 2)))
+	s.wantAt(22, "low", running)
 }

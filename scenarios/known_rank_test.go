@@ -3,20 +3,8 @@ package scenarios
 import (
 	"testing"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
-
-// The workflow's two pieces on a end one after the other.
-func TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds(t *testing.T) {
-	s := machines(t)
-	s.send(0, job("first", "ann", 2*hour, on("a", 2), on("a", 2)))
-	s.send(2, ranked(5, job("wide", "bob", hour, on("a", 4))))
-	s.send(3, job("low", "cy", hour, on("a", 2)))
-	s.send(20, &trace.Line{Cancel: "first"})
-	s.RunUntil(40)
-	knownbug.Expect(t, "pieces that end one after another", errorIf(s.get("low").Summary.State == running, "it waits an hour for the lower job"))
-}
 
 // passesOneThatIsPutOff submits two workflows at once. The first one's turn has not come on b, so its joint start is known only
 // after the next survey. It is short enough for the later one to have its turn on a. That one is another user's, so it cannot pass by a move.

@@ -121,7 +121,11 @@ func (b *book) followPiece(h *hold, run *fleet.Run) {
 		})
 	}
 	if run.Status.GetEnded() == 0 {
-		o := &occupant{run: run, owner: b.planner.Tree.Member(spec.Account, spec.User), nodes: nodes, changed: func() { b.holdChanged(h) }}
+		o := &occupant{run: run, owner: b.planner.Tree.Member(spec.Account, spec.User), nodes: nodes}
+		o.changed = func() {
+			b.freeTogether(h, o)
+			b.holdChanged(h)
+		}
 		o.piece, o.priority = spec.Pieces[len(h.runs)-1], func() int64 { return h.Row.Part.Priority }
 		b.occupancy.occupy(o, time.Duration(h.limitOf(len(h.runs)-1)), h.untilOf(len(h.runs)-1).Add(h.roomBeyond()))
 		b.refundUnstarted(h, run)

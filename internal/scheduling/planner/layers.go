@@ -96,6 +96,9 @@ func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 	for _, pt := range p.parts.bookings {
 		pt.view = nil
 	}
+	for _, e := range p.endings { //nolint:gocritic // each is by itself
+		e.spans = nil
+	}
 	for _, f := range p.index.families { //nolint:gocritic // each is by itself
 		f.divide(lots)
 	}

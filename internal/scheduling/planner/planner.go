@@ -77,6 +77,8 @@ type Planner struct {
 	reservations reservations
 	// passed has, for each job that replaces its lost nodes, the entries that it has overtaken.
 	passed map[uint64][]*Entry
+	// endings is by workflow.
+	endings map[uint64]*ending
 
 	pace     pace
 	trial    trial
@@ -100,6 +102,7 @@ func New(env core.SchedulerEnv, timers *timers.Queue, s *site.Site, cluster *sit
 		surveyor: surveyor{clusters: len(s.Clusters)},
 		absences: absences{row: &rows.ChildAbsences{}},
 		passed:   map[uint64][]*Entry{},
+		endings:  map[uint64]*ending{},
 	}
 	p.reservations.tenants = map[string][]*part{}
 	p.pace.divide(len(cluster.Classes))

@@ -109,7 +109,7 @@ func (p *pass) addUndecided(spans ...Span) {
 	}
 }
 
-// keepFromAll begins a pass with the room that no rank may take: the holds' undecided room, and the starts that were just quoted.
+// keepFromAll begins a pass with the room that no rank may take: the holds' undecided room, the starts that were just quoted, and endings.
 // There may be thousands of those, so they get their margins together.
 func (p *pass) keepFromAll() {
 	keep := p.keepUndecided
@@ -119,6 +119,14 @@ func (p *pass) keepFromAll() {
 	}
 	for _, pt := range p.planner.parts.pinned {
 		keep(pt.pin...)
+	}
+	for _, e := range p.planner.endings { //nolint:gocritic // a sum
+		for _, s := range e.spans {
+			if s.Until > p.now {
+				keep(s)
+				p.passAgainAt(s.Until)
+			}
+		}
 	}
 	for lot := range int32(len(p.capacity)) {
 		least := int32(math.MaxInt32)
