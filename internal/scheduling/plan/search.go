@@ -16,15 +16,7 @@ func found(start, notAfter int64) (int64, bool) {
 	return start, true
 }
 
-// A search begins to leap once it has tried in vain to split mostSplits starts, and has also spent mostLooks, at over cheapTry
-// for each. Each further try is then a quarter as far again from the first. So no search costs much more than a walk through the plan.
-const (
-	mostSplits = 128
-	mostLooks  = 16_384
-	cheapTry   = 32
-)
-
-// search returns a time such that no start from notBefore up to it fits, unless it had to leap. Unless it
+// search returns a time such that no start from notBefore up to it fits. Unless it
 // is Never or after notAfter, it fits itself. looks counts the times that it looked at a class.
 //
 // Where the nodes cannot be split, some classes have too few for the needs that depend on them.
@@ -37,16 +29,13 @@ func (t *Timeline) search(needs []Need, notBefore, notAfter, length int64) (star
 		return start, looks
 	}
 	free := make([]int32, len(t.columns))
-	for tries := 1; start <= notAfter && start != Never; tries++ {
+	for start <= notAfter && start != Never {
 		for _, class := range d.classes {
 			free[class] = t.columns[class].gives(start, End(start, length))
 		}
 		looks += len(d.classes)
 		if d.split.place(free) {
 			break
-		}
-		if tries > mostSplits && looks+d.looks() > max(mostLooks, cheapTry*tries) {
-			start = End(start, (start-first)/4)
 		}
 		var more int
 		start, more = t.searchSum(d.split.bottleneck(), start, notAfter, length)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 // quotedBehindGaps has holds take two sets of so many kinds of node by turns. It says what is wrong with the start of a part that needs a node of each.
@@ -32,13 +31,9 @@ func quotedBehindGaps(t *testing.T, gaps int, each int32) error {
 }
 
 func TestAStartBehindThousandsOfGapsOfTheWrongKindsIsTheEarliest(t *testing.T) {
-	for gaps, each := range map[int]int32{900: 1, 5000: 1, 3000: 3} {
+	for gaps, each := range map[int]int32{900: 1, 5000: 1, 3000: 3, 901: 20} {
 		if err := quotedBehindGaps(t, gaps, each); err != nil {
 			t.Errorf("behind %d, %v", gaps, err)
 		}
 	}
-}
-
-func TestKnownAStartBehindHundredsOfGapsAmongDozensOfKindsIsNotTheEarliest(t *testing.T) {
-	knownbug.Expect(t, "many gaps of the wrong kinds", quotedBehindGaps(t, 900, 20))
 }
