@@ -25,3 +25,19 @@ That part was then exact at each of nine sizes from 900 to 4,500 gaps. `TestKnow
 Our first test, with 500 gaps, passed before the fix, probably because a leap landed in the last hold.
 
 Leaps now also wait until the tries have cost 32 looks each. A cheaper search costs about as much as a walk through the plan, which any job may take, so it is exact however many gaps there are. The known test has 40 kinds of node.
+
+## The leaps are gone
+
+We had said that the stall would be back with no bound, and had never compared an exact search with that of an ordinary job, which has none. These plans were built to defeat both. Each cell is one search on a busy machine, in ms.
+
+| kinds, pieces, gaps | with leaps, and how late | exact | one wide job on the same plan |
+| --- | --- | --- | --- |
+| 40, 2, 900 | 1.4, 15% | 6 | 3 to 5 |
+| 40, 2, 5,000 | 2, 24% | 35 | 45 |
+| 256, 2, 5,000 | 10, 15% | 280 | 310 |
+| 256, 64, 5,000, in three patterns | 7 to 11, up to 23% | 200 to 410 | 190 to 280 |
+| the same, with gaps on only two kinds | | 24 | 44 |
+| 256, 64, 20,000 | 13, 16% | 1,440 | 1,250 to 1,580 |
+
+So since the flow has been kept between tries, the leaps have guarded against little that any job could not do, and gave a wrong start for it. We removed them. `TestAStartBehindThousandsOfGapsOfTheWrongKindsIsTheEarliest` has the 40 kinds.
+The cost is in the table: on such a plan, these workflows now hold up the loop as wide jobs do.

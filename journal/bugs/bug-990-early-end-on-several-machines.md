@@ -16,5 +16,17 @@ Only an ordinary job that might be requeued kept its nodes together.
 
 **Not done.** The plan could expect the rest of the nodes soon instead. But a start would then be promised on nodes that are not known to be empty.
 
-**What stays.** Each piece is a run of its own, and so is each job. Several that end together still free their nodes in turn. A hetjob's other pieces are stopped only after the first has ended, so it cannot wait for them.
-`TestKnownANarrowJobTakesTheNodesOfTheFirstPieceThatEnds` is expected to fail.
+## Pieces
+
+Each piece is a run of its own, so two pieces of one workflow on one cluster still freed their nodes in turn.
+
+| Option | Verdict |
+| --- | --- |
+| The first run puts off its end, as for its own shares | A hetjob's other pieces, and those that `need` this one, wait for word of that end |
+| It ends, and keeps its nodes as remains | The plan would show a gap that begins in 6 s, which a lower workflow could be promised |
+| **Its nodes are [undecided room](../undecided-room.md)** | Chosen. It saves nothing and changes no report, so at worst it idles them |
+
+They wait for 1 s, or for 6 s while another piece is being stopped, and not for a silent machine. A new leader does not take the wait over, and nor does a piece whose nodes were kept for a hetjob's script.
+The first test above now has such a pair, and `TestAPieceThatGoesOnDoesNotKeepTheNodesOfOneThatHasEnded` has the bound.
+
+Ends that are further apart are those of any two jobs. Up to the second, the cluster sees just what it would if that job ran to its limit, and then the gap is real. Only a scheduler with no backfill could leave it empty in both cases.
