@@ -198,7 +198,9 @@ type BridgeHold struct {
 	// Fatal says that the reason is its owner's, so no other attempt would do better.
 	Fatal bool `protobuf:"varint,260,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	// Emptied counts the nodes of the jobs that its pilots were sent to preempt.
-	Emptied       int32 `protobuf:"varint,620,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	Emptied int32 `protobuf:"varint,620,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// StageIns is as in a Report.
+	StageIns      []*wire.RunStatus `protobuf:"bytes,780,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *BridgeHold) GetEmptied() int32 {
 		return x.Emptied
 	}
 	return 0
+}
+
+func (x *BridgeHold) GetStageIns() []*wire.RunStatus {
+	if x != nil {
+		return x.StageIns
+	}
+	return nil
 }
 
 // Reservation is one in Slurm. It never changes, but another may replace it.
@@ -581,7 +590,11 @@ type BridgeHold_Piece struct {
 	// FellSilent says that the pilot stopped calling while the bridge was there, and could reach Slurm.
 	FellSilent bool `protobuf:"varint,11,opt,name=fell_silent,json=fellSilent,proto3" json:"fell_silent,omitempty"`
 	// Retries counts the pilots that it has had before this one, in the same reservation.
-	Retries       uint32 `protobuf:"varint,260,opt,name=retries,proto3" json:"retries,omitempty"`
+	Retries uint32 `protobuf:"varint,260,opt,name=retries,proto3" json:"retries,omitempty"`
+	// StagedFrom is when its pilot was told to run the stage-in, until that has been charged for.
+	// StagedUntil is when it was last heard since, to within a minute.
+	StagedFrom    int64 `protobuf:"varint,780,opt,name=staged_from,json=stagedFrom,proto3" json:"staged_from,omitempty"`
+	StagedUntil   int64 `protobuf:"varint,781,opt,name=staged_until,json=stagedUntil,proto3" json:"staged_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +713,20 @@ func (x *BridgeHold_Piece) GetRetries() uint32 {
 	return 0
 }
 
+func (x *BridgeHold_Piece) GetStagedFrom() int64 {
+	if x != nil {
+		return x.StagedFrom
+	}
+	return 0
+}
+
+func (x *BridgeHold_Piece) GetStagedUntil() int64 {
+	if x != nil {
+		return x.StagedUntil
+	}
+	return 0
+}
+
 // Shrink says that a piece gave nodes back to Slurm, and how many it had left.
 type BridgeHold_Shrink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -773,7 +800,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\x1aM\n" +
 	"\fEpilogsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\x89\f\n" +
+	"\x05value\x18\x02 \x01(\v2\x11.tutti.rows.TimesR\x05value:\x028\x01\"\x84\r\n" +
 	"\n" +
 	"BridgeHold\x12$\n" +
 	"\x04part\x18\x01 \x01(\v2\x10.tutti.wire.PartR\x04part\x12\x18\n" +
@@ -790,7 +817,8 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x04kill\x18\v \x01(\x0e2\x13.tutti.wire.OutcomeR\x04kill\x12\x16\n" +
 	"\x06reason\x18\f \x01(\tR\x06reason\x12\x15\n" +
 	"\x05fatal\x18\x84\x02 \x01(\bR\x05fatal\x12\x19\n" +
-	"\aemptied\x18\xec\x04 \x01(\x05R\aemptied\x1a\xce\x01\n" +
+	"\aemptied\x18\xec\x04 \x01(\x05R\aemptied\x123\n" +
+	"\tstage_ins\x18\x8c\x06 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x1a\xce\x01\n" +
 	"\vReservation\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x12\n" +
@@ -807,7 +835,7 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x16\n" +
 	"\x06placed\x18\x03 \x01(\x03R\x06placed\x12D\n" +
 	"\vreservation\x18\x04 \x01(\v2\".tutti.rows.BridgeHold.ReservationR\vreservation\x12\x19\n" +
-	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\x9d\x03\n" +
+	"\aretimed\x18\xec\x04 \x01(\x03R\aretimed\x1a\xe3\x03\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -822,7 +850,10 @@ const file_tutti_rows_bridge_proto_rawDesc = "" +
 	" \x01(\bR\texplained\x12\x1f\n" +
 	"\vfell_silent\x18\v \x01(\bR\n" +
 	"fellSilent\x12\x19\n" +
-	"\aretries\x18\x84\x02 \x01(\rR\aretries\x1a.\n" +
+	"\aretries\x18\x84\x02 \x01(\rR\aretries\x12 \n" +
+	"\vstaged_from\x18\x8c\x06 \x01(\x03R\n" +
+	"stagedFrom\x12\"\n" +
+	"\fstaged_until\x18\x8d\x06 \x01(\x03R\vstagedUntil\x1a.\n" +
 	"\x06Shrink\x12\x0e\n" +
 	"\x02at\x18\x01 \x01(\x03R\x02at\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\"O\n" +
@@ -861,8 +892,8 @@ var file_tutti_rows_bridge_proto_goTypes = []any{
 	(*wire.Task)(nil),              // 11: tutti.wire.Task
 	(*wire.Meeting)(nil),           // 12: tutti.wire.Meeting
 	(wire.Outcome)(0),              // 13: tutti.wire.Outcome
-	(*Times)(nil),                  // 14: tutti.rows.Times
-	(*wire.RunStatus)(nil),         // 15: tutti.wire.RunStatus
+	(*wire.RunStatus)(nil),         // 14: tutti.wire.RunStatus
+	(*Times)(nil),                  // 15: tutti.rows.Times
 }
 var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	3,  // 0: tutti.rows.BridgeState.prologs:type_name -> tutti.rows.BridgeState.PrologsEntry
@@ -875,18 +906,19 @@ var file_tutti_rows_bridge_proto_depIdxs = []int32{
 	8,  // 7: tutti.rows.BridgeHold.pieces:type_name -> tutti.rows.BridgeHold.Piece
 	12, // 8: tutti.rows.BridgeHold.meeting:type_name -> tutti.wire.Meeting
 	13, // 9: tutti.rows.BridgeHold.kill:type_name -> tutti.wire.Outcome
-	14, // 10: tutti.rows.BridgeState.PrologsEntry.value:type_name -> tutti.rows.Times
-	14, // 11: tutti.rows.BridgeState.EpilogsEntry.value:type_name -> tutti.rows.Times
-	6,  // 12: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
-	5,  // 13: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
-	15, // 14: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
-	15, // 15: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
-	9,  // 16: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 10: tutti.rows.BridgeHold.stage_ins:type_name -> tutti.wire.RunStatus
+	15, // 11: tutti.rows.BridgeState.PrologsEntry.value:type_name -> tutti.rows.Times
+	15, // 12: tutti.rows.BridgeState.EpilogsEntry.value:type_name -> tutti.rows.Times
+	6,  // 13: tutti.rows.BridgeHold.Reservation.higher:type_name -> tutti.rows.BridgeHold.Higher
+	5,  // 14: tutti.rows.BridgeHold.Claim.reservation:type_name -> tutti.rows.BridgeHold.Reservation
+	14, // 15: tutti.rows.BridgeHold.Piece.status:type_name -> tutti.wire.RunStatus
+	14, // 16: tutti.rows.BridgeHold.Piece.ending:type_name -> tutti.wire.RunStatus
+	9,  // 17: tutti.rows.BridgeHold.Piece.shrinks:type_name -> tutti.rows.BridgeHold.Shrink
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_bridge_proto_init() }

@@ -81,10 +81,18 @@ func TestAStageInOnSlurmEndsBeforeTheStartOrFailsItsWorkflow(t *testing.T) {
 	if wait := job.Runs[1].Started - job.Summary.Submitted; job.Attempt != 1 || notice < 600 || wait < 300 || wait > 330 {
 		t.Errorf("it waited for %.0f s, and its history is %v", wait, job.History)
 	}
+	plain, _ := r.runOne(t, c, nil)
+	staged := 300 * float64(job.Spec.Pieces[1].Nodes)
+	if more := job.Summary.NodeSeconds - plain.Summary.NodeSeconds; more < staged || more > 1.05*staged {
+		t.Errorf("a stage-in of %.0f node-seconds was charged %.0f", staged, more)
+	}
 	c.pilots.StageTrouble = "on b1: exit code 3"
 	job, _ = r.runOne(t, c, stage)
 	if runs, _ := r.runsOf(job.Summary.Id); runs != nil || job.Summary.State != tuttiv1.State_STATE_FAILED || !strings.Contains(job.Summary.Reason, "exit code 3") {
 		t.Errorf("it is %v", job.Summary)
+	}
+	if charge := job.Summary.NodeSeconds; charge < staged || charge > 1.05*staged {
+		t.Errorf("a stage-in that failed after %.0f node-seconds was charged %.0f", staged, charge)
 	}
 }
 

@@ -66,6 +66,7 @@ func (p *piece) note() {
 		p.noteStart(share, p.offset)
 		p.noteReadiness(share)
 	}
+	p.noteStageIn()
 	p.noteEnd(p.latest, p.offset)
 	if !proto.Equal(before, p.row) {
 		h.save()
@@ -156,7 +157,7 @@ func (p *piece) passOrders() {
 		}
 	case row.Phase != going:
 		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 {
-			p.answer(&wire.PilotOrders{Stage: p.stageOrder()})
+			p.answer(&wire.PilotOrders{Stage: p.beginStageIn()})
 		} else if h.near() && !p.latest.Alerted {
 			p.answer(&wire.PilotOrders{Alert: true})
 		}

@@ -163,6 +163,9 @@ func (b *book) Go(m *wire.Go) {
 	row := h.row
 	row.Phase, row.Tentative, row.Meeting = going, nil, m.Meeting
 	h.owesHeld = false
+	for _, p := range h.pieces {
+		p.chargeStageIn()
+	}
 	h.save()
 	b.leave(h)
 	b.line.Withdraw(m.Job)

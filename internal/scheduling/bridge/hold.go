@@ -153,7 +153,7 @@ func (h *hold) describe() *wire.Report {
 	}
 	switch {
 	case row.Phase == ended:
-		r.Phase = wire.Phase_PHASE_ENDED
+		r.Phase, r.StageIns = wire.Phase_PHASE_ENDED, row.StageIns
 	case row.Phase == going:
 		r.Phase = wire.Phase_PHASE_GOING
 	case row.Kept != row.Committed.GetRevision():

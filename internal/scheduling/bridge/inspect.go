@@ -163,10 +163,7 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 		h.save()
 		return 0
 	}
-	due := make(map[uint64]core.Time, len(r.Higher))
-	for _, j := range slices.Backward(r.Higher) {
-		due[j.Job] = core.Time(j.Start)
-	}
+	due := dueBeside(r)
 	for place, w := range v.queue {
 		start, higher := due[w.ID]
 		delete(due, w.ID)
@@ -179,6 +176,15 @@ func (b *book) delayedBy(h *hold, r *reservation) uint64 {
 		}
 	}
 	return 0
+}
+
+// dueBeside returns, by job, the starts that were planned for those that outranked a reservation.
+func dueBeside(r *reservation) map[uint64]core.Time {
+	due := make(map[uint64]core.Time, len(r.Higher))
+	for _, j := range slices.Backward(r.Higher) {
+		due[j.Job] = core.Time(j.Start)
+	}
+	return due
 }
 
 // earliestFor returns when the job at a place in the queue could start on a board, behind those before it.

@@ -1,11 +1,9 @@
 package bridge
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
 )
@@ -120,7 +118,7 @@ func TestArrayThatCannotStartKeepsNoIdleNode(t *testing.T) {
 	}
 }
 
-func TestKnownAnArrayDeepInTheQueueKeepsNodesThatItCannotUse(t *testing.T) {
+func TestAnArrayDeepInTheQueueKeepsOnlyTheRoomThatItCouldUse(t *testing.T) {
 	var jobs []Job
 	for id := range uint64(2*maxGuesses + 1) {
 		jobs = append(jobs, pending(id+1, 4, 3600, 0))
@@ -131,9 +129,49 @@ func TestKnownAnArrayDeepInTheQueueKeepsNodesThatItCannotUse(t *testing.T) {
 	r := newRig(t, jobs...)
 	r.slurm.state.Reservations = []Reservation{{From: at(1800), Until: at(7200), Nodes: []int32{0, 1, 2, 3}}}
 	r.until(30)
-	var wrong error
 	if q := r.quote(partOf(1000, 2)); !q.Turn {
-		wrong = fmt.Errorf("on idle nodes it waits: %s", q.Reason)
+		t.Errorf("on idle nodes it waits: %s", q.Reason)
 	}
-	knownbug.Expect(t, "an array that is deep in Slurm's queue", wrong)
+	r.slurm.job(array.ID).Limit = time.Minute
+	r.until(45)
+	if r.quote(partOf(1000, 2)).Turn {
+		t.Error("it has its turn before an array that would fit now")
+	}
+}
+
+func TestAJobThatAsksForATotalIsGuessedOnlyOntoNodesLikeThoseOfItsPlan(t *testing.T) {
+	for _, planned := range [][]int32{{0, 3}, nil} {
+		total := pending(2, 2, 4*3600, 0)
+		total.Start, total.Nodes, total.Totals = at(36000), planned, true
+		r := newRig(t, running(1, 36000, 3), total)
+		r.slurm.state.Classes, r.slurm.state.Nodes[3].Class = []site.Class{{Count: 3, CPUs: 1, GPUs: 1}, {Count: 1, CPUs: 1, GPUs: 4}}, 1
+		r.until(11)
+		r.wantQuote(partOf(1000, 3), true, 11+75)
+	}
+}
+
+func TestAPieceWaitsAtItsGateForThePlansOfTheHigherJobsThatCameBeforeItsHold(t *testing.T) {
+	higher := pending(1, 1, 60, 0)
+	higher.Eligible, higher.Usable = at(1), []int32{3}
+	f := atGate(t, higher)
+	f.pass(15)
+	f.wantQuote(partOf(1000, 2), true, 41)
+	later := higher
+	later.ID, later.Eligible = 2, f.env.Time
+	f.slurm.state.Jobs = append(f.slurm.state.Jobs, later)
+	f.slurm.job(1).Start, f.slurm.job(1).Nodes = f.env.Time, []int32{3}
+	f.pass(2)
+	f.wantQuote(partOf(1000, 2), true, 19)
+}
+
+func TestNoStartIsQuotedWithinTheFirstCycleOfAHigherJob(t *testing.T) {
+	r, part := newRig(t), partOf(1000, 2)
+	r.slurm.state.Cycle = 5 * time.Minute
+	r.wantQuote(part, true, 75)
+	r.until(10)
+	higher := pending(1, 1, 60, 0)
+	higher.Eligible, higher.Usable = at(10), []int32{3}
+	r.slurm.state.Jobs = append(r.slurm.state.Jobs, higher)
+	r.until(12)
+	r.wantQuote(part, true, 10+300+10)
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -52,7 +54,7 @@ func (l *line) look(spec *wire.Part) outlook {
 	case !h.mayMove() || l.obstacle() != "":
 	case h.row.Phase == launched:
 		// The pilots wait at their gates, so the start may be any time.
-		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin)))
+		stay.start = min(stay.start, max(l.env.Now().Add(core.ArmAhead), core.Time(spec.Begin), h.testedBy()))
 		stay.steps[0] = step{stay.start, ownRoom}
 	case l.book.withinLimitsNow(spec) == nil:
 		if o := l.lookAtRank(spec); o.turn {
@@ -99,6 +101,10 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 func (l *line) lookAtRank(spec *wire.Part) outlook {
 	v := l.view
 	b, higher, turn := l.boardAtRank(spec)
+	if by := int64(v.plannedBy(higher)); by > spec.Begin {
+		spec = proto.CloneOf(spec)
+		spec.Begin = by
+	}
 	steps := v.roomFor(spec, b, maxSteps)
 	if steps == nil && v.roomFor(spec, newBoard(v.Scan, b.now), 1) == nil {
 		return outlook{reason: "too few of its nodes are up"}
@@ -139,6 +145,26 @@ func (l *line) awaitedPlan(spec *wire.Part, higher []waiter, start core.Time) ui
 		}
 	}
 	return 0
+}
+
+// plannedBy is when backfill will have had its first look at all of some jobs. No piece starts ahead of them before that,
+// so that its hold can still be taken back.
+func (v *view) plannedBy(jobs []waiter) (by core.Time) {
+	for _, w := range jobs {
+		if w.Start == 0 {
+			by = max(by, min(w.Eligible, v.at).Add(v.Cycle+passTime))
+		}
+	}
+	return by
+}
+
+// testedBy is plannedBy for the higher jobs that were there when the hold's nodes were chosen. It does not yield to later ones.
+func (h *hold) testedBy() core.Time {
+	due := dueBeside(h.row.Committed.Reservation)
+	return h.view.plannedBy(slices.DeleteFunc(slices.Clone(h.view.queue), func(w waiter) bool {
+		_, higher := due[w.ID]
+		return !higher
+	}))
 }
 
 // boardAtRank returns a board with all that a part must give way to, and the jobs among that. The

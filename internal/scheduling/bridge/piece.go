@@ -66,10 +66,15 @@ func (b *book) follow(h *hold, index int, row *rows.BridgeHold_Piece) *piece {
 
 func (b *book) dropPieces(h *hold) {
 	for _, p := range h.pieces {
-		p.answer(&wire.PilotOrders{Dismissed: true})
-		delete(b.pilots, p.row.Token)
+		b.drop(p)
 	}
 	h.pieces = nil
+}
+
+func (b *book) drop(p *piece) {
+	p.chargeStageIn()
+	p.answer(&wire.PilotOrders{Dismissed: true})
+	delete(b.pilots, p.row.Token)
 }
 
 func (p *piece) task() *wire.Task { return p.hold.row.Tasks[p.index] }

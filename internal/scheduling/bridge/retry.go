@@ -1,10 +1,6 @@
 package bridge
 
-import (
-	"slices"
-
-	"tutti/internal/contract/wire"
-)
+import "slices"
 
 func (p *piece) size() int32 { return p.hold.row.Part.Pieces[p.index].Nodes }
 
@@ -50,8 +46,7 @@ func (b *book) retry(t trouble) bool {
 	if !t.passing && (t.node == "" || slices.ContainsFunc(b.candidates(p), func(n int32) bool { return b.view.Nodes[n].Name == t.node })) {
 		return false
 	}
-	p.answer(&wire.PilotOrders{Dismissed: true})
-	delete(b.pilots, p.row.Token)
+	b.drop(p)
 	row := b.newPiece(h, p.index)
 	row.Retries = p.row.Retries + 1
 	h.row.Pieces[p.index], h.pieces[p.index] = row, b.follow(h, p.index, row)

@@ -160,6 +160,8 @@ type Job struct {
 	Named bool
 	// LacksLicence is set if that is what it waits for.
 	LacksLicence bool
+	// Totals is set if it asks for a count over all its nodes, as of GPUs or of nodes with a feature. Only a plan shows which would do.
+	Totals bool
 	// Reason is Slurm's word for why the job waits or ended.
 	Reason string
 	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -24,8 +25,13 @@ func (p *piece) isToStage() bool {
 	return p.hold.row.Phase == launched && p.task().PrepareLimit > 0 && (!staging.GetOver() || staging.Trouble != "")
 }
 
-func (p *piece) stageOrder() *wire.StartShare {
+// beginStageIn returns the order for it.
+func (p *piece) beginStageIn() *wire.StartShare {
 	h := p.hold
+	if p.row.StagedFrom == 0 {
+		p.row.StagedFrom, p.row.StagedUntil = int64(h.env.Now()), int64(h.env.Now())
+		h.save()
+	}
 	return &wire.StartShare{
 		Job: h.id.Job, Attempt: h.id.Number, Task: p.task(),
 		Setting: &wire.Setting{Cluster: h.cluster.Name, Nodes: p.row.Status.Nodes, Start: int64(h.start())},
@@ -45,4 +51,29 @@ func (b *book) failedStageIn(h *hold) string {
 		}
 	}
 	return ""
+}
+
+// noteStageIn follows a call. It bounds what a new leader does not charge for, if it never hears the pilot.
+func (p *piece) noteStageIn() {
+	if p.row.StagedFrom != 0 && p.heard.Sub(core.Time(p.row.StagedUntil)) >= time.Minute {
+		p.row.StagedUntil = int64(p.heard)
+	}
+}
+
+// chargeStageIn is for a pilot that has go or is dropped. It counts from the beginning to the pilot's last word,
+// and at most the limit. The caller saves the hold.
+func (p *piece) chargeStageIn() {
+	row, from, until := p.hold.row, core.Time(p.row.StagedFrom), core.Time(p.row.StagedUntil)
+	if p.latest != nil {
+		until = p.heard
+	}
+	if p.row.StagedFrom, p.row.StagedUntil = 0, 0; from == 0 || until <= from {
+		return
+	}
+	i := slices.IndexFunc(row.StageIns, func(s *wire.RunStatus) bool { return s.Piece == p.row.Status.Piece })
+	if i < 0 {
+		i, row.StageIns = len(row.StageIns), append(row.StageIns, &wire.RunStatus{Piece: p.row.Status.Piece})
+	}
+	took := min(until.Sub(from), time.Duration(p.task().PrepareLimit))
+	row.StageIns[i].NodeSeconds = new(row.StageIns[i].GetNodeSeconds() + float64(p.size())*took.Seconds())
 }

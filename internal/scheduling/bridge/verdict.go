@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/pilot"
 )
@@ -94,15 +95,22 @@ func (p *piece) giveUp(verdict *wire.RunStatus) *wire.RunStatus {
 	return verdict
 }
 
+// releasedPatience is how long the end of a script that the bridge has stopped waits for Slurm. Its pilot
+// has no later signal to tell of, so that is over before the piece would be unknown.
+const releasedPatience = core.SilenceShown - 3*pilot.CallPeriod
+
 // verdictOnEnding is verdict for an ending that may be Slurm's doing, though Slurm has not said so.
 func (b *book) verdictOnEnding(p *piece) (_ *wire.RunStatus, settled bool) {
-	ending := p.row.Ending
+	ending, patience := p.row.Ending, exitTime
+	if ending.Released {
+		patience = releasedPatience
+	}
 	switch {
 	case p.gone() && p.slurmsRecord() == nil && ending.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && !p.row.Explained:
 		return unclear("its Slurm job was told to stop, and Slurm has forgotten whether by scancel"), true
 	case p.gone() || p.ranOn():
 		return ending, true
-	case !b.reached(p.hold, p.told.Add(exitTime)):
+	case !b.reached(p.hold, p.told.Add(patience)):
 		b.hurry = b.hurry || b.fresh() && b.viewed <= p.scansBefore && b.scans == b.viewed
 		return nil, false
 	}

@@ -23,8 +23,8 @@ type flown struct {
 }
 
 // atGate returns a rig whose one piece has two nodes, and waits for its start at 75 s.
-func atGate(t *testing.T) *flown {
-	f := &flown{rig: newRig(t)}
+func atGate(t *testing.T, others ...Job) *flown {
+	f := &flown{rig: newRig(t, others...)}
 	f.commit(partOf(1000, 2), 75)
 	p := f.book.standing[1000].pieces[0]
 	f.pilot, f.call = p.job().ID, &wire.PilotCall{Token: p.row.Token, Incarnation: 1, Ready: true, Alerted: true}
@@ -129,14 +129,31 @@ func TestPartnersAreStoppedBeforeSlurmSaysWhy(t *testing.T) {
 	f.wantDone("unreserve 1000-1-1")
 }
 
+func (f *flown) wasUnknown() bool {
+	return slices.ContainsFunc(f.heard, func(m *wire.ToParent) bool {
+		return slices.ContainsFunc(m.GetReport().GetPieces(), func(s *wire.RunStatus) bool { return s.Silence != nil })
+	})
+}
+
+func TestAPieceWhosePartnerFailsIsNeverUnknownThoughTheControllerIsAway(t *testing.T) {
+	const failed = wire.Outcome_OUTCOME_FAILED
+	f := started(t)
+	f.slurm.away = true
+	f.say(&wire.ToChild{Body: &wire.ToChild_Release{Release: &wire.Release{Job: 1000, Attempt: 1, Outcome: failed}}})
+	f.endScript(failed, 143)
+	f.call.Kill, f.call.Share.Killed = failed, true
+	f.pass(6)
+	if f.wantEnd(failed, "6 s"); f.wasUnknown() {
+		t.Error("it was unknown meanwhile")
+	}
+}
+
 func TestScriptsOwnFailureIsSettledAtOnce(t *testing.T) {
 	f := started(t)
 	f.endScript(wire.Outcome_OUTCOME_FAILED, 3)
 	f.pass(1)
 	f.wantEnd(wire.Outcome_OUTCOME_FAILED, "a second")
-	if !f.dismissed || slices.ContainsFunc(f.heard, func(m *wire.ToParent) bool {
-		return slices.ContainsFunc(m.GetReport().GetPieces(), func(s *wire.RunStatus) bool { return s.Silence != nil })
-	}) {
+	if !f.dismissed || f.wasUnknown() {
 		t.Errorf("dismissed is %v, and the parent heard %v", f.dismissed, f.heard)
 	}
 

@@ -57,7 +57,7 @@ type waiter struct {
 	nodes []int32
 	// unplanned is set if neither backfill nor the bridge has said where it will run.
 	unplanned bool
-	// after is when the task before it in its array is expected to start, which may be core.Never.
+	// after is when the task before it in its array is expected to start, or else when it could first fit. It may be core.Never.
 	after core.Time
 }
 
@@ -133,7 +133,7 @@ func (v *view) addJob(j *Job) {
 // cycle old, so the first jobs may be due much sooner and the last may have no plan. It also
 // plans jobs into any reservation that is further off than they are long.
 func (v *view) completePlan() {
-	b, guesses := v.board(v.at, nil), 0
+	b, guesses, known := v.board(v.at, nil), 0, bounds(nil)
 	for i := range v.queue {
 		w := &v.queue[i]
 		if i > 0 && v.queue[i-1].Job == w.Job {
@@ -147,10 +147,12 @@ func (v *view) completePlan() {
 			if start := b.earliestFrom(needs, w.notBefore(), w.Limit); start == core.Never {
 				w.start, w.nodes = 0, nil
 			} else if !sound || !w.Named && start.Add(v.Cycle) < w.start {
-				w.start, w.nodes = start, b.choose(needs, w.from(start))[0]
+				w.start, w.nodes = start, slices.Concat(b.choose(needs, w.from(start))...)
 			}
 		case w.nodes == nil:
-			w.unplanned = true
+			if w.unplanned = true; w.earliest() == 0 {
+				w.after = known.of(w.Job, v, b)
+			}
 		}
 		// The board is only for guesses.
 		if guesses < 2*maxGuesses {
@@ -171,9 +173,9 @@ func (w *waiter) earliest() core.Time {
 	return w.start
 }
 
-// notBefore is backfill's start for a job that may be waiting for a licence, or for nodes which the bridge does not see.
+// notBefore is backfill's start for a job that may be waiting for a licence, or for nodes which the bridge does not see or cannot name.
 func (j *Job) notBefore() core.Time {
-	if !j.LacksLicence && (!j.Beyond || len(j.Nodes) >= j.Size) {
+	if !j.LacksLicence && (!j.Beyond && !j.Totals || len(j.Nodes) >= j.Size) {
 		return 0
 	}
 	return j.Start
@@ -187,6 +189,9 @@ func (j *Job) from(start core.Time) span { return span{start, start.Add(j.Limit)
 // needsOf guesses that a job needs nodes like those that backfill has planned it on, or else of any kind.
 // They are for a board within its usable nodes.
 func (v *view) needsOf(j *Job) []plan.Need {
+	if j.Totals && j.Nodes != nil {
+		return v.needsLike(j.Nodes)
+	}
 	need, like := plan.Need{Nodes: int32(j.Size)}, j.Nodes
 	if j.Usable != nil {
 		need.Nodes = min(need.Nodes, int32(len(j.Usable)))
@@ -197,6 +202,20 @@ func (v *view) needsOf(j *Job) []plan.Need {
 		}
 	}
 	return []plan.Need{need}
+}
+
+// needsLike returns as many of each class as some nodes have.
+func (v *view) needsLike(nodes []int32) (needs []plan.Need) {
+	counts := make([]int32, len(v.Classes))
+	for _, n := range nodes {
+		counts[v.Nodes[n].Class]++
+	}
+	for class, count := range counts {
+		if count > 0 {
+			needs = append(needs, plan.Need{Nodes: count, Classes: []int32{int32(class)}})
+		}
+	}
+	return needs
 }
 
 // pencil puts a pending job on a board, both where it is expected and where backfill has it,
@@ -227,8 +246,10 @@ func (v *view) blocked(waiters []waiter) []core.Time {
 			sets, times[&set[0]] = append(sets, set), slices.Repeat([]core.Time{core.Never}, len(v.Classes))
 		}
 		byClass := times[&set[0]]
-		for _, class := range v.needsOf(w.Job)[0].Classes {
-			byClass[class] = min(byClass[class], w.earliest())
+		for _, need := range v.needsOf(w.Job) {
+			for _, class := range need.Classes {
+				byClass[class] = min(byClass[class], w.earliest())
+			}
 		}
 	}
 	if sets == nil {

@@ -143,6 +143,7 @@ func (r record) receipt(label string) *wire.PilotReceipt {
 func readPending(r record, j *bridge.Job, places map[string]int32) {
 	j.Named, j.Eligible = r.text("ReqNodes")+r.text("ExcNodes") != "", r.time("EligibleTime")
 	j.LacksLicence = j.Reason == "Licenses"
+	j.Totals = countGPUs(r["tres-per-job"]) > 1 || wantsGPUs.MatchString(r["tres-per-task"]) || strings.ContainsAny(r.text("Feature"), "*[")
 	if j.Start != 0 {
 		j.Nodes = r.nodes("SchedNodes", places)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/bridge"
 )
 
 func TestScanSaysWhichNodesAPendingJobCanUse(t *testing.T) {
@@ -101,5 +102,17 @@ func TestAReaperLeavesOnceSlurmsConfigurationHasGone(t *testing.T) {
 	began, dir := time.Now(), t.TempDir()
 	if err := (&Client{Slurm: site.Slurm{Conf: dir + "/slurm.conf", Commands: dir}}).reap(time.Second); err == nil || time.Since(began) >= reaperGrace {
 		t.Errorf("it left after %v, with %v", time.Since(began), err)
+	}
+}
+
+func TestScanSaysWhichPendingJobsAskForTotals(t *testing.T) {
+	for fields, want := range map[string]bool{
+		"tres-per-job=gres:gpu:8": true, "tres-per-task=gres/gpu=2": true, "Feature=[fat*1&nvme*1]": true,
+		"tres-per-job=gres:gpu:1": false, "tres-per-node=gres:gpu:4": false, "Feature=ib&fat": false,
+	} {
+		var j bridge.Job
+		if readPending(pairs(fields), &j, nil); j.Totals != want {
+			t.Errorf("with %s it is %v", fields, j.Totals)
+		}
 	}
 }
