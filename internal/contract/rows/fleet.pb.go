@@ -698,6 +698,8 @@ type FleetShare struct {
 	Kept bool `protobuf:"varint,8,opt,name=kept,proto3" json:"kept,omitempty"`
 	// Charged is the time for which a kept share counts in its run's node_seconds.
 	Charged int64 `protobuf:"varint,30,opt,name=charged,proto3" json:"charged,omitempty"`
+	// Vanished says that it started, and that its machine has died or been given up since. Its script's time then adds nothing to that.
+	Vanished bool `protobuf:"varint,760,opt,name=vanished,proto3" json:"vanished,omitempty"`
 	// Grace is how long it lasted after it was told to stop, as far as that is charged.
 	Grace int64 `protobuf:"varint,93,opt,name=grace,proto3" json:"grace,omitempty"`
 	// GivenUp is when its run stopped waiting for word of it. Fence is then set for as long as
@@ -821,6 +823,13 @@ func (x *FleetShare) GetCharged() int64 {
 		return x.Charged
 	}
 	return 0
+}
+
+func (x *FleetShare) GetVanished() bool {
+	if x != nil {
+		return x.Vanished
+	}
+	return false
 }
 
 func (x *FleetShare) GetGrace() int64 {
@@ -1487,7 +1496,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xbf\x05\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xdc\x05\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1498,7 +1507,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04lead\x18\x06 \x01(\bR\x04lead\x12*\n" +
 	"\x06window\x18\a \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x12\n" +
 	"\x04kept\x18\b \x01(\bR\x04kept\x12\x18\n" +
-	"\acharged\x18\x1e \x01(\x03R\acharged\x12\x14\n" +
+	"\acharged\x18\x1e \x01(\x03R\acharged\x12\x1b\n" +
+	"\bvanished\x18\xf8\x05 \x01(\bR\bvanished\x12\x14\n" +
 	"\x05grace\x18] \x01(\x03R\x05grace\x12\x19\n" +
 	"\bgiven_up\x18( \x01(\x03R\agivenUp\x12\x14\n" +
 	"\x05fence\x18) \x01(\x03R\x05fence\x12\x16\n" +

@@ -14,8 +14,7 @@ import (
 // clock. The run's start and end cannot give that: its shares may start or end far
 // apart or not at all, and site time may be put right in between.
 
-// charge adds a share that has just been retired to what its run has used. A script
-// may use any of its run's nodes, so each counts for at least as long as the script.
+// charge adds a share that has just been retired to what its run has used.
 func (f *Fleet) charge(s *share, lasted time.Duration) {
 	r := s.run
 	if lasted == 0 && s.mayStart() && !r.row.Scripted && !r.Status.Partial {
@@ -25,19 +24,28 @@ func (f *Fleet) charge(s *share, lasted time.Duration) {
 	if r.row.Scripted && s.row.Lead && !s.hasLeft() {
 		r.row.ScriptLasted = max(r.row.ScriptLasted, int64(lasted))
 		for _, kept := range r.kept {
-			kept.chargeUpTo(kept.scriptTime())
+			kept.chargeUpTo(kept.leastCharge())
 		}
 	}
-	s.chargeUpTo(max(int64(lasted), s.scriptTime()))
+	s.chargeUpTo(max(int64(lasted), s.leastCharge()))
 	if r.row.NodeSeconds != used || s.hasLeft() {
 		f.save(r)
 	}
+}
+
+// leastCharge is the script's time, since a script may use any of its run's nodes whose machine is there.
+func (s *share) leastCharge() int64 {
+	if s.row.Vanished {
+		return 0
+	}
+	return s.scriptTime()
 }
 
 // chargeEnd is charge for a share whose agent has given an account of its end. Nobody pays for a
 // slow kill, or for a node that went on standing by for a script that had ended.
 func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) {
 	r := s.run
+	s.row.Vanished = end.Ran && end.Inferred && s.row.Window.GetIncarnation() != s.agent.incarnation
 	s.row.Grace = int64(core.KillGrace)
 	if end.Stopped != 0 {
 		grace := max(0, end.Ended-end.Stopped)
@@ -68,7 +76,7 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 
 // noteWait comes before a kept share is freed. Late word may yet show that the script lasted until now.
 func (f *Fleet) noteWait(s *share) {
-	if r := s.run; r.row.Scripted && r.Status.ScriptEnded == 0 && !s.row.Lead && !s.hasLeft() {
+	if r := s.run; r.row.Scripted && r.Status.ScriptEnded == 0 && !s.row.Lead && !s.hasLeft() && !s.row.Vanished {
 		had := f.env.Now().Sub(max(s.start(), core.Time(r.Status.Started)))
 		r.row.Waited += float64(len(s.row.Nodes)) * max(0, had-time.Duration(s.row.Charged)).Seconds()
 		f.save(r)

@@ -1,12 +1,9 @@
 package fleet
 
 import (
-	"errors"
-	"fmt"
 	"testing"
 	"time"
 
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scheduling/jobspec"
@@ -46,16 +43,23 @@ func TestAMachineThatDiesJustBeforeItsScriptEndsIsChargedToItsLastWord(t *testin
 }
 
 func TestADeadMachineThatBootsAgainIsStillChargedToItsLastWord(t *testing.T) {
-	var wrong error
 	for _, away := range []time.Duration{time.Minute, 5 * time.Minute} {
-		w := outlastedByItsScript(t)
-		w.pass(away)
-		w.restart(w.hosts[1])
-		w.connectAll()
-		w.pass(5 * time.Minute)
-		if used := jobspec.Used(4, w.status(job1)); used > 18.5 {
-			wrong = errors.Join(wrong, fmt.Errorf("back after %v, it is charged %.1f node-seconds, and not 18", away, used))
+		for _, remembers := range []bool{false, true} {
+			w := outlastedByItsScript(t)
+			h, share := w.hosts[1], w.fleet.sharesOn(&w.fleet.agents[1])[0].row.Id
+			w.pass(away)
+			if w.restart(h); remembers {
+				now := w.now.Add(h.ahead)
+				h.agent = agent.New(h.env, w.cluster, h.number, &rebooted{stubborn{share: share, news: []*wire.ShareState{{
+					Share: share, Phase: wire.ShareState_PHASE_ENDED, Ran: true, Inferred: true, Outcome: nodeFailure,
+					Started: int64(now.Add(-2 * time.Second)), Stopped: int64(now), Ended: int64(now),
+				}}}})
+			}
+			w.connectAll()
+			w.pass(5 * time.Minute)
+			if used := jobspec.Used(4, w.status(job1)); used < 17.5 || used > 18.5 {
+				t.Errorf("back after %v, with its record: %v, it is charged %.1f node-seconds, and not 18", away, remembers, used)
+			}
 		}
 	}
-	knownbug.Expect(t, "A dead machine that boots again", wrong)
 }

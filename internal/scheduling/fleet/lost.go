@@ -23,9 +23,6 @@ import (
 func (f *Fleet) giveUp(s *share, stopped core.Time, presumed *wire.End) {
 	left := f.outlive(s, presumed)
 	f.writeOff(s)
-	if s.started && !s.row.Lead {
-		s.setCharge(min(s.row.Charged, int64(s.lastedInTouch()))) // Its script may have outlasted it.
-	}
 	s.row.GivenUp, s.row.Fence, s.row.Started = int64(f.env.Now()), int64(stopped), s.started
 	if !s.row.Stopped && !left {
 		s.row.Presumed = presumed
@@ -90,6 +87,7 @@ func (s *share) failure(detail string) *wire.End {
 func (f *Fleet) writeOff(s *share) {
 	f.takeExit(s)
 	f.retire(s)
+	s.row.Vanished = s.started
 	f.charge(s, s.lastedInTouch())
 }
 
