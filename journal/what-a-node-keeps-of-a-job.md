@@ -22,7 +22,8 @@ No look at the clock can guard the call itself.
 A file that is already empty, as nearly all are, is no longer truncated at all.
 
 In a closed folder the notice was at first a lock. Some file systems have none, and on others it succeeds and stays on one machine. It is now the file's sticky bit. A file that takes no such bit is added to, after a line that says so.
-A launcher that is killed within the call leaves the bit behind, and later attempts are then refused until its owner clears it.
+A launcher that is killed within the call leaves the bit behind, and no other machine can tell it from one that has stalled. Later attempts were at first refused until the owner cleared it.
+They now write to `tutti-ID.output` or `.error` in the working folder, and say so in the marked file. Never emptying such a file would have needed no mark, and made every first run differ from Slurm's.
 
 ## With no control group
 

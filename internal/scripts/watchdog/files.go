@@ -19,6 +19,7 @@ import (
 type stream struct {
 	kind, path string
 	fds        []int
+	dir        string
 }
 
 // streamsOf lists a script's streams in the order in which they are opened.
@@ -26,9 +27,9 @@ func streamsOf(order *wire.StartShare, dir string) (streams []stream) {
 	script := order.Task.Script
 	output := cmp.Or(script.Output, jobenv.UsualOutput(order.Job, jobenv.PieceWord(order.Task, int(order.Task.Piece)), jobenv.Pieces(order)))
 	for _, s := range []stream{
-		{"output", output, []int{syscall.Stdout, syscall.Stderr}},
-		{"error", script.Error, []int{syscall.Stderr}},
-		{"input", script.Input, []int{syscall.Stdin}},
+		{"output", output, []int{syscall.Stdout, syscall.Stderr}, dir},
+		{"error", script.Error, []int{syscall.Stderr}, dir},
+		{"input", script.Input, []int{syscall.Stdin}, dir},
 	} {
 		if s.path == "" {
 			continue
@@ -55,19 +56,22 @@ func openStreams(order *wire.StartShare, dir string, open func(*wire.StartShare,
 
 // redirect points a stream's descriptors at its file.
 func redirect(order *wire.StartShare, s stream) error {
-	word := &wire.ShareState{}
-	switch name := strings.ToValidUTF8(s.path, "?"); s.fds[0] {
-	case syscall.Stdin:
+	if s.fds[0] == syscall.Stdin {
 		return attach(os.OpenFile(s.path, os.O_RDONLY|syscall.O_NOCTTY, 0))(s.fds...)
-	case syscall.Stdout:
-		word.Output = name
-	default:
-		word.Error = name
 	}
-	if err := attach(openOutput(order, s.path))(s.fds...); err != nil {
+	file, err := openOutput(order, s.path)
+	if marked := s.path; errors.Is(err, errBeingEmptied) {
+		s.path = jobenv.Within(s.dir, fmt.Sprintf("tutti-%d.%s", order.Job, s.kind))
+		file, err = openInstead(marked, s.path)
+	}
+	if err := attach(file, err)(s.fds...); err != nil {
 		return err
 	}
-	return tell(word)
+	name := strings.ToValidUTF8(s.path, "?")
+	if s.fds[0] == syscall.Stdout {
+		return tell(&wire.ShareState{Output: name})
+	}
+	return tell(&wire.ShareState{Error: name})
 }
 
 // withoutPath makes an error fit for a job's reason, which anyone can read. The owner sees the path in the job itself.

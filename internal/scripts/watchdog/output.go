@@ -2,6 +2,7 @@ package watchdog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -17,7 +18,7 @@ import (
 // A machine or its file system can stall for any time within the call that empties a file, and by
 // then a later attempt may have run elsewhere. So a launcher first leaves a notice beside the file,
 // and then sees that its window is still open. A later attempt that finds the notice takes a new file.
-// Where the folder takes no new files, the notice is a mark on the file, and the later attempt is not launched.
+// Where the folder takes no new files, the notice is a mark on the file, and the later attempt writes to its working folder instead.
 
 // openOutput opens a file for a script to add to. Only the first run of a job with
 // one script empties it, because other pieces or runs, or a prepare command, may share it.
@@ -87,7 +88,22 @@ func isMarked(file *os.File) bool {
 func checkNotBeingEmptied(file *os.File) error {
 	if isMarked(file) {
 		file.Close()
-		return fmt.Errorf("an earlier attempt has stalled as it empties %s, and would destroy this one's output: once that is gone, use chmod -t", file.Name())
+		return errBeingEmptied
 	}
 	return nil
+}
+
+var errBeingEmptied = errors.New("an earlier attempt may yet empty it")
+
+// openInstead opens a file in the place of a marked one, and leaves word of it in that.
+func openInstead(marked, name string) (*os.File, error) {
+	file, err := jobenv.OpenOutput(name, true, false)
+	if err != nil {
+		return nil, fmt.Errorf("%w, and the working folder takes no other: once that attempt is gone, use chmod -t", errBeingEmptied)
+	}
+	if old, err := jobenv.OpenOutput(marked, true, false); err == nil {
+		fmt.Fprintln(old, "tutti: an earlier attempt was lost as it emptied this file, so the job's output is in", name)
+		old.Close()
+	}
+	return file, nil
 }

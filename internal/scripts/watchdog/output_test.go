@@ -32,8 +32,8 @@ func TestALauncherThatStallsAsItEmptiesTheOutputSparesALaterAttempts(t *testing.
 	}
 }
 
-func TestALauncherThatStallsAndCanLeaveNoNoticeKeepsALaterAttemptFromStarting(t *testing.T) {
-	r := newRig(t, "echo >began")
+func TestALauncherThatStallsAndCanLeaveNoNoticeSendsALaterAttemptsOutputElsewhere(t *testing.T) {
+	r := newRig(t, "echo results")
 	r.order.Task.Script.Output = "out"
 	r.write("out", "another job's\n")
 	info, err := os.Stat(filepath.Join(r.work, "out"))
@@ -54,10 +54,13 @@ func TestALauncherThatStallsAndCanLeaveNoNoticeKeepsALaterAttemptFromStarting(t 
 		t.Fatal(err)
 	}
 	r.order.Attempt++
-	r.scripts.Start(r.order)
-	if end := r.await(func(s *wire.ShareState) bool { return s.Phase == wire.ShareState_PHASE_ENDED }); !strings.Contains(end.Detail, "has stalled") {
-		t.Errorf("it ended as %v", end)
+	end := r.run(wire.Outcome_OUTCOME_COMPLETED)
+	if got := r.file("out"); !strings.Contains(got, end.Output) {
+		t.Errorf("the output is in %s, and the file that was asked for has %q", end.Output, got)
 	}
 	r.send(syscall.SIGCONT, stalled.Process.Pid)
 	_ = stalled.Wait() // With no watchdog, it gets no further than its files.
+	if got := r.file(filepath.Base(end.Output)); got != "results\n" {
+		t.Errorf("the output has %q", got)
+	}
 }

@@ -137,7 +137,7 @@ func tryStream(order *wire.StartShare, s stream) error {
 		return file.Close()
 	}
 	if target, notLink := os.Readlink(s.path); notLink == nil && errors.Is(err, fs.ErrNotExist) {
-		return tryStream(order, stream{s.kind, jobenv.Within(filepath.Dir(s.path), target), s.fds})
+		return tryStream(order, stream{s.kind, jobenv.Within(filepath.Dir(s.path), target), s.fds, s.dir})
 	}
 	// A missing output would be made, and with patterns so would its folders.
 	for dir := s.path; errors.Is(err, fs.ErrNotExist) && mode != os.O_RDONLY && dir != ""; {
