@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bufio"
 	"bytes"
 	"fmt"
 	"io"
@@ -144,4 +145,58 @@ func TestAnInteractiveJobEndsWithItsUserAndItsUserWithIt(t *testing.T) {
 	s.within("freeing the nodes", vanished, time.Now(), tether.Patience+15*time.Second)
 	check(t, running.Process.Kill())
 	_ = running.Wait()
+}
+
+func TestControlCReachesSrunsTasksAsInSlurm(t *testing.T) {
+	s, sh := newSite(t), newShell(t)
+	const task = `trap "echo heard; echo >heard$0$SLURM_PROCID" INT; echo >ready$0$SLURM_PROCID; while :; do sleep 600; done`
+	each := func(file string) {
+		for rank := range 4 {
+			s.read(fmt.Sprint(file, rank))
+		}
+	}
+	for option, presses := range map[string]int{"-Q": 2, "--quit-on-interrupt": 1, "-X": 2} {
+		cmd, said := s.atLogin("srun", option, "-p", "ash", "-N4", "-t", "9", "sh", "-c", task, option), &bytes.Buffer{}
+		cmd.Stdout = said
+		check(t, cmd.Start())
+		each("ready" + option)
+		if option == "-X" {
+			check(t, cmd.Process.Signal(syscall.SIGINT))
+			each("heard" + option)
+			time.Sleep(2 * time.Second)
+		}
+		for range presses {
+			time.Sleep(100 * time.Millisecond)
+			check(t, cmd.Process.Signal(syscall.SIGINT))
+		}
+		if _ = cmd.Wait(); strings.Count(said.String(), "heard") < 4*(1+strings.Count(option, "X")) {
+			t.Errorf("with %s it ended with %v, and its tasks said %q", option, cmd.ProcessState, said)
+		}
+	}
+
+	shell := s.atLogin("salloc", "-p", "ash", "-N4", "-t", "9", "srun", "sh", "-c", task, "typed")
+	terminal := must(pty.Start(shell))(t)
+	defer terminal.Close()
+	each("readytyped")
+	for range 2 {
+		time.Sleep(200 * time.Millisecond)
+		must(terminal.WriteString("\x03"))(t)
+	}
+	shown, _ := io.ReadAll(terminal) // It ends with an error.
+	sh.shows(fmt.Sprint(string(shown), shell.Wait()), "one more within", "(?s)(heard.*){4}")
+}
+
+func TestSrunSaysThatItsNodeIsOutOfReach(t *testing.T) {
+	s, sh := newSite(t), newShell(t)
+	cmd := s.atLogin("srun", "-Q", "-p", "ash", "-N4", "-t", "9", "sh", "-c", "echo >began; until [ -e go ]; do sleep 0.1; done")
+	said := bufio.NewReader(must(cmd.StderrPipe())(t))
+	check(t, cmd.Start())
+	s.read("began")
+	agent := s.pids()["ash-agent-1"]
+	check(t, syscall.Kill(agent, syscall.SIGSTOP))
+	away, _ := said.ReadString('\n')
+	check(t, syscall.Kill(agent, syscall.SIGCONT))
+	sh.shows(away+must(said.ReadString('\n'))(t), "ash1 is out of reach", "ash1 is back")
+	s.touch("go")
+	check(t, cmd.Wait())
 }

@@ -50,6 +50,8 @@ type Conn struct {
 	closed, ended bool
 	// lost is why the ends could not meet again.
 	lost error
+	// parted is when the last meeting failed, or zero during one.
+	parted time.Time
 	// over is closed when no more will be carried.
 	over chan struct{}
 }
@@ -74,6 +76,16 @@ func (c *Conn) update(change func()) {
 }
 
 func (c *Conn) stopped() bool { return c.closed || c.ended || c.lost != nil }
+
+// Apart returns for how long the ends have been trying to meet again, or zero.
+func (c *Conn) Apart() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.parted.IsZero() {
+		return 0
+	}
+	return time.Since(c.parted)
+}
 
 // Read returns io.EOF after all that the other end wrote before it closed.
 func (c *Conn) Read(data []byte) (int, error) {

@@ -171,10 +171,12 @@ func open(ctx context.Context, meet meeting) (*Conn, error) {
 func (c *Conn) keep(ctx context.Context, wire net.Conn, meet meeting) {
 	defer close(c.over)
 	for ; wire != nil; wire = meet(ctx) {
+		c.update(func() { c.parted = time.Time{} })
 		if err := c.carry(ctx, wire); err == nil || errors.Is(err, errFraming) {
 			c.update(func() { c.lost = err })
 			return
 		}
+		c.update(func() { c.parted = time.Now() })
 	}
 	c.update(func() { c.lost = cmp.Or(ctx.Err(), fmt.Errorf("%w for %s", ErrNoAnswer, Patience)) })
 }

@@ -5,14 +5,18 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"golang.org/x/term"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/tether"
 	"tutti/internal/scripts/step"
 )
 
@@ -21,10 +25,9 @@ type Request struct {
 	// Job names a job, and may name its piece, as in 18000+ocean. Without that it means the first.
 	Job string
 	// Node is one of the piece's, or "" for its script's.
-	Node     string
-	Terminal bool
-	// Spare, if it is set, says whether the command goes on after an interrupt.
-	Spare func() bool
+	Node       string
+	Terminal   bool
+	Interrupts step.Interrupts
 	step.Command
 }
 
@@ -63,7 +66,33 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 			defer term.Restore(keyboard, usual) //nolint:errcheck // The terminal may be gone.
 		}
 	}
+	over := make(chan struct{})
+	defer close(over)
+	go r.tellOfOutages(conn.(*tether.Conn), node, over)
 	return r.attend(visit, signals)
+}
+
+// tellOfOutages says when the node has been out of reach for longer than a change of replica takes, and when it is back.
+func (r *Request) tellOfOutages(conn *tether.Conn, node string, over <-chan struct{}) {
+	const long = 4 * time.Second
+	newline, ticks := "\n", time.Tick(time.Second)
+	if r.Terminal {
+		newline = "\r\n"
+	}
+	for told := false; ; {
+		select {
+		case <-over:
+			return
+		case <-ticks:
+		}
+		away := conn.Apart() > long
+		if away && !told {
+			fmt.Fprintf(r.Stderr, "tutti: %s is out of reach, and is given %s to answer%s", node, tether.Patience, newline)
+		} else if told && !away {
+			fmt.Fprintf(r.Stderr, "tutti: %s is back%s", node, newline)
+		}
+		told = away
+	}
 }
 
 func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int, err error) {
@@ -77,8 +106,17 @@ func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int,
 		defer close(ended)
 		code, err = wait()
 	}()
+	quit := func(s syscall.Signal) (int, error) {
+		visit.Close()
+		<-ended
+		return signalled(s), nil
+	}
+	// aborted is set while the tasks of an interrupted srun have their last words.
+	var aborted <-chan time.Time
 	for {
 		select {
+		case <-aborted:
+			return quit(syscall.SIGINT)
 		case <-ended:
 			if errors.Is(err, syscall.EPIPE) {
 				return signalled(syscall.SIGPIPE), nil
@@ -90,13 +128,25 @@ func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int,
 				go visit.Resize(r.window())
 			case s == syscall.SIGUSR1 || s == syscall.SIGUSR2:
 				go visit.Signal(s.(syscall.Signal))
-			case s != syscall.SIGPIPE && (s != syscall.SIGINT || r.Spare == nil || !r.Spare()): // A connection to a replica may cause the first.
-				visit.Close()
-				<-ended
-				return signalled(s.(syscall.Signal)), nil
+			case s == syscall.SIGINT && r.Interrupts.First != step.ReplyStop && !r.Terminal && aborted == nil:
+				aborted = r.interrupt(visit)
+			case s != syscall.SIGPIPE: // A connection to a replica may cause that.
+				return quit(s.(syscall.Signal))
 			}
 		}
 	}
+}
+
+// interrupt takes a SIGINT for the srun in the job. If that is to stop, it returns when to wait no longer.
+func (r *Request) interrupt(visit *step.Visit) <-chan time.Time {
+	pass, stop := r.Interrupts.Hear(r.Stderr)
+	if pass {
+		go visit.Signal(syscall.SIGINT)
+	}
+	if !stop {
+		return nil
+	}
+	return time.After(2 * core.KillGrace)
 }
 
 func signalled(s syscall.Signal) int { return 128 + int(s) }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"sync/atomic"
-	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/frontend/inside"
@@ -46,15 +45,6 @@ func (c *command) solo(ctx context.Context, line *srun.Solo) error {
 		if waited.Load() {
 			c.teller(job, "job %d has been allocated resources")(s)
 		}
-	}
-	var last time.Time
-	a.Spare = func() bool {
-		if line.Quits || time.Since(last) < time.Second {
-			return false
-		}
-		last = time.Now()
-		fmt.Fprintln(c.stderr, "srun: interrupt (one more within 1 sec to abort)")
-		return true
 	}
 	return c.allocate(ctx, job, a)
 }

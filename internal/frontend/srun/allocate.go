@@ -1,6 +1,7 @@
 package srun
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"slices"
@@ -26,8 +27,6 @@ type Solo struct {
 	Options []string
 	// Patience is that of an [inside.Allocation].
 	Patience time.Duration
-	// Quits is set if one interrupt is to end it.
-	Quits bool
 	inside.Request
 }
 
@@ -43,7 +42,7 @@ func OnItsOwn(args []string) (*Solo, error) {
 		if flags.ParseAll(withPlainK(args), s.take) != nil || flags.NArg() == 0 {
 			return nil, nil //nolint:nilerr // The usual reading says what is wrong.
 		}
-		args = args[len(args)-flags.NArg():]
+		args, s.Interrupts.First = args[len(args)-flags.NArg():], cmp.Or(s.Interrupts.First, replyOf(flags, true))
 		next := slices.Index(args, ":")
 		if next < 0 {
 			break
@@ -69,6 +68,7 @@ func (s *Solo) take(flag *pflag.Flag, value string) (err error) {
 	if flag.Name == "chdir" { // The step would count it from the job's.
 		value, err = filepath.Abs(value)
 	}
+	flag.Changed = true
 	word := "--" + flag.Name
 	if flag.NoOptDefVal == "" || value != flag.NoOptDefVal {
 		word += "=" + value
@@ -84,10 +84,20 @@ func (s *Solo) take(flag *pflag.Flag, value string) (err error) {
 		return ErrVersion
 	case "pty":
 		s.Terminal = true
-	case "disable-status", "quit-on-interrupt":
-		s.Quits = true
 	case "immediate":
 		s.Patience, err = sbatch.ParsePatience(value)
 	}
 	return err
+}
+
+// replyOf says what srun does at a first SIGINT. One that nobody can have typed needs no second.
+func replyOf(flags *pflag.FlagSet, typed bool) step.Reply {
+	switch {
+	case flags.Changed("quit-on-interrupt"):
+	case flags.Changed("disable-status"):
+		return step.ReplyPass
+	case typed:
+		return step.ReplyAsk
+	}
+	return step.ReplyAbort
 }

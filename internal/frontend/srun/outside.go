@@ -33,7 +33,7 @@ func FromOutside(args []string) (*inside.Request, error) {
 	if len(command) == 0 {
 		return nil, errNoCommand
 	}
-	r := &inside.Request{Job: w.job, Terminal: flags.Changed("pty")}
+	r := &inside.Request{Job: w.job, Terminal: flags.Changed("pty"), Interrupts: step.Interrupts{First: replyOf(flags, true)}}
 	r.Dir, _ = os.Getwd() // Without one, the script's will do.
 	if w.export == "ALL" || !r.Terminal {
 		r.Env = slices.DeleteFunc(os.Environ(), speaksOfAJob)

@@ -5,6 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"strconv"
+	"syscall"
+
+	"golang.org/x/term"
 
 	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scripts/step"
@@ -85,6 +88,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 			env = environmentIn(group.Environment, env)
 		}
 		line.Shared = own.SharesWorld()
+		line.Interrupts.First = replyOf(lines[0].flags, term.IsTerminal(syscall.Stdin) || term.IsTerminal(syscall.Stderr))
 		line.SharedDir = "." // As in Slurm, --chdir moves only the files that tasks have to themselves.
 		if line.Umask, err = sbatch.ReadUmask(own.Environment); err != nil {
 			return badInput, err

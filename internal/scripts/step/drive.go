@@ -155,14 +155,24 @@ func (d *driver) run(signals <-chan os.Signal) {
 			d.fail(errors.New("the step reached its time limit"), 1)
 			d.stop()
 		case caught := <-signals:
-			if sig := caught.(syscall.Signal); d.catch(sig) {
+			if d.heed(caught.(syscall.Signal)) {
 				giveUp = time.After(2 * core.KillGrace)
 				time.AfterFunc(notice, d.stop)
-			} else if d.caught == 0 {
-				tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
 			}
 		}
 	}
+}
+
+// heed passes a signal on if it is for the tasks, and returns as catch does.
+func (d *driver) heed(sig syscall.Signal) bool {
+	pass, stop := sig == syscall.SIGUSR1 || sig == syscall.SIGUSR2, true
+	if sig == syscall.SIGINT {
+		pass, stop = d.parts[0].Interrupts.Hear(d.Stderr)
+	}
+	if pass && d.caught == 0 {
+		tell(d.taskSets, &wire.ToTasks{Body: &wire.ToTasks_Signal{Signal: int32(sig)}})
+	}
+	return stop && d.catch(sig)
 }
 
 // follow stays with one agent's tasks to their end.

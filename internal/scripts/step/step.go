@@ -36,6 +36,7 @@ type Request struct {
 	// KillOnBadExit stops the other tasks once one has failed.
 	KillOnBadExit bool
 	Limit         time.Duration
+	Interrupts    Interrupts
 	// Patience bounds the wait for the step's turn.
 	Patience time.Duration
 	MPI      MPI

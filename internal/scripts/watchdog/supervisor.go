@@ -163,6 +163,9 @@ func (s *supervisor) obey(order *wire.ToTasks) {
 	switch body := order.GetBody().(type) {
 	case *wire.ToTasks_Signal:
 		for pid := range s.ranks {
+			if body.Signal == int32(syscall.SIGINT) {
+				pid = -pid // As from a terminal, since a shell heeds it only once its command has ended.
+			}
 			_ = syscall.Kill(pid, syscall.Signal(body.Signal)) // It may have just ended.
 		}
 	case *wire.ToTasks_Resize:
