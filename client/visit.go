@@ -7,15 +7,23 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 )
 
+// A Stream leads to one of a job's nodes.
+type Stream interface {
+	io.ReadWriteCloser
+	// Apart returns for how long the node has been out of reach, or zero.
+	Apart() time.Duration
+}
+
 // Visit opens a stream to one of a job's nodes, and returns it with that node's name. What is said on it is
 // private to the tutti program. It passes through one of the cluster's replicas, and moves to another if that fails.
-func (c *Client) Visit(ctx context.Context, request *tuttiv1.VisitRequest) (io.ReadWriteCloser, string, error) {
+func (c *Client) Visit(ctx context.Context, request *tuttiv1.VisitRequest) (Stream, string, error) {
 	conn, node, err := c.meet(ctx, request)
 	// A change of leader may lose the word to the node. That has started nothing, since the two have not met.
 	if errors.Is(err, tether.ErrNoAnswer) && ctx.Err() == nil {
@@ -24,7 +32,7 @@ func (c *Client) Visit(ctx context.Context, request *tuttiv1.VisitRequest) (io.R
 	return conn, node, err
 }
 
-func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (io.ReadWriteCloser, string, error) {
+func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (Stream, string, error) {
 	s, err := c.forJob(ctx, request.GetId())
 	if err != nil {
 		return nil, "", err

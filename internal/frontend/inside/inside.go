@@ -16,7 +16,6 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/tether"
 	"tutti/internal/scripts/step"
 )
 
@@ -68,12 +67,12 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 	}
 	over := make(chan struct{})
 	defer close(over)
-	go r.tellOfOutages(conn.(*tether.Conn), node, over)
+	go r.tellOfOutages(conn, node, over)
 	return r.attend(visit, signals)
 }
 
 // tellOfOutages says when the node has been out of reach for longer than a change of replica takes, and when it is back.
-func (r *Request) tellOfOutages(conn *tether.Conn, node string, over <-chan struct{}) {
+func (r *Request) tellOfOutages(conn client.Stream, node string, over <-chan struct{}) {
 	const long = 4 * time.Second
 	newline, ticks := "\n", time.Tick(time.Second)
 	if r.Terminal {
@@ -87,7 +86,7 @@ func (r *Request) tellOfOutages(conn *tether.Conn, node string, over <-chan stru
 		}
 		away := conn.Apart() > long
 		if away && !told {
-			fmt.Fprintf(r.Stderr, "tutti: %s is out of reach, and is given %s to answer%s", node, tether.Patience, newline)
+			fmt.Fprintf(r.Stderr, "tutti: %s is out of reach; still trying%s", node, newline)
 		} else if told && !away {
 			fmt.Fprintf(r.Stderr, "tutti: %s is back%s", node, newline)
 		}
