@@ -118,11 +118,15 @@ func (t *trial) judgeAnswer(call *record.Call) {
 		if j.survivor() {
 			continue
 		}
+		if j.small() && seen.State != record.Unsure {
+			t.judgeSmallsState(j, call, seen.State)
+			continue
+		}
 		switch seen.State {
 		case record.Completed:
 			t.check(notEarly, j.overBy(call.Back), "%v was completed at %.2f", j, call.Back)
 		case record.Running:
-			t.check(reallyRuns, t.mayRun(j, call) || j.ranUnnoted(call), "%v was running at %.2f, by %s", j, call.Sent, call.Op)
+			t.check(reallyRuns, t.mayRun(j, call), "%v was running at %.2f, by %s", j, call.Sent, call.Op)
 			t.judgeReach(j, call)
 			t.judgeGuess(j, call)
 		case record.Unsure:

@@ -16,6 +16,8 @@ func (f *forge) slice(nodes ...string) {
 
 var sliceForgeries = []forgery{
 	{oneInSlice, func(f *forge) { f.slice("b49-slice1") }},
+	{rightNodes, func(f *forge) { f.slice("a01") }},
+	{trueEnd, func(f *forge) { f.slice("b49-slice1") }},
 	{sideBySide, func(f *forge) { f.slice("b01") }},
 	{partCharged, func(f *forge) {
 		f.slice("b49-slice1")
