@@ -6,7 +6,8 @@
 //
 // The program must serve all that this tool asks of it, so an older fixture is written
 // again only by the tool as it was in that fixture's commit. A fixture holds no
-// credentials, ports or scripts that were running.
+// credentials, and no scripts that were running. From format 6 on it also has two sites
+// that are partners, each in a folder of its name.
 package main
 
 import (
@@ -19,11 +20,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -48,16 +52,24 @@ type record struct {
 	Usage map[string]float64
 	// Upkeep holds the result of upkeepOf, by cluster.
 	Upkeep map[string]json.RawMessage
+	// Books holds the result of booksOf. Formats 1 to 5 lack it, and what follows.
+	Books []json.RawMessage
+	// Expired has the completed jobs that are no longer kept, by key.
+	Expired map[string]uint64
+	// Then has the state in which a job comes to rest after the power cut, if that need not be as its next attempt, or as it was.
+	Then map[uint64]string
 }
 
 // A stage is a site that the program under test is running.
 type stage struct {
-	ctx      context.Context
-	program  string
-	dir      folder.Folder
-	client   *client.Client
-	jobs     []uint64
-	requests map[string]json.RawMessage
+	ctx     context.Context
+	program string
+	dir     folder.Folder
+	client  *client.Client
+	jobs    []uint64
+	said    record
+	// gathered is the folder that gets the site's part of the fixture.
+	gathered string
 }
 
 func must[T any](value T, err error) T {
@@ -80,23 +92,67 @@ func main() {
 	defer cancel()
 	temp := must(os.MkdirTemp("", "stored"))
 	defer os.RemoveAll(temp)
-	s := &stage{ctx: ctx, program: os.Args[1], dir: folder.Folder(filepath.Join(temp, "site")), requests: map[string]json.RawMessage{}}
-	siteFile, credential := filepath.Join(temp, "site.toml"), filepath.Join(temp, "operator.pem")
-	check(os.WriteFile(siteFile, []byte(siteText), 0o600))
-	s.run("up", "--site", siteFile)
+	gathered := filepath.Join(temp, "fixture")
+	stageAt := func(place string) *stage {
+		return &stage{
+			ctx: ctx, program: os.Args[1], dir: folder.Folder(filepath.Join(temp, "site"+place)), gathered: filepath.Join(gathered, place),
+			said: record{Requests: map[string]json.RawMessage{}, Then: map[uint64]string{}},
+		}
+	}
+	var plays errgroup.Group
+	plays.Go(caught(func() { writeLoneSite(stageAt("")) }))
+	plays.Go(caught(func() { writePartners(stageAt(homeSite), stageAt(hostSite)) }))
+	check(plays.Wait())
+	file := must(os.Create(os.Args[2]))
+	archive := zip.NewWriter(file)
+	check(errors.Join(archive.AddFS(os.DirFS(gathered)), archive.Close(), file.Close()))
+}
+
+// caught keeps one play's panic from leaving the sites of another running.
+func caught(play func()) func() error {
+	return func() (err error) {
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("%v\n%s", cause, debug.Stack())
+			}
+		}()
+		play()
+		return nil
+	}
+}
+
+func writeLoneSite(s *stage) {
+	s.up(siteText)
 	defer s.run("down")
+	s.play()
+	cutPower(s)
+}
+
+func (s *stage) up(text string) {
+	siteFile, credential := string(s.dir)+".toml", string(s.dir)+".pem"
+	check(os.WriteFile(siteFile, []byte(text), 0o600))
+	s.run("up", "--site", siteFile)
 	s.run("credential", "operator", "--admin", "--out", credential)
 	s.client = must(client.Open(credential))
+}
 
-	s.play()
-	said, gathered := s.record(), filepath.Join(temp, "fixture")
-	check(os.Mkdir(gathered, 0o700))
-	s.run("backup", filepath.Join(gathered, backupFile))
+// cutPower records and backs up some sites, kills them, and gathers their files.
+func cutPower(stages ...*stage) {
+	for _, s := range stages {
+		s.record()
+		check(os.MkdirAll(s.gathered, 0o700))
+		s.run("backup", filepath.Join(s.gathered, backupFile))
+	}
 	// Every process stops before any dies, so that none saves the loss of another.
-	s.signal(syscall.SIGSTOP, func(folder.Process) bool { return true })
-	s.signal(syscall.SIGKILL, func(folder.Process) bool { return true })
-	s.run("down")
-	s.pack(said, gathered, os.Args[2])
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGKILL} {
+		for _, s := range stages {
+			s.signal(signal, func(folder.Process) bool { return true })
+		}
+	}
+	for _, s := range stages {
+		s.run("down")
+		s.gather()
+	}
 }
 
 func (s *stage) run(args ...string) {
@@ -113,8 +169,9 @@ func (s *stage) signal(signal syscall.Signal, wanted func(folder.Process) bool) 
 	}
 }
 
-func (s *stage) record() record {
-	said := record{Written: time.Now().UTC(), Requests: s.requests, Usage: map[string]float64{}, Upkeep: map[string]json.RawMessage{}}
+func (s *stage) record() {
+	said := &s.said
+	said.Written, said.Usage, said.Upkeep = time.Now().UTC(), map[string]float64{}, map[string]json.RawMessage{}
 	for _, id := range s.jobs {
 		said.Jobs = append(said.Jobs, must(protojson.Marshal(must(s.client.Peek(s.ctx, id)))))
 	}
@@ -124,29 +181,46 @@ func (s *stage) record() record {
 		}
 		said.Upkeep[cluster] = must(protojson.Marshal(upkeepOf(s.ctx, s.client, cluster)))
 	}
-	return said
+	for _, book := range booksOf(s.ctx, s.client) {
+		said.Books = append(said.Books, must(protojson.Marshal(book)))
+	}
+}
+
+// booksOf returns a site's bill, its reservations and its partnerships, less what the date or a new authority changes.
+func booksOf(ctx context.Context, c *client.Client) []proto.Message {
+	reservations, partners := must(c.Reserve(ctx, &tuttiv1.ReserveRequest{})), must(c.Partners(ctx, &tuttiv1.PartnersRequest{}))
+	for _, r := range reservations {
+		r.Slots = nil
+	}
+	for i, p := range partners {
+		partners[i] = &tuttiv1.Partner{Name: p.Name, Terms: p.Terms, Offer: p.Offer}
+	}
+	return []proto.Message{
+		&tuttiv1.UsageResponse{Lines: must(c.Usage(ctx, &tuttiv1.UsageRequest{User: pastUser, By: tuttiv1.UsageRequest_BY_CLUSTER}))},
+		&tuttiv1.ReserveResponse{Reservations: reservations},
+		&tuttiv1.PartnersResponse{Partners: partners},
+	}
 }
 
 // upkeepOf returns a cluster's windows, and its drained and removed nodes.
 func upkeepOf(ctx context.Context, c *client.Client, cluster string) *tuttiv1.NodesResponse {
 	nodes := must(c.Nodes(ctx, cluster))
 	nodes.Sets = slices.DeleteFunc(nodes.Sets, func(set *tuttiv1.NodeSet) bool { return !set.Drained })
+	for _, set := range nodes.Sets {
+		set.Down = false // Every agent is back after the power cut.
+	}
 	nodes.RemovedBusy, nodes.RemovedUnheard = "", "" // The power cut ends what ran there.
 	return nodes
 }
 
-// pack gathers the fixture's files in a new folder, and writes its archive.
-func (s *stage) pack(said record, gathered, path string) {
+func (s *stage) gather() {
 	for _, p := range must(s.dir.Processes()) {
 		if !p.IsAgent() {
-			check(os.CopyFS(filepath.Join(gathered, "processes", p.Name(), "data"), os.DirFS(p.Data())))
+			check(os.CopyFS(filepath.Join(s.gathered, "processes", p.Name(), "data"), os.DirFS(p.Data())))
 		}
 	}
 	for _, file := range []string{s.dir.SiteFile(), s.dir.RosterFile()} {
-		check(os.WriteFile(filepath.Join(gathered, filepath.Base(file)), must(os.ReadFile(file)), 0o600))
+		check(os.WriteFile(filepath.Join(s.gathered, filepath.Base(file)), must(os.ReadFile(file)), 0o600))
 	}
-	check(os.WriteFile(filepath.Join(gathered, recordFile), must(json.Marshal(said)), 0o600))
-	file := must(os.Create(path))
-	archive := zip.NewWriter(file)
-	check(errors.Join(archive.AddFS(os.DirFS(gathered)), archive.Close(), file.Close()))
+	check(os.WriteFile(filepath.Join(s.gathered, recordFile), must(json.Marshal(s.said)), 0o600))
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -189,21 +190,32 @@ func (s *stage) playUpkeep() {
 
 // submit returns once the job is in the given state.
 func (s *stage) submit(state string, job *spec) uint64 {
-	job.Name, job.Key = fmt.Sprint("job ", len(s.jobs)), fmt.Sprint("key-", len(s.jobs))
-	s.requests[job.Key] = must(protojson.Marshal(job))
-	id := must(s.client.Submit(s.ctx, job)).Id
+	job.Name = cmp.Or(job.Name, fmt.Sprint("job ", len(s.jobs)))
+	id := must(s.client.Submit(s.ctx, s.keyed(fmt.Sprint("key-", len(s.jobs)), job))).Id
 	s.jobs = append(s.jobs, id)
 	s.await(id, state, 0)
 	return id
 }
 
+// keyed gives a job its key, and records the request.
+func (s *stage) keyed(key string, job *spec) *spec {
+	job.Key = key
+	s.said.Requests[key] = must(protojson.Marshal(job))
+	return job
+}
+
 func (s *stage) cancel(id uint64) { must(s.client.Cancel(s.ctx, id)) }
 
 func (s *stage) await(id uint64, state string, attempt uint32) {
-	for ; ; time.Sleep(20 * time.Millisecond) {
-		job := must(s.client.Peek(s.ctx, id))
-		if job.Summary.State.String() == "STATE_"+strings.ToUpper(state) && job.Attempt >= attempt {
+	s.awaitJob(id, func(job *tuttiv1.Job) bool { return jobspec.Word(job.Summary.State) == state && job.Attempt >= attempt })
+}
+
+func (s *stage) awaitJob(id uint64, done func(*tuttiv1.Job) bool) {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+		if job := must(s.client.Peek(s.ctx, id)); done(job) {
 			return
+		} else if time.Now().After(deadline) {
+			panic(fmt.Errorf("this job stays as it is: %v", job))
 		}
 	}
 }

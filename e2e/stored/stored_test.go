@@ -38,7 +38,10 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
+const newest = "testdata/format-6.zip"
+
 func TestEveryFixtureOpensWhole(t *testing.T) {
+	t.Parallel()
 	fixtures := must(filepath.Glob("testdata/*.zip"))
 	if len(fixtures) == 0 {
 		t.Fatal("there are no fixtures")
@@ -48,71 +51,141 @@ func TestEveryFixtureOpensWhole(t *testing.T) {
 			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
-			said, c := resume(ctx, t, path)
-			var jobs []*tuttiv1.Job
-			for _, text := range said.Jobs {
-				job := &tuttiv1.Job{}
-				check(protojson.Unmarshal(text, job))
-				jobs = append(jobs, job)
-				checkJob(ctx, t, c, job)
-				checkKey(ctx, t, c, job, said.Requests[job.Spec.Key], filepath.Base(path) < "format-5")
-			}
-			checkListings(ctx, t, c, jobs)
-			for cluster, want := range said.Usage {
-				if got := must(c.Share(ctx, cluster, pastUser)); len(got) != 1 || math.Abs(got[0].Usage/want-1) > 0.05 {
-					t.Errorf("usage on %s was %v, and is now %v", cluster, want, got)
-				}
-			}
-			for cluster, text := range said.Upkeep {
-				want := &tuttiv1.NodesResponse{}
-				check(protojson.Unmarshal(text, want))
-				if got := upkeepOf(ctx, c, cluster); !holds(got, want) {
-					t.Errorf("%s had %v, and now has %v", cluster, want, got)
-				}
-			}
-			checkNewIDs(ctx, t, c, jobs)
+			f := unpack(t, path, ".")
+			f.start(ctx, t, time.Until(f.Written))
+			f.checkResumed(ctx, t)
+			checkUsage(ctx, t, f.client)
+			checkNewIDs(ctx, t, f.client, f.jobs)
 		})
 	}
 }
 
-// resume starts a fixture's data under fresh credentials and ports, with the wall
-// clocks set back to when it was written.
-func resume(ctx context.Context, t *testing.T, path string) (said record, _ *client.Client) {
+// A fixture is one stored site, in a folder with fresh credentials and ports.
+type fixture struct {
+	record
+	// name is the archive's.
+	name   string
+	jobs   []*tuttiv1.Job
+	dir    folder.Folder
+	client *client.Client
+}
+
+// read returns the record and the files of the site in one folder of an archive.
+func read(t *testing.T, path, place string) (*fixture, fs.FS) {
 	archive := must(zip.OpenReader(path))
-	defer archive.Close()
-	check(json.Unmarshal(must(fs.ReadFile(archive, recordFile)), &said))
-	dir := folder.Folder(t.TempDir())
-	check(os.CopyFS(string(dir), archive))
-	config, text, err := dir.ReadSite("")
-	check(errors.Join(err, dir.Number(config)))
+	t.Cleanup(func() { archive.Close() })
+	f, files := &fixture{name: filepath.Base(path), dir: folder.Folder(t.TempDir())}, must(fs.Sub(archive, place))
+	check(json.Unmarshal(must(fs.ReadFile(files, recordFile)), &f.record))
+	for _, text := range f.Jobs {
+		job := &tuttiv1.Job{}
+		check(protojson.Unmarshal(text, job))
+		f.jobs = append(f.jobs, job)
+	}
+	return f, files
+}
+
+// unpack gives a site the data that the power cut left.
+func unpack(t *testing.T, path, place string) *fixture {
+	f, files := read(t, path, place)
+	check(os.CopyFS(string(f.dir), files))
+	config, text, err := f.dir.ReadSite("")
+	check(errors.Join(err, f.dir.Number(config)))
 	seed := disown
-	if filepath.Base(path) < "format-6" {
+	if f.name < "format-6" {
 		seed = func(replica.Config) error { return nil }
 	}
-	defer must(dir.CreateFrom(config, text, seed)).Close()
-	return said, start(ctx, t, dir, time.Until(said.Written))
+	ports := must(f.dir.CreateFrom(config, text, seed))
+	t.Cleanup(func() { ports.Close() })
+	return f
+}
+
+// restore gives a site the data of its backup.
+func restore(t *testing.T, path, place string) *fixture {
+	f, files := read(t, path, place)
+	if time.Now().Before(f.Written) {
+		t.Skip("this machine's clock is behind the backup's date")
+	}
+	file := filepath.Join(t.TempDir(), backupFile)
+	check(os.WriteFile(file, must(fs.ReadFile(files, backupFile)), 0o600))
+	f.run(t, "restore", file, "--machines-are-off")
+	return f
+}
+
+func (f *fixture) run(t *testing.T, args ...string) {
+	if cli.Main(append(args, "--dir", string(f.dir)), nil, t.Output(), t.Output()) != 0 {
+		t.FailNow()
+	}
+}
+
+// checkResumed needs the wall clocks to be set back to when the fixture was written.
+func (f *fixture) checkResumed(ctx context.Context, t *testing.T) {
+	c := f.client
+	for _, job := range f.jobs {
+		if state := f.Then[job.Summary.Id]; state != "" {
+			await(ctx, t, c, job, func(s *tuttiv1.Summary) bool { return jobspec.Word(s.State) == state })
+		} else {
+			checkJob(ctx, t, c, job)
+		}
+		checkKey(ctx, t, c, job, f.Requests[job.Spec.Key], f.name < "format-5")
+	}
+	for cluster, want := range f.Usage {
+		if got := must(c.Share(ctx, cluster, pastUser)); len(got) != 1 || math.Abs(got[0].Usage/want-1) > 0.05 {
+			t.Errorf("usage on %s was %v, and is now %v", cluster, want, got)
+		}
+	}
+	f.checkKept(ctx, t)
+}
+
+// checkKept compares what neither a power cut nor a restore may change.
+func (f *fixture) checkKept(ctx context.Context, t *testing.T) {
+	c := f.client
+	checkListings(ctx, t, c, f.jobs)
+	compare := func(got proto.Message, text json.RawMessage) {
+		want := got.ProtoReflect().New().Interface()
+		if check(protojson.Unmarshal(text, want)); !holds(got, want) {
+			t.Errorf("the site had %v, and now has %v", want, got)
+		}
+	}
+	for cluster, text := range f.Upkeep {
+		compare(upkeepOf(ctx, c, cluster), text)
+	}
+	for i, book := range booksOf(ctx, c)[:len(f.Books)] {
+		compare(book, f.Books[i])
+	}
+	for key, id := range f.Expired {
+		request, want := &spec{}, &tuttiv1.Expired{Id: id, State: tuttiv1.State_STATE_COMPLETED}
+		check(protojson.Unmarshal(f.Requests[key], request))
+		if byID, byKey := expiryOf(c.Peek(ctx, id)), expiryOf(c.Submit(ctx, request)); !proto.Equal(byID, want) || !proto.Equal(byKey, want) {
+			t.Errorf("job %d had expired. Its id now gets %v, and its key %v", id, byID, byKey)
+		}
+	}
 }
 
 // disown has a fixture's data forget its site's authority, which the fixture lacks.
 func disown(config replica.Config) error {
-	db, identity := must(pebble.Open(config.Dir, &pebble.Options{})), &rows.ReplicaIdentity{}
-	value, closer, err := db.Get([]byte("i"))
-	check(err)
-	check(errors.Join(proto.Unmarshal(value, identity), closer.Close()))
-	identity.Authority = ""
-	return errors.Join(db.Set([]byte("i"), must(proto.Marshal(identity)), pebble.Sync), db.Close())
+	identity := &rows.ReplicaIdentity{}
+	return edit(config.Dir, "i", identity, func() { identity.Authority = "" })
 }
 
-func start(ctx context.Context, t *testing.T, dir folder.Folder, wallOffset time.Duration) *client.Client {
-	s := must(launch.Up(ctx, launch.Options{Dir: string(dir), Test: true, WallOffset: wallOffset}))
+// edit reads one value of a replica's data into row, and writes it back after a change.
+func edit(dir, key string, row proto.Message, change func()) error {
+	db := must(pebble.Open(dir, &pebble.Options{}))
+	value, closer, err := db.Get([]byte(key))
+	check(err)
+	check(errors.Join(proto.Unmarshal(value, row), closer.Close()))
+	change()
+	return errors.Join(db.Set([]byte(key), must(proto.Marshal(row)), pebble.Sync), db.Close())
+}
+
+func (f *fixture) start(ctx context.Context, t *testing.T, wallOffset time.Duration) {
+	s := must(launch.Up(ctx, launch.Options{Dir: string(f.dir), Test: true, WallOffset: wallOffset}))
 	t.Cleanup(func() {
 		crashes := s.Crashes()
 		check(s.Down())
 		check(crashes)
 	})
-	c := must(client.Open(dir.Credential()))
-	t.Cleanup(c.Close)
-	return c
+	f.client = must(client.Open(f.dir.Credential()))
+	t.Cleanup(f.client.Close)
 }
 
 // checkJob compares a job with its record. One that was running or unknown lost its agents
@@ -148,7 +221,7 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 // checkKey repeats a job's submission. Without a record of that, the job's spec stands for it.
 // A key that is too old to be judged must still name its job.
 func checkKey(ctx context.Context, t *testing.T, c *client.Client, job *tuttiv1.Job, submitted json.RawMessage, tooOld bool) {
-	if job.Summary.ArrayId != 0 {
+	if job.Summary.ArrayId != 0 || isGuest(job) {
 		return
 	}
 	request := proto.CloneOf(job.Spec)
@@ -205,7 +278,6 @@ func checkListings(ctx context.Context, t *testing.T, c *client.Client, jobs []*
 			t.Errorf("%v is not in %v", job.Summary, listings[finished])
 		}
 	}
-	checkUsage(ctx, t, c, listings[true])
 	if n := len(listings[false]) + len(listings[true]); n != len(jobs) {
 		t.Errorf("the queue and the history have %d jobs, want %d", n, len(jobs))
 	}
@@ -248,52 +320,79 @@ func holdsValue(got, want any) bool {
 	return got == want
 }
 
-func TestTheLastReleasesBackupIsRestoredWhole(t *testing.T) {
+func TestTheReleasesBackupsAreRestoredWhole(t *testing.T) {
 	t.Parallel()
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	archive := must(zip.OpenReader("testdata/format-5-release.zip"))
-	defer archive.Close()
-	var said record
-	check(json.Unmarshal(must(fs.ReadFile(archive, recordFile)), &said))
-	file, dir := filepath.Join(t.TempDir(), backupFile), folder.Folder(t.TempDir())
-	check(os.WriteFile(file, must(fs.ReadFile(archive, backupFile)), 0o600))
-	if time.Now().Before(said.Written) {
-		t.Skip("this machine's clock is behind the backup's date")
+	for _, path := range []string{"testdata/format-5-release.zip", newest} {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			f := restore(t, path, ".")
+			f.start(ctx, t, 0)
+			f.checkRestored(ctx, t)
+			checkUsage(ctx, t, f.client)
+			f.checkReleased(ctx, t)
+			checkNewIDs(ctx, t, f.client, f.jobs)
+		})
 	}
-	if cli.Main([]string{"restore", file, "--dir", string(dir), "--machines-are-off"}, nil, t.Output(), t.Output()) != 0 {
-		t.FailNow()
-	}
-	c := start(ctx, t, dir, 0)
-	var jobs []*tuttiv1.Job
-	for _, text := range said.Jobs {
-		job := &tuttiv1.Job{}
-		check(protojson.Unmarshal(text, job))
-		jobs = append(jobs, job)
-		if jobspec.Finished(job.Summary.State) {
-			checkJob(ctx, t, c, job)
-		} else if got := await(ctx, t, c, job, func(s *tuttiv1.Summary) bool { return strings.Contains(s.Reason, "restore") }); !holds(got.Spec, job.Spec) {
-			t.Errorf("want %v\ngot %v", job, got)
-		}
-	}
-	checkListings(ctx, t, c, jobs)
-	if cli.Main([]string{"release", "--restored", "--dir", string(dir)}, nil, t.Output(), t.Output()) != 0 {
-		t.FailNow()
-	}
-	for _, job := range jobs {
-		if was := job.Summary.State; (was == tuttiv1.State_STATE_RUNNING || was == tuttiv1.State_STATE_PROMISED && job.Spec.Begin > float64(time.Now().Unix()+day)) && job.Spec.Comment != heldLate {
-			await(ctx, t, c, job, func(s *tuttiv1.Summary) bool { return s.State == was })
-		}
-	}
-	checkNewIDs(ctx, t, c, jobs)
 }
 
-func await(ctx context.Context, t *testing.T, c *client.Client, stored *tuttiv1.Job, wanted func(*tuttiv1.Summary) bool) *tuttiv1.Job {
+func (f *fixture) checkRestored(ctx context.Context, t *testing.T) {
+	for _, job := range f.jobs {
+		if jobspec.Finished(job.Summary.State) {
+			checkJob(ctx, t, f.client, job)
+		} else {
+			await(ctx, t, f.client, job, func(s *tuttiv1.Summary) bool {
+				if job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+					return s.Reason == job.Summary.Reason
+				}
+				return strings.Contains(s.Reason, "restore") || isGuest(job) && !jobspec.Finished(s.State)
+			})
+		}
+	}
+	f.checkKept(ctx, t)
+}
+
+// checkReleased wants what was running or promised to be so again. It first cancels what was promised a start that is near or past by now.
+func (f *fixture) checkReleased(ctx context.Context, t *testing.T) {
+	var left []*tuttiv1.Job
+	for _, job := range f.jobs {
+		if job.Summary.State == tuttiv1.State_STATE_PROMISED && job.Spec.Begin != 0 && job.Spec.Begin < float64(time.Now().Unix()+2*day) {
+			must(f.client.Cancel(ctx, job.Summary.Id))
+		} else {
+			left = append(left, job)
+		}
+	}
+	f.run(t, "release", "--restored")
+	for _, job := range left {
+		was := job.Summary.State
+		again := was == tuttiv1.State_STATE_RUNNING || was == tuttiv1.State_STATE_PROMISED
+		switch then := f.Then[job.Summary.Id]; {
+		case then != "":
+			await(ctx, t, f.client, job, func(s *tuttiv1.Summary) bool { return jobspec.Word(s.State) == then })
+		case job.Spec.Reservation != "":
+			// Today may lie between two slots.
+			await(ctx, t, f.client, job, func(s *tuttiv1.Summary) bool {
+				return s.State == tuttiv1.State_STATE_RUNNING || s.State == tuttiv1.State_STATE_PROMISED
+			})
+		case again && job.Spec.Comment != heldLate:
+			await(ctx, t, f.client, job, func(s *tuttiv1.Summary) bool { return s.State == was })
+		}
+	}
+}
+
+// await waits for a job to be as wanted. It must still have its whole spec.
+func await(ctx context.Context, t *testing.T, c *client.Client, stored *tuttiv1.Job, wanted func(*tuttiv1.Summary) bool) {
 	for deadline := time.Now().Add(20 * time.Second); ; time.Sleep(50 * time.Millisecond) {
-		if got := must(c.Peek(ctx, stored.Summary.Id)); wanted(got.Summary) {
-			return got
+		if got := must(c.Get(ctx, stored.Summary.Id)); wanted(got.Summary) && (holds(got.Spec, stored.Spec) || mayChoose(got)) {
+			return
 		} else if time.Now().After(deadline) {
 			t.Fatalf("%v\nhas become %v", stored, got)
 		}
 	}
+}
+
+// mayChoose reports whether a job's spec may have another of its alternatives by now.
+func mayChoose(job *tuttiv1.Job) bool {
+	return job.Summary.Choices != "" && !strings.Contains(job.Summary.Reason, "restore")
 }

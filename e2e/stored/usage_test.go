@@ -10,9 +10,9 @@ import (
 )
 
 // checkUsage wants the ledger, which the older formats lack, to have each job of the history.
-func checkUsage(ctx context.Context, t *testing.T, c *client.Client, finished []*tuttiv1.Summary) {
+func checkUsage(ctx context.Context, t *testing.T, c *client.Client) {
 	jobs, used := map[string]int{}, map[string]float64{}
-	for _, job := range finished {
+	for _, job := range must(c.History(ctx, client.Search{})) {
 		jobs[job.User]++
 		used[job.User] += job.NodeSeconds
 	}
