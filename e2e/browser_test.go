@@ -35,18 +35,23 @@ func (s *site) openPage(env ...string) *tab {
 
 	ctx, closeBrowser := chromedp.NewExecAllocator(s.ctx, append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.WindowSize(1400, 1000), chromedp.Env(env...))...)
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0), chromedp.WindowSize(1280, 1000), chromedp.Env(env...))...)
 	s.Cleanup(closeBrowser)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	s.Cleanup(closeTab)
 	p := &tab{s, ctx, server.Process}
-	p.do(chromedp.Navigate(printed.URL))
+	p.load(printed.URL)
+	return p
+}
+
+// load opens an address afresh.
+func (p *tab) load(url string) {
+	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(url))
 	eval[bool](p, `window.faults = [];
 		for (const kind of ["error", "unhandledrejection", "securitypolicyviolation"])
 			addEventListener(kind, (e) => faults.push(kind + ": " + (e.message ?? e.reason ?? e.violatedDirective)));
 		true`)
 	p.awaitText("#pulse .dot", "Live")
-	return p
 }
 
 func (p *tab) do(steps ...chromedp.Action[chromedp.Void]) {

@@ -163,5 +163,5 @@ func TestPageCountsOnlyWorkflowsInItsHeader(t *testing.T) {
 	for _, spec := range []*tuttiv1.JobSpec{ranged, plain("coupled", 1, "ash", "birch")} {
 		s.await(s.submit(spec).Id, "a start", inState(tuttiv1.State_STATE_RUNNING))
 	}
-	s.openPage().awaitText("#totals", "1 workflows running")
+	s.openPage().awaitText("#totals", "1 workflow running")
 }

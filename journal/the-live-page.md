@@ -52,3 +52,15 @@ every area true. A test checks random plans for overlap and for each job's heigh
   315 ms. Nearly all are under a pixel, and hidden by their neighbours. Drawing only 500 such in a lane gave the 57 ms above,
   and still shows a lone job on an idle cluster, or a job that is searched for.
 - A canvas in a grid cell would not shrink when an alert appeared, and hid the last lane. Only a screenshot showed that.
+
+## Room for the reason
+
+At 1,280 pixels the Reason column showed two letters. The queue shared its row with the chosen job, which left it 870 pixels, and the other eight
+columns need about 815 for names of ordinary length. Cutting those short would only have moved the loss. So the job now sits beside the plan, which can
+zoom, and the queue has the whole width. Names, users and pieces yield only when the reason is down to 240 pixels. Only this was built.
+
+## Partners, reservations and finished jobs
+
+- A partner tells nothing of its other jobs, so its lane is made from the parent's listing and the sizes in its terms. The schedulers gained no call.
+- A reservation is drawn as what its own jobs leave of it, and then as what all jobs leave, since its idle nodes are lent. Maintenance already needed the second cut, and one function does both.
+- No index has names, so a search by name reads every job of its period. It therefore waits for Enter, and goes back 30 days.

@@ -16,6 +16,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/site"
+	"tutti/internal/frontend/inside"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/term"
 )
@@ -37,6 +38,9 @@ type row struct {
 	Start     float64 `json:"start"`
 	Reason    string  `json:"reason"`
 	Comment   string  `json:"comment,omitempty"`
+	Marks     marks   `json:"marks,omitempty"`
+	// Reservation names the one that it runs in.
+	Reservation string `json:"reservation,omitempty"`
 	// Limits has each piece's, if they differ. Limit is then the longest.
 	Limits []float64 `json:"limits,omitempty"`
 	// Choices has every way in which a waiting job could run, and Where the best of them now.
@@ -59,6 +63,7 @@ func rowOf(job *tuttiv1.Summary) row {
 		Start: math.Floor(job.Start*1000) / 1000, Reason: term.Escape(job.Reason), Comment: term.Escape(job.Comment),
 		Likely: math.Floor(job.Forecast.GetLikely()), Latest: math.Floor(job.Forecast.GetLatest()),
 		Silent: job.Silence.GetNodes(), LastWord: job.Silence.GetSince(), Choices: job.Choices, Limits: job.Limits,
+		Marks: marksOfJob(job), Reservation: term.Escape(job.Reservation),
 	}
 	if jobspec.IsTask(job) {
 		r.Task = jobspec.Label(job)
@@ -79,8 +84,8 @@ type listing struct {
 func fetchListing(ctx context.Context, c *client.Client, name string) (l listing, rest time.Duration, err error) {
 	if name != site.ParentName {
 		l.upkeep, err = fetchUpkeep(ctx, c, name)
-	} else {
-		l.upkeep.Reserved, err = fetchReserved(ctx, c)
+	} else if l.upkeep.Reserved, err = fetchReserved(ctx, c); err == nil {
+		l.upkeep.Partners, err = fetchPartners(ctx, c)
 	}
 	if err != nil {
 		return l, 0, err
@@ -119,14 +124,13 @@ func (s *Server) serveListing(w http.ResponseWriter, r *http.Request) {
 // stay out of the browser.
 type detail struct {
 	row
-	Priority    int32   `json:"priority"`
-	Booking     bool    `json:"booking,omitempty"`
-	Deadline    float64 `json:"deadline,omitempty"`
-	Reservation string  `json:"reservation,omitempty"`
-	Urgent      bool    `json:"urgent,omitempty"`
-	Preemptible bool    `json:"preemptible,omitempty"`
-	Restarts    uint32  `json:"restarts"`
-	Ended       float64 `json:"ended"`
+	Priority int32   `json:"priority"`
+	Booking  bool    `json:"booking,omitempty"`
+	Deadline float64 `json:"deadline,omitempty"`
+	After    string  `json:"after,omitempty"`
+	Grace    float64 `json:"grace,omitempty"`
+	Restarts uint32  `json:"restarts"`
+	Ended    float64 `json:"ended"`
 	// ExitCode is set for a job that ended by itself, or whose script was stopped at its limit.
 	ExitCode *int32  `json:"exit_code,omitempty"`
 	Pieces   []piece `json:"pieces"`
@@ -134,6 +138,8 @@ type detail struct {
 }
 
 type piece struct {
+	Name     string  `json:"name"`
+	Marks    marks   `json:"marks,omitempty"`
 	Cluster  string  `json:"cluster"`
 	Count    int32   `json:"count"`
 	Need     string  `json:"need"`
@@ -151,18 +157,23 @@ type event struct {
 func detailOf(job *tuttiv1.Job) detail {
 	d := detail{
 		row: rowOf(job.Summary), Priority: job.Spec.GetPriority(), Booking: job.Spec.GetBook(), Ended: job.Ended,
-		Deadline: job.Summary.Deadline, Reservation: job.Summary.Reservation, Urgent: job.Summary.Urgent, Preemptible: job.Summary.Preemptible,
+		Deadline: job.Summary.Deadline, After: jobspec.FormatAfter(job.Spec.GetAfter()...), Grace: job.Spec.GetGrace(),
 		Restarts: jobspec.Restarts(job.Attempt, job.FalseStarts), ExitCode: jobspec.ExitOf(job), Pieces: []piece{}, History: []event{},
 	}
 	if job.Summary.State == tuttiv1.State_STATE_TIMEOUT && job.ExitCode != 0 {
 		d.ExitCode = &job.ExitCode
 	}
+	d.Marks.addIf(inside.IsInteractive(job.Spec), "interactive")
+	d.Marks.addIf(job.Spec.GetNoRequeue(), "no requeue")
 	for i, asked := range job.Spec.GetPieces() {
-		p := piece{Cluster: asked.Cluster, Count: asked.Nodes, Need: term.Escape(site.Need(asked).String())}
+		var run *tuttiv1.PieceRun
 		if i < len(job.Runs) {
-			p.Nodes, p.Started, p.ExitCode = job.Runs[i].Nodes, job.Runs[i].Started, job.Runs[i].ExitCode
+			run = job.Runs[i]
 		}
-		d.Pieces = append(d.Pieces, p)
+		d.Pieces = append(d.Pieces, piece{
+			Name: asked.Name, Marks: marksOfPiece(asked, run), Cluster: asked.Cluster, Count: asked.Nodes, Need: term.Escape(site.Need(asked).String()),
+			Nodes: run.GetNodes(), Started: run.GetStarted(), ExitCode: run.GetExitCode(),
+		})
 	}
 	for _, e := range job.History {
 		d.History = append(d.History, event{e.At, term.Escape(e.Text), e.Start})

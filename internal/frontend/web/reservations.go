@@ -9,14 +9,30 @@ import (
 	"tutti/internal/text/term"
 )
 
-// fetchReserved returns each reservation's next slot. The parent's warnings tell of those that are short.
-func fetchReserved(ctx context.Context, c *client.Client) (slots []closure, _ error) {
+// A reservation has the slots that are in the clusters' plans.
+type reservation struct {
+	Name    string `json:"name"`
+	Account string `json:"account"`
+	Where   string `json:"where"`
+	Slots   []slot `json:"slots"`
+}
+
+type slot struct {
+	From  float64 `json:"from"`
+	Until float64 `json:"until"`
+	Lack  string  `json:"lack"`
+}
+
+func fetchReserved(ctx context.Context, c *client.Client) (shown []reservation, _ error) {
 	all, err := c.Reserve(ctx, &tuttiv1.ReserveRequest{})
 	for _, r := range all {
-		if len(r.Slots) > 0 {
-			label := r.Name + " keeps " + jobspec.Where(&tuttiv1.JobSpec{Pieces: r.Pieces}) + " for " + r.Account
-			slots = append(slots, closure{Label: term.Escape(label), From: r.Slots[0].Begin, Until: r.Slots[0].End})
+		var slots []slot
+		for _, s := range r.Slots {
+			slots = append(slots, slot{s.Begin, s.End, term.Escape(s.Lack)})
+		}
+		if slots != nil {
+			shown = append(shown, reservation{term.Escape(r.Name), term.Escape(r.Account), jobspec.Where(&tuttiv1.JobSpec{Pieces: r.Pieces}), slots})
 		}
 	}
-	return slots, err
+	return shown, err
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/client"
 )
 
@@ -44,6 +46,8 @@ type freshness struct {
 	Error string `json:"error"`
 	// Refused says that the scheduler gave that as its answer.
 	Refused bool `json:"refused"`
+	// Barred says that what it refused is the credential.
+	Barred bool `json:"barred"`
 }
 
 // refresh starts a call if one is due. The channel is closed when the call in
@@ -83,6 +87,8 @@ func (s *source[T]) read() (T, freshness) {
 	}
 	if s.err != nil {
 		f.Error, f.Refused = s.err.Error(), errors.Is(s.err, client.ErrRefused)
+		failure, _ := errors.AsType[*client.Error](s.err)
+		f.Barred = failure != nil && failure.Code == connect.CodeUnauthenticated
 	}
 	return s.value, f
 }

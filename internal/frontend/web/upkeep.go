@@ -17,8 +17,9 @@ import (
 type upkeep struct {
 	Drained int32     `json:"drained"`
 	Closed  []closure `json:"closed"`
-	// Reserved is only the parent's.
-	Reserved []closure `json:"reserved,omitempty"`
+	// Reserved and Partners are only the parent's.
+	Reserved []reservation `json:"reserved,omitempty"`
+	Partners []partner     `json:"partners,omitempty"`
 	// Unfit says why Tutti itself has drained nodes.
 	Unfit []string `json:"unfit"`
 }

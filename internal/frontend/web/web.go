@@ -58,6 +58,7 @@ func Start(c *client.Client, port uint16) (*Server, error) {
 	mux.HandleFunc("GET /{token}/overview", s.serveOverview)
 	mux.HandleFunc("GET /{token}/jobs/{scheduler}", s.serveListing)
 	mux.HandleFunc("GET /{token}/job/{id}", s.serveJob)
+	mux.HandleFunc("GET /{token}/finished", s.serveFinished)
 	mux.HandleFunc("GET /{token}/{file...}", func(w http.ResponseWriter, r *http.Request) {
 		http.ServeFileFS(w, r, page, path.Join("page", r.PathValue("file")))
 	})

@@ -19,28 +19,38 @@ function warningsOf({ told }) {
   return [...(told.health.warnings ?? []), ...unconfined, ...(told.upkeep.unfit ?? [])];
 }
 
+/** @param {string} className @param {string} text @param {number} colSpan */
+const wide = (className, text, colSpan) => Object.assign(el("td", className, text), { colSpan });
+
 /** @param {Scheduler} scheduler */
 function rowsOf(scheduler) {
   const { name, health, heard } = scheduler.told;
-  /** @param {string} className @param {string} text @param {number} colSpan */
-  const wide = (className, text, colSpan) => Object.assign(el("td", className, text), { colSpan });
   if (!scheduler.heard) {
     const since = scheduler.heardAt ? `, last heard at ${format.time(scheduler.heardAt + site.offset)}` : "";
     const failed = heard.error && !site.lost;
-    return [el("tr", "", el("th", `dot ${failed ? "down" : "stale"}`, name), wide(failed ? "bad" : "", (failed ? "unreachable" : "unknown") + since, 3))];
+    return [el("tr", "", el("th", `dot ${failed ? "down" : "stale"}`, name), wide(failed ? "bad" : "", (failed ? scheduler.trouble : "unknown") + since, 3))];
   }
   const warnings = warningsOf(scheduler);
   const cells = [`replica ${health.leader}`, `${health.term}`, clockOf(health)];
   return [
     el("tr", "", el("th", `dot ${warnings.length ? "ailing" : "well"}`, name), ...cells.map((text) => el("td", "", text))),
     ...warnings.map((text) => el("tr", "note", wide("warn", text, 4))),
-    ...(scheduler.told.upkeep.reserved ?? []).map(({ label, from, until }) =>
-      el("tr", "note", wide("", `Reservation ${label}, ${format.time(from)} to ${format.time(until)}`, 4))),
+    ...(scheduler.told.upkeep.reserved ?? []).map(({ name, where, account, slots: [{ from, until }] }) =>
+      el("tr", "note", wide("", `Reservation ${name} keeps ${where} for ${account}, ${format.time(from)} to ${format.time(until)}`, 4))),
   ];
+}
+
+function partnerRows() {
+  const [parent] = site.schedulers;
+  return (parent?.told.upkeep.partners ?? []).map(({ name, trouble }) => {
+    const [mark, state] = !parent.current ? ["stale", "unknown"] : trouble ? ["down", trouble] : ["well", "connected"];
+    return el("tr", "", el("th", `dot ${mark}`, name), wide(mark === "down" ? "bad" : "", `partner, ${state}`, 3));
+  });
 }
 
 function alerts() {
   if (site.lost) return ["This page is not live: tutti web does not answer. If it has stopped, run it again and open its new address."];
+  if (site.barred) return [`This page is not live: ${site.barred}. Then run tutti web again.`];
   const [parent] = site.schedulers;
   return site.schedulers.filter((each) => each.fault).map((each) => each === parent ? `Workflows are not current: ${each.fault}.`
     : `Jobs on ${each.told.name} are not current: ${each.fault}.${parent.fault ? "" : " The state of workflows that use it may be unknown."}`);
@@ -56,12 +66,12 @@ function totals() {
   const inState = (state) => format.number(workflows.filter((job) => job.state === state).length);
   return [
     [format.number(sum((each) => each.total("busy"))), `of ${format.count(sum((each) => each.total("nodes")), "node")} busy`],
-    ...(parent.current ? [[inState("running"), "workflows running"], [inState("promised"), "promised"], [inState("waiting"), "waiting"]] : []),
+    ...(parent.current ? [[inState("running"), inState("running") === "1" ? "workflow running" : "workflows running"], [inState("promised"), "promised"], [inState("waiting"), "waiting"]] : []),
   ].map(([figure, words]) => el("span", "", el("b", "", figure), ` ${words}`));
 }
 
 export function renderHealth() {
-  fill(byId("schedulers"), ...site.schedulers.flatMap(rowsOf));
+  fill(byId("schedulers"), ...site.schedulers.flatMap(rowsOf), ...partnerRows());
   fill(byId("alerts"), ...alerts().map((text) => el("p", "", text)));
   fill(byId("totals"), ...totals());
   const current = site.schedulers.filter((each) => each.current).length;
@@ -69,6 +79,7 @@ export function renderHealth() {
     : current && current === site.schedulers.length ? ["well", "Live"]
     : site.schedulers.some((each) => each.fault) ? ["down", current ? "Partly live" : "Not live"] : ["stale", "Updating"];
   const warnings = site.schedulers.flatMap((each) => (each.heard ? warningsOf(each) : [])).length;
-  fill(byId("pulse"), el("span", "warn", warnings ? format.count(warnings, "warning") : ""), el("span", "", site.user), el("span", `dot ${mark}`, words));
+  const toWarnings = Object.assign(el("button", "warn", warnings ? format.count(warnings, "warning") : ""), { onclick: () => byId("health").scrollIntoView() });
+  fill(byId("pulse"), toWarnings, el("span", "", site.user), el("span", `dot ${mark}`, words));
   document.title = mark === "down" ? `Tutti (${words.toLowerCase()})` : "Tutti";
 }

@@ -2,14 +2,14 @@
 
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
-import { badge } from "./queue.js";
-import { get, labelOf, piecesOf, Refusal, seconds, site } from "./site.js";
+import { badge, marksOf } from "./queue.js";
+import { allClusters, get, labelOf, piecesOf, Refusal, seconds, site } from "./site.js";
 import { choose, isNamed, redraw, view } from "./view.js";
 
 /**
- * @typedef {{cluster: string, count: number, need: string, nodes: string, started: number, exit_code: number}} Piece
- * @typedef {import("./site.js").Row & {priority: number, booking?: boolean, urgent?: boolean, preemptible?: boolean,
- *   deadline?: number, reservation?: string, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
+ * @typedef {{name: string, marks?: string[], cluster: string, count: number, need: string, nodes: string, started: number, exit_code: number}} Piece
+ * @typedef {import("./site.js").Row & {priority: number, booking?: boolean, after?: string, grace?: number,
+ *   deadline?: number, restarts: number, ended: number, exit_code?: number, pieces: Piece[],
  *   history: {at: number, text: string, start: number}[]}} Detail
  */
 
@@ -44,7 +44,7 @@ function outage(id) {
   if (site.lost) return "tutti web does not answer";
   const job = last.job ?? site.schedulers[0]?.jobs.find((each) => isNamed(each, id));
   const own = site.schedulers[Number.parseInt(id) % 1000];
-  const used = site.schedulers.filter((each) => each === own || (job && piecesOf(job).some(({ name }) => name === each.told.name)));
+  const used = site.schedulers.slice(0, 1).concat(allClusters()).filter((each) => each === own || (job && piecesOf(job).some(({ name }) => name === each.told.name)));
   const down = used.find((each) => each.fault);
   return down ? `${down.title} is unavailable` : "its scheduler cannot tell its state just now";
 }
@@ -77,14 +77,15 @@ function facts(job) {
     ["Booking", job.booking && "yes"],
     ["Reservation", job.reservation],
     ["Deadline", job.deadline !== undefined && format.time(job.deadline)],
-    ["Urgent", job.urgent && "yes"],
-    ["Preemptible", job.preemptible && "yes"],
+    ["After", job.after],
     ["Choices", job.choices],
     ["Limit", !job.limits && format.duration(job.limit)],
+    ["Grace", job.grace && format.duration(job.grace)],
     ["Ended", job.ended && format.time(job.ended)],
     ["Exit code", job.exit_code !== undefined && `${job.exit_code}`],
     ...job.pieces.map((piece, i) => [piece.cluster, [
-      format.count(piece.count, "node"), piece.need, job.limits && `for ${format.duration(job.limits[i])}`, piece.nodes,
+      piece.name, format.count(piece.count, "node"), piece.need, job.limits && `for ${format.duration(job.limits[i])}`, piece.nodes,
+      ...(piece.marks ?? []),
       coupled && piece.started && `started at T${piece.started < job.start ? "−" : "+"}${Math.abs(piece.started - job.start).toFixed(3)} s`,
       job.ends?.[i] && `ended at ${format.time(job.ends[i])}`,
       coupled && piece.exit_code && `exit code ${piece.exit_code}`,
@@ -98,6 +99,7 @@ function describe(job) {
     el("li", "", el("time", "", format.time(at)), el("span", "", start ? `${text}: T=${format.time(start)}` : text)));
   return [
     el("h3", "", badge(job, !site.lost && !last.failed && seconds() - last.at < LIFE), el("span", "", job.name)),
+    el("p", "", ...marksOf(job)),
     el("p", "reason", job.reason),
     el("dl", "", ...facts(job)),
     el("ol", "history", ...history),

@@ -43,7 +43,7 @@ export class Frame {
     this.pen.textBaseline = "middle";
     /** @type {Record<string, string>} */
     this.colours = {};
-    for (const name of ["running", "pending", "coupled", "promised", "maintenance", "unknown", "stale", "lane", "card", "line", "ink", "soft", "bad"]) {
+    for (const name of ["running", "pending", "coupled", "promised", "maintenance", "reservation", "unknown", "stale", "lane", "card", "line", "ink", "soft", "bad"]) {
       for (const shade of ["", 0, 1, 2, 3]) {
         canvas.style.color = `color-mix(in srgb, var(--${name}), var(--card) ${Number(shade) * 9}%)`;
         this.colours[name + shade] = getComputedStyle(canvas).color;
@@ -199,11 +199,11 @@ export class Frame {
   /** @param {Lane} lane @param {number} i */
   paintNotice({ cluster }, i) {
     const { pen, colours } = this;
-    const what = site.lost ? "Not live" : cluster.fault ? "Unreachable" : "Waiting for an answer";
+    const what = site.lost ? "Not live" : cluster.trouble.replace(/./, (first) => first.toUpperCase()) || "Waiting for an answer";
     const text = cluster.listed.at ? `${what}. This is how it was at ${format.time(cluster.listed.at + site.offset)}.` : what;
     const y = AXIS + i * this.pitch + (this.pitch - GAP) / 2;
     const w = pen.measureText(text).width + 24;
-    pen.fillStyle = site.lost || cluster.fault ? colours.bad : colours.soft;
+    pen.fillStyle = site.lost || cluster.trouble ? colours.bad : colours.soft;
     pen.beginPath();
     pen.roundRect((this.width - w) / 2, y - 12, w, 24, 12);
     pen.fill();

@@ -2,9 +2,9 @@
 
 import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
-import { isWorkflow, labelOf, site } from "./site.js";
+import { get, isWorkflow, labelOf, Refusal, site } from "./site.js";
 import { reveal } from "./timeline.js";
-import { choose, ID, isNamed, matches, redraw, view } from "./view.js";
+import { choose, ID, isNamed, matches, redraw, remember, SWITCHES, view } from "./view.js";
 
 /** @typedef {import("./site.js").Job} Job */
 
@@ -12,19 +12,19 @@ import { choose, ID, isNamed, matches, redraw, view } from "./view.js";
 const ROW = 28;
 
 /**
- * A column with a bound is as wide as its longest text, up to so many characters.
- * @type {{title: string, key: (job: Job) => number | string, show?: (job: Job) => Node | string, width: string | number}[]}
+ * A column with a bound is as wide as its longest text, up to so many characters. One that yields is cut short to leave room for the reason.
+ * @type {{title: string, key: (job: Job) => number | string, show?: (job: Job) => Node | string, width: string | number, yields?: boolean}[]}
  */
 const columns = [
   { title: "ID", key: (job) => job.id, show: labelOf, width: 26 },
-  { title: "Name", key: (job) => job.name, width: 40 },
-  { title: "User", key: (job) => job.user, width: 20 },
+  { title: "Name", key: (job) => job.name, width: 40, yields: true },
+  { title: "User", key: (job) => job.user, width: 20, yields: true },
   { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "100px" },
-  { title: "Where", key: (job) => job.where, width: 48 },
-  { title: "Limit", key: (job) => job.limit, show: (job) => (job.limits ?? [job.limit]).map((limit) => format.duration(limit)).join("+"), width: 24 },
-  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: "176px" },
-  { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: "124px" },
-  { title: "Reason", key: (job) => job.reason, width: "minmax(100px, 1fr)" },
+  { title: "Where", key: (job) => job.where, width: 48, yields: true },
+  { title: "Limit", key: (job) => job.limit, show: (job) => (job.limits ?? [job.limit]).map((limit) => format.duration(limit)).join("+"), width: 24, yields: true },
+  { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: 30 },
+  { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: 30 },
+  { title: "Reason", key: (job) => job.reason, show: reasonOf, width: "minmax(240px, 1fr)" },
 ];
 
 const [grid, rows] = [byId("grid"), byId("rows")];
@@ -38,6 +38,14 @@ const found = { key: "", jobs: /** @type {Job[]} */ ([]) };
 export function badge(job, current) {
   if (!current) return el("span", "badge stale", `was ${job.state}`);
   return el("span", `badge ${job.state === "running" && isWorkflow(job) ? "coupled" : job.state}`, job.state);
+}
+
+/** @param {import("./site.js").Row} job */
+export const marksOf = (job) => (job.marks ?? []).map((text) => el("span", "mark", text));
+
+/** @param {Job} job */
+function reasonOf(job) {
+  return Object.assign(el("span", "", ...marksOf(job), job.reason), { title: job.reason });
 }
 
 function update() {
@@ -56,17 +64,19 @@ function update() {
 const ruler = /** @type {CanvasRenderingContext2D} */ (document.createElement("canvas").getContext("2d"));
 
 /** Goes by all the jobs that match, so that scrolling moves no column. @param {(typeof columns)[number]} column */
-function widthOf({ title, key, show, width }) {
+function widthOf({ title, key, show, width, yields }) {
   if (typeof width === "string") return width;
   let longest = `${title} ↑`;
   for (const job of found.jobs) {
     const text = `${show?.(job) ?? key(job)}`;
-    if (text.length > longest.length) longest = text;
+    const spacing = text.length > longest.length ? text.replace(/[\p{Mn}\p{Me}\p{Cf}]/gu, "") : "";
+    if (spacing.length > longest.length) longest = spacing;
   }
   const { fontSize, fontFamily } = getComputedStyle(grid);
   ruler.font = `${fontSize} ${fontFamily}`;
   // The slack is for texts of the same length that have wider letters.
-  return `${Math.ceil(1.1 * ruler.measureText(longest.slice(0, width).replace(/\d/g, "0")).width) + 4}px`;
+  const pixels = Math.ceil(1.1 * ruler.measureText(longest.slice(0, width).replace(/\d/g, "0")).width) + 4;
+  return yields ? `minmax(${Math.min(pixels, 90)}px, ${pixels}px)` : `${pixels}px`;
 }
 
 /** @param {Job} job @param {number} index */
@@ -88,8 +98,7 @@ export function renderQueue() {
   rows.style.paddingTop = `${first * ROW}px`;
   const inSight = jobs.slice(first, first + fit).map((job, i) => rowOf(job, first + i));
   const whole = site.schedulers.length > 0 && site.schedulers.every((each) => each.current);
-  const hint = idSought() ? "Press Enter to look that id up, in case the job has finished." : whole ? "No jobs." : "No jobs are known.";
-  fill(rows, ...(jobs.length ? inSight : [el("p", "", hint)]));
+  fill(rows, ...(jobs.length ? inSight : [el("p", "", hint(whole))]));
   grid.ariaRowCount = `${jobs.length + 1}`;
   grid.setAttribute("aria-activedescendant", rows.querySelector("[aria-selected=true]")?.id ?? "");
   const total = format.count(sorted.jobs.length, "job");
@@ -99,7 +108,34 @@ export function renderQueue() {
 
 const idSought = () => (ID.test(search.value.trim()) ? search.value.trim() : "");
 
+const nameSought = () => search.value.trim().replace(/^name:/, "");
+
+/** What came of looking for a finished job, since the search last changed. */
+let lookup = { said: "" };
+
+/** @param {boolean} whole */
+function hint(whole) {
+  if (idSought()) return "Press Enter to look that id up, in case the job has finished.";
+  if (nameSought()) return lookup.said || "Nothing listed matches. Press Enter to look for a finished job with that name.";
+  return whole ? "No jobs." : "No jobs are known.";
+}
+
+async function chooseFinished() {
+  const mine = (lookup = { said: "Looking…" });
+  redraw();
+  try {
+    const id = await get(`finished?${new URLSearchParams({ name: nameSought(), user: view.mine ? site.user : "" })}`, 15_000);
+    mine.said = `Job ${id} was the last with that name to finish.`;
+    if (mine === lookup) choose(id);
+  } catch (error) {
+    mine.said = error instanceof Refusal ? error.message : "The search got no answer.";
+  }
+  mine.said += " For more, run tutti history.";
+  redraw();
+}
+
 function restart() {
+  lookup = { said: "" };
   grid.scrollTop = 0;
   redraw();
 }
@@ -122,10 +158,12 @@ columns.forEach(({ title }, column) => {
   };
   byId("head").append(Object.assign(el("div", "", button), { role: "columnheader" }));
 });
-for (const name of /** @type {const} */ (["mine", "workflows"])) {
+for (const name of SWITCHES) {
+  byId(name).ariaPressed = `${view[name]}`;
   byId(name).onclick = () => {
     view[name] = !view[name];
     byId(name).ariaPressed = `${view[name]}`;
+    remember();
     restart();
   };
 }
@@ -140,6 +178,7 @@ search.onkeydown = (event) => {
   const id = event.key === "Enter" ? idSought() : "";
   const index = id ? found.jobs.findIndex((job) => isNamed(job, id)) : 0;
   if (index < 0) return choose(id);
+  if (event.key === "Enter" && !found.jobs.length && nameSought()) return void chooseFinished();
   grid.focus();
   moveTo(index);
 };

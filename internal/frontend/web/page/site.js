@@ -1,17 +1,19 @@
 // What the page knows of the site, and how far it can be trusted. The types
-// mirror those in overview.go and jobs.go.
+// mirror those of the Go files.
 
 /**
  * @typedef {{id: number, task?: string, name: string, user: string, account: string, state: string, where: string,
  *   limit: number, submitted: number, start: number, reason: string, comment?: string, choices?: string, likely?: number, latest?: number,
- *   silent?: string, last_word?: number, ends?: number[], limits?: number[]}} Row
+ *   silent?: string, last_word?: number, ends?: number[], limits?: number[], marks?: string[], reservation?: string}} Row
  * @typedef {Row & {from: Scheduler, text?: string}} Job
- * @typedef {{version: number, age: number, life: number, error: string, refused: boolean}} Freshness
- * @typedef {{nodes?: number, busy?: number, down?: number}} NodeClass
+ * @typedef {{version: number, age: number, life: number, error: string, refused: boolean, barred: boolean}} Freshness
+ * @typedef {{nodes?: number, busy?: number, down?: number, attributes?: {slices?: number}}} NodeClass
  * @typedef {{offset: number, round_trip: number, leader?: number, term?: number, queued?: number,
  *   running?: number, held?: number, classes?: NodeClass[], warnings?: string[], unconfined?: string[]}} Health
  * @typedef {{label: string, count: number, from: number, until: number}} Closure
- * @typedef {{drained: number, closed: Closure[] | null, reserved?: Closure[], unfit: string[] | null}} Upkeep
+ * @typedef {{name: string, account: string, where: string, slots: {from: number, until: number, lack: string}[]}} Reservation
+ * @typedef {{name: string, trouble: string, clusters?: {name: string, nodes: number}[]}} Partner
+ * @typedef {{drained: number, closed: Closure[] | null, reserved?: Reservation[], partners?: Partner[], unfit: string[] | null}} Upkeep
  * @typedef {{name: string, health: Health, heard: Freshness, listing: Freshness, upkeep: Upkeep}} Told
  */
 
@@ -48,7 +50,7 @@ export async function get(path, timeout = TIMEOUT_MS) {
   return response.json();
 }
 
-/** Each piece's cluster, nodes and time limit. @param {Row} job */
+/** Each piece's cluster, nodes and time limit. @param {Pick<Row, "where" | "limit" | "limits">} job */
 export const piecesOf = (job) => job.where.split("+").map((piece) => piece.split(":"))
   .map(([name, nodes], i) => ({ name, nodes: Number(nodes), limit: job.limits?.[i] ?? job.limit }));
 
@@ -72,7 +74,7 @@ export class Scheduler {
     this.told = told;
   }
 
-  /** Adds up one count over the node classes. @param {keyof NodeClass} key */
+  /** Adds up one count over the node classes. @param {"nodes" | "busy" | "down"} key */
   total(key) {
     return (this.told.health.classes ?? []).reduce((sum, each) => sum + (each[key] ?? 0), 0);
   }
@@ -95,9 +97,39 @@ export class Scheduler {
     return !failed ? "" : failed.refused ? failed.error : `${this.title} does not answer`;
   }
 
+  /** Its fault, in a word or two. @returns {string} */
+  get trouble() {
+    return !this.fault || site.lost ? "" : site.barred ? "credential refused" : "unreachable";
+  }
+
   get title() {
     return this === site.schedulers[0] ? "the parent scheduler" : this.told.name;
   }
+}
+
+/** A partner's cluster. All that is known of it comes with the parent's listing. */
+export class Remote extends Scheduler {
+  /** @param {Scheduler} parent @param {Partner} partner @param {{name: string, nodes: number}} cluster */
+  constructor(parent, partner, { name, nodes }) {
+    const { health, heard, listing } = parent.told;
+    const upkeep = { drained: 0, closed: null, unfit: null };
+    super({ name, health: { ...health, classes: [{ nodes }] }, heard: { ...heard, error: heard.error || partner.trouble }, listing, upkeep });
+    this.partner = partner;
+    this.heardAt = parent.heardAt;
+    this.listed = partner.trouble ? this.listed : parent.listed;
+  }
+
+  /** @override */
+  get trouble() {
+    return site.schedulers[0].current ? this.partner.trouble : "";
+  }
+}
+
+/** The site's own clusters, and then its partners'. @returns {Scheduler[]} */
+export function allClusters() {
+  const [parent, ...own] = site.schedulers;
+  const partners = parent?.told.upkeep.partners ?? [];
+  return own.concat(partners.flatMap((partner) => (partner.clusters ?? []).map((cluster) => new Remote(parent, partner, cluster))));
 }
 
 export const site = {
@@ -106,6 +138,8 @@ export const site = {
   schedulers: [],
   /** Whether `tutti web` failed to answer last time. */
   lost: false,
+  /** Why the site refuses the credential, if it does. */
+  barred: "",
   /** Site time minus seconds(). */
   offset: 0,
   /** Counts changes to any scheduler's jobs. */
@@ -140,6 +174,7 @@ async function poll(changed) {
   site.lost = !overview;
   if (!overview) return;
   site.user = overview.user;
+  site.barred = overview.schedulers.flatMap((told) => [told.heard, told.listing]).find((each) => each.barred)?.error ?? "";
   overview.schedulers.forEach((told, i) => {
     const scheduler = (site.schedulers[i] ??= new Scheduler(told));
     scheduler.told = told;

@@ -4,7 +4,7 @@ import { byId, el, fill } from "./dom.js";
 import * as format from "./format.js";
 import { lanesUntil } from "./lanes.js";
 import { Frame } from "./paint.js";
-import { labelOf, site } from "./site.js";
+import { allClusters, labelOf, Remote, site } from "./site.js";
 import { choose, isNamed, matches, redraw, view } from "./view.js";
 
 const SPANS = [120, 600, 3600, 21600, 86400, 259200, 604800];
@@ -40,9 +40,11 @@ function zoom(factor, around) {
   show(span, shift + (old - span) * (around - PAST));
 }
 
+const allListed = () => site.schedulers.every((each) => each.listed.at || each.fault);
+
 /** Picks a span as long as the usual running job's limit. */
 function fittingSpan() {
-  if (site.schedulers.some((each) => !each.listed.at && !each.fault)) return 0;
+  if (!allListed()) return 0;
   const limits = site.schedulers.flatMap((each) => each.jobs.filter((job) => job.state === "running").map((job) => job.limit));
   const usual = limits.sort((a, b) => a - b)[Math.floor(limits.length / 2)];
   return usual ? (SPANS.find((each) => each >= usual) ?? SPANS[SPANS.length - 1]) : 0;
@@ -55,20 +57,34 @@ export function reveal(job) {
   if (ahead < shift - shown() * PAST || ahead > shift + shown() * 0.8) show(shown(), Math.max(0, ahead - shown() * 0.3));
 }
 
+/** Goes to the job that the address names, once that is listed. */
+function followAddress() {
+  const job = view.sought && allListed() && site.schedulers.flatMap((each) => each.jobs).find((each) => isNamed(each, view.chosen));
+  if (!job) return;
+  view.sought = false;
+  reveal(job);
+}
+
 /** @param {import("./site.js").Scheduler} cluster */
 function laneName(cluster) {
   const { name, health, upkeep } = cluster.told;
   const [nodes, down] = [cluster.total("nodes"), cluster.total("down")];
-  const lines = [`${format.number(cluster.total("busy"))} of ${format.number(nodes)} busy`, `${format.number(health.queued ?? 0)} queued`];
+  const slices = (health.classes ?? []).reduce((sum, each) => sum + (each.attributes?.slices ? (each.nodes ?? 0) : 0), 0);
+  const lines = cluster instanceof Remote ? [nodes ? `partner, ${format.count(nodes, "node")}` : "partner", "only this site's pieces"] : [
+    `${format.number(cluster.total("busy"))} of ${format.number(nodes)} busy`,
+    slices ? `${slices === nodes ? "all" : format.number(slices)} are slices` : "",
+    `${format.number(health.queued ?? 0)} queued`,
+  ];
   const out = [down && `${format.number(down)} down`, upkeep.drained && `${format.number(upkeep.drained)} drained`].filter(Boolean);
-  if (!cluster.heard) return el("li", "", el("b", "", name), el("span", "bad", cluster.fault && !site.lost ? "unreachable" : "unknown"));
-  return el("li", "", el("b", "", name), ...lines.map((line) => el("span", "", line)), el("span", "warn", out.join(", ")));
+  if (!cluster.heard) return el("li", "", el("b", "", name), el("span", "bad", cluster.trouble || "unknown"));
+  return el("li", slices ? "sliced" : "", el("b", "", name), ...lines.map((line) => el("span", "", line)), el("span", "warn", out.join(", ")));
 }
 
 export function renderTimeline() {
   span ||= fittingSpan();
+  followAddress();
   const from = site.now() + shift - shown() * PAST;
-  fill(byId("lane-names"), ...site.schedulers.slice(1).map(laneName));
+  fill(byId("lane-names"), ...allClusters().map(laneName));
   [...byId("spans").children].forEach((button, i) => button.setAttribute("aria-pressed", `${SPANS[i] === shown() && !shift}`));
   frame = new Frame(canvas, { lanes: lanesUntil(from + shown()), from, span: shown(), chosen: (job) => isNamed(job, view.chosen), matches });
   frame.paint();
@@ -83,10 +99,11 @@ function renderTip() {
   tip.hidden = !box;
   canvas.classList.toggle("pointing", Boolean(box?.span.of.job));
   if (!pointer || !box) return;
-  const { job, limit = 0, closure, label } = box.span.of;
+  const { job, limit = 0, label } = box.span.of;
   const lines = job
-    ? [`${labelOf(job)} · ${job.user} · ${job.from.current ? "" : "was "}${job.state}`, `${job.where} · ${format.start(job)} for ${format.duration(limit)}`, job.reason]
-    : closure ? [`Maintenance of ${format.count(closure.count, "node")}`, `${format.time(closure.from)} to ${format.time(closure.until)}`] : [];
+    ? [[labelOf(job), job.user, (job.from.current ? "" : "was ") + job.state, ...(job.marks ?? [])].join(" · "),
+      `${job.where} · ${format.start(job)} for ${format.duration(limit)}`, job.reason]
+    : (box.span.of.lines ?? []);
   fill(tip, el("b", "", label), ...lines.map((line) => el("div", "", line)));
   tip.style.left = `${Math.min(pointer.clientX + 14, innerWidth - tip.offsetWidth - 8)}px`;
   tip.style.top = `${pointer.clientY + 14}px`;

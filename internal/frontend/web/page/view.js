@@ -7,13 +7,18 @@ export const ID = /^\d{1,15}(_\d{1,10})?$/;
 
 const addressed = () => (ID.test(location.hash.slice(1)) ? location.hash.slice(1) : "");
 
+export const SWITCHES = /** @type {const} */ (["mine", "workflows"]);
+const query = new URLSearchParams(location.search);
+
 export const view = {
-  /** The id of the job that is described, or "". It is kept in the address. */
+  /** The id of the job that is described, or "". */
   chosen: addressed(),
+  /** Whether the address chose it, and the plan has yet to go there. */
+  sought: addressed() !== "",
   /** The search, in lower case. @type {string[]} */
   words: [],
-  mine: false,
-  workflows: false,
+  mine: query.has("mine"),
+  workflows: query.has("workflows"),
 };
 
 /** @type {(() => void)[]} */
@@ -33,14 +38,20 @@ export function redraw() {
   });
 }
 
+/** Puts the switches and the chosen job in the address, so that they outlast a reload. */
+export function remember() {
+  const on = SWITCHES.filter((name) => view[name]).join("&");
+  history.replaceState(null, "", location.pathname + (on && `?${on}`) + (view.chosen && `#${view.chosen}`));
+}
+
 /** @param {string} id */
-export function choose(id) {
-  view.chosen = id;
-  history.replaceState(null, "", id ? `#${id}` : location.pathname);
+export function choose(id, sought = false) {
+  Object.assign(view, { chosen: id, sought });
+  remember();
   redraw();
 }
 
-addEventListener("hashchange", () => choose(addressed()));
+addEventListener("hashchange", () => choose(addressed(), true));
 
 /** A task answers to its own id too. @param {import("./site.js").Row} job @param {string} id */
 export const isNamed = (job, id) => job.task === id || job.id === Number(id);
@@ -59,7 +70,7 @@ function has(job, at) {
     const words = `${field}:${job[field].trim()}`.toLowerCase().split(/\s+/);
     return words.every((each, i) => view.words[at + i] === each) ? words.length : 0;
   }
-  job.text ??= [job.id, job.task, job.name, job.user, job.account, job.state, job.where, job.choices, job.reason, job.comment].join(" ").toLowerCase();
+  job.text ??= [job.id, job.task, job.name, job.user, job.account, job.state, job.where, job.choices, job.reason, job.comment, job.marks].join(" ").toLowerCase();
   return job.text.includes(word) ? 1 : 0;
 }
 
