@@ -70,3 +70,22 @@ The six that survived each need several rare events in order. Each now has a scr
 
 Later runs found one stalled election, described in [replicating-rows.md](replicating-rows.md). After its fix, seeds 20,000 to 22,999 passed:
 `go test ./internal/replication/replica -run RandomFaults -first-seed 20000 -seeds 3000`.
+
+## A group of five, with one absent
+
+The wait above left four sound replicas with no scheduler after a power cut that had killed the fifth. We had thought that only a new Raft could end it. But the absent replica can make no majority of a forgotten vote or
+acknowledgement without one of the other three. So it is enough to move those three past every term in which the forgotten word could have been said.
+
+| Option | Verdict |
+| --- | --- |
+| Every message names the runs that its sender knows of | On paper, a reporter that restarts forgets them. That took a second round, and still left the power cut |
+| The three ignore the absent one until it has stepped down | The same flaw |
+| Votes and acknowledgements expire | Simple, but a paused machine whose clock stands still could then lose a job |
+| Leap a thousand terms | Nothing bounds a cut-off candidate's term, so that is only likely to be enough |
+| **Bound the candidate's term, and have the three save the next** | Chosen. A term is already saved, and already survives one bad disk |
+
+A replica of five grants a pre-vote for term t only once it has saved t − 1. So no candidate is more than one term past the highest of any three others. After 5 s with one report missing, the replica asks the three to save the highest plus two,
+and counts only their later reports. It still waits if one of them is known to have lost data. This costs one election, and groups of one and three run as before.
+
+200 seeds of random faults, with one of the five asleep for up to 25 s at a time, lost nothing. Each of four planted mistakes fails a scripted test in `absent_test.go`. With three reports and no fresh term,
+`TestAForgottenAcknowledgementCommitsNothingForAnAbsentLeader` has a sleeping leader acknowledge a job that the others lack. Its first version missed that, since the new term had leaked to the third replica in a refused pre-vote.

@@ -26,3 +26,5 @@ To do without A, every message would have to name the runs of the replicas that 
 by itself, so that is a new protocol, and a mistake in it loses jobs. Waiting loses none, and `--trust-disk` ends it.
 
 **Test.** `TestAReplicaOfFiveRecoversWhileAnotherIsDown`, which is expected to fail.
+
+**Later.** [A group of five now goes on](../lost-and-old-disks.md#a-group-of-five-with-one-absent), and that test passes.

@@ -325,7 +325,9 @@ func (x *LogPosition) GetIndex() uint64 {
 type RecoveryProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nonce is new at each start, so that an old report cannot pass for a fresh one.
-	Nonce         uint64 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Nonce uint64 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// FreshTerm, if set, is a term that the receiver is to reach, so that the sender can do without another's report.
+	FreshTerm     uint64 `protobuf:"varint,780,opt,name=fresh_term,json=freshTerm,proto3" json:"fresh_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +369,13 @@ func (x *RecoveryProbe) GetNonce() uint64 {
 	return 0
 }
 
+func (x *RecoveryProbe) GetFreshTerm() uint64 {
+	if x != nil {
+		return x.FreshTerm
+	}
+	return 0
+}
+
 // RecoveryReport answers a probe.
 type RecoveryReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -379,7 +388,9 @@ type RecoveryReport struct {
 	Digests    []uint64 `protobuf:"fixed64,6,rep,packed,name=digests,proto3" json:"digests,omitempty"`
 	Uncompared bool     `protobuf:"varint,7,opt,name=uncompared,proto3" json:"uncompared,omitempty"`
 	// Forgot says that the sender is known to have lost some of what it saved.
-	Forgot        bool `protobuf:"varint,8,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	Forgot bool `protobuf:"varint,8,opt,name=forgot,proto3" json:"forgot,omitempty"`
+	// SavedTerm is the term on its disk.
+	SavedTerm     uint64 `protobuf:"varint,780,opt,name=saved_term,json=savedTerm,proto3" json:"saved_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +479,13 @@ func (x *RecoveryReport) GetForgot() bool {
 		return x.Forgot
 	}
 	return false
+}
+
+func (x *RecoveryReport) GetSavedTerm() uint64 {
+	if x != nil {
+		return x.SavedTerm
+	}
+	return 0
 }
 
 // Descent tells a replica's data from that of before a restore, whose log may look better.
@@ -745,9 +763,11 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"%\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"E\n" +
 	"\rRecoveryProbe\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\x82\x02\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1e\n" +
+	"\n" +
+	"fresh_term\x18\x8c\x06 \x01(\x04R\tfreshTerm\"\xa2\x02\n" +
 	"\x0eRecoveryReport\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12+\n" +
@@ -758,7 +778,9 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\n" +
 	"uncompared\x18\a \x01(\bR\n" +
 	"uncompared\x12\x16\n" +
-	"\x06forgot\x18\b \x01(\bR\x06forgot\"f\n" +
+	"\x06forgot\x18\b \x01(\bR\x06forgot\x12\x1e\n" +
+	"\n" +
+	"saved_term\x18\x8c\x06 \x01(\x04R\tsavedTerm\"f\n" +
 	"\aDescent\x12\x18\n" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x19\n" +

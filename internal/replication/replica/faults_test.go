@@ -44,8 +44,13 @@ type chaos struct {
 
 // runFaults returns a digest of the run.
 func runFaults(t *testing.T, seed uint64) uint64 {
-	g := newGroup(t, seed, []int{3, 3, 3, 5, 3, 3, 5, 1}[seed%8])
-	c := &chaos{group: g, backups: map[*machine]*vfs.MemFS{}}
+	return newChaos(newGroup(t, seed, []int{3, 3, 3, 5, 3, 3, 5, 1}[seed%8])).play()
+}
+
+func newChaos(g *group) *chaos { return &chaos{group: g, backups: map[*machine]*vfs.MemFS{}} }
+
+func (c *chaos) play() uint64 {
+	g := c.group
 	g.logBytes = pick(g, uint64(0), 1000, 20_000)
 	g.delay, g.jitter = pick(g, 100*time.Microsecond, 20*time.Millisecond), pick(g, 0, time.Millisecond, 50*time.Millisecond)
 	g.loss, g.stray = pick(g, 0, 0.01, 0.15), pick(g, 0, 0.05)

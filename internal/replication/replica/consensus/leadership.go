@@ -91,8 +91,7 @@ func (n *Node) Resign(reason string) {
 	for _, p := range n.peers {
 		n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Resigned{Resigned: term}})
 	}
-	// The library steps down only for a later term.
-	n.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &n.id, Term: new(term + 1)})
+	n.stepDownTo(term + 1)
 	n.noteRole()
 }
 

@@ -188,6 +188,9 @@ func (n *Node) Deliver(from int, msg *wire.ReplicaMessage) {
 
 // receive gives Raft a message, unless a disk that forgot could make it unsafe.
 func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
+	if !n.admitPreVote(m) {
+		return
+	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if n.abstains() || n.outranks(m) {
@@ -228,6 +231,11 @@ func (n *Node) receive(m *raftpb.Message, wrapper *wire.ReplicaMessage) {
 
 // step ignores Raft's errors, which say only that it dropped the message.
 func (n *Node) step(m *raftpb.Message) { _ = n.raft.Step(m) }
+
+// stepDownTo makes this replica a follower. The library does that only for a later term.
+func (n *Node) stepDownTo(term uint64) {
+	n.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &n.id, Term: &term})
+}
 
 func (n *Node) follows(leader, term uint64) bool {
 	if n.raft == nil {

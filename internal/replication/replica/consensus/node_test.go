@@ -16,7 +16,7 @@ import (
 	"tutti/internal/replication/replica/store"
 )
 
-// A script plays replicas 2 and 3, and the disk, to replica 1. It reaches the
+// A script plays the other replicas, and the disk, to replica 1. It reaches the
 // orderings that random faults seldom do.
 type script struct {
 	core.World
@@ -40,8 +40,10 @@ func (s *script) Send(_ core.Addr, envelope *wire.Envelope) {
 	}
 }
 
-func newScript(t *testing.T) *script {
-	fs, identity := vfs.NewMem(), &rows.ReplicaIdentity{Replica: 1, Replicas: 3}
+func newScript(t *testing.T) *script { return newScriptOf(t, 3) }
+
+func newScriptOf(t *testing.T, replicas int32) *script {
+	fs, identity := vfs.NewMem(), &rows.ReplicaIdentity{Replica: 1, Replicas: replicas}
 	if err := store.Init(fs, "data", identity); err != nil {
 		t.Fatal(err)
 	}
@@ -52,7 +54,7 @@ func newScript(t *testing.T) *script {
 	t.Cleanup(func() { _ = data.Close() })
 	s := &script{}
 	s.Node = New(Config{
-		Addr: core.Addr{Replica: 1}, Replicas: 3, World: s, Store: data, Log: slog.New(slog.DiscardHandler), LogBytes: 1 << 20,
+		Addr: core.Addr{Replica: 1}, Replicas: int(replicas), World: s, Store: data, Log: slog.New(slog.DiscardHandler), LogBytes: 1 << 20,
 	})
 	return s
 }

@@ -36,6 +36,8 @@ const (
 //     entry. Until its own log is as good, the replica does not campaign, and its
 //     vote counts only for a candidate whose log is.
 //
+// A group of five can do without one report: see absent.go.
+//
 // Any report made since the start will do. A shorter log replaces a longer at once, since a leader
 // may report entries that it then loses in a crash. A longer one waits for a few of this disk's writes,
 // since a slow disk never reaches the latest. It waits no more, or recovery would end far behind.
@@ -43,6 +45,8 @@ type recovery struct {
 	nonce uint64
 	// term is the one in which this replica joined.
 	term uint64
+	// freshTerm is set once it means to do without an absent replica. It is past any in which this one has spoken.
+	freshTerm uint64
 	// reach is wire.Descent's, until this replica joins.
 	reach *uint64
 	// superseded is set while this replica's own data is known to be from before a restore.
@@ -90,13 +94,17 @@ func (n *Node) abstains() bool {
 // mostRemember reports whether a majority have reported whole data, so that the best log has every committed entry.
 // That log may still be this replica's, and then no other could be elected.
 func (n *Node) mostRemember() bool {
-	whole := 0
+	return n.mostReport(func(report *wire.RecoveryReport) bool { return !report.Forgot })
+}
+
+func (n *Node) mostReport(test func(*wire.RecoveryReport) bool) bool {
+	count := 0
 	for _, report := range n.recovery.reports {
-		if report != nil && !report.Forgot {
-			whole++
+		if report != nil && test(report) {
+			count++
 		}
 	}
-	return whole >= n.majority()
+	return count >= n.majority()
 }
 
 // Recovered reports whether recovery is over.
@@ -123,6 +131,8 @@ func (n *Node) recover() core.Time {
 	}
 	if n.raft == nil && n.heardEnough() {
 		n.join()
+	} else if n.raft == nil {
+		n.chooseFreshTerm()
 	}
 	if n.raft != nil && n.store.WentBack() && n.mostRemember() {
 		n.store.Rejoin()
@@ -151,8 +161,9 @@ func (n *Node) heardEnough() bool {
 	if n.store.Uncompared() && !n.config.TrustDisk {
 		return false
 	}
-	missing := len(n.unreported())
-	return (missing == 0 || n.config.TrustDisk && n.config.Replicas-missing >= n.majority() && !n.awaitsSurvivors()) && !n.recovery.superseded
+	r, missing := n.recovery, len(n.unreported())
+	trusted := n.config.TrustDisk && n.config.Replicas-missing >= n.majority() && !n.awaitsSurvivors()
+	return (missing == 0 || trusted || r.freshTerm != 0 && n.vouchedFrom(r.freshTerm)) && !r.superseded
 }
 
 func (n *Node) awaitsSurvivors() bool {
@@ -226,15 +237,16 @@ func Dated(term uint64) bool { return term >= 1<<32 }
 func Leapt(earlier, later uint64) bool { return Dated(later) && later >= earlier+termsPerSecond }
 
 func (n *Node) probe(p *peer) {
-	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Probe{Probe: &wire.RecoveryProbe{Nonce: n.recovery.nonce}}})
+	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Probe{Probe: &wire.RecoveryProbe{Nonce: n.recovery.nonce, FreshTerm: n.recovery.freshTerm}}})
 }
 
 func (n *Node) answerProbe(p *peer, probe *wire.RecoveryProbe) {
+	n.reachTerm(probe.FreshTerm)
 	// The store has the term and entries of every message that has been sent.
 	term, _ := n.store.Vote()
 	n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Report{Report: &wire.RecoveryReport{
 		Nonce: probe.Nonce, Term: term, Last: n.store.Last(), Leading: n.leadership != nil, Descent: n.descent(),
-		Digests: n.digests, Uncompared: n.store.Uncompared(), Forgot: n.forgot(),
+		Digests: n.digests, Uncompared: n.store.Uncompared(), Forgot: n.forgot(), SavedTerm: n.store.SavedTerm(),
 	}}})
 	justStarted := !n.recovering(p)
 	p.probed = n.now()
@@ -258,7 +270,7 @@ func (n *Node) takeReport(p *peer, report *wire.RecoveryReport) {
 	if n.recovery != nil && report.Nonce == n.recovery.nonce {
 		n.recovery.descents[p.id] = descendant{report.Descent, report.Last.GetIndex() > 0}
 		earlier, age := n.recovery.reports[p.id], n.now().Sub(n.recovery.reportedAt[p.id])
-		if earlier != nil && before(earlier.Last, report.Last) && age < reportWrites*max(n.disk.cost, n.writeTime()) {
+		if earlier != nil && earlier.SavedTerm >= n.recovery.freshTerm && before(earlier.Last, report.Last) && age < reportWrites*max(n.disk.cost, n.writeTime()) {
 			report = proto.CloneOf(report)
 			report.Last = earlier.Last
 		} else {
