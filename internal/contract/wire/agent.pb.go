@@ -2826,6 +2826,9 @@ type ShareState struct {
 	Begun bool `protobuf:"varint,200,opt,name=begun,proto3" json:"begun,omitempty"`
 	// Ready says that a task with a readiness has been ready.
 	Ready bool `protobuf:"varint,201,opt,name=ready,proto3" json:"ready,omitempty"`
+	// BegunAt and ready_at say when.
+	BegunAt int64 `protobuf:"varint,700,opt,name=begun_at,json=begunAt,proto3" json:"begun_at,omitempty"`
+	ReadyAt int64 `protobuf:"varint,701,opt,name=ready_at,json=readyAt,proto3" json:"ready_at,omitempty"`
 	// LastWords is the end of what its ready command last wrote, if it was stopped before that had passed.
 	LastWords string `protobuf:"bytes,202,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
 	Wish      Wish   `protobuf:"varint,280,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
@@ -3108,6 +3111,20 @@ func (x *ShareState) GetReady() bool {
 		return x.Ready
 	}
 	return false
+}
+
+func (x *ShareState) GetBegunAt() int64 {
+	if x != nil {
+		return x.BegunAt
+	}
+	return 0
+}
+
+func (x *ShareState) GetReadyAt() int64 {
+	if x != nil {
+		return x.ReadyAt
+	}
+	return 0
 }
 
 func (x *ShareState) GetLastWords() string {
@@ -3397,7 +3414,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\x93\t\n" +
+	"unconfined\"\xcb\t\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3436,7 +3453,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\binferred\x18c \x01(\bR\binferred\x12%\n" +
 	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\x12\x15\n" +
 	"\x05begun\x18\xc8\x01 \x01(\bR\x05begun\x12\x15\n" +
-	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1e\n" +
+	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1a\n" +
+	"\bbegun_at\x18\xbc\x05 \x01(\x03R\abegunAt\x12\x1a\n" +
+	"\bready_at\x18\xbd\x05 \x01(\x03R\areadyAt\x12\x1e\n" +
 	"\n" +
 	"last_words\x18\xca\x01 \x01(\tR\tlastWords\x12%\n" +
 	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +

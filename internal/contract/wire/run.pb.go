@@ -265,7 +265,9 @@ type Task struct {
 	Preemptible bool  `protobuf:"varint,420,opt,name=preemptible,proto3" json:"preemptible,omitempty"`
 	AllNodes    int32 `protobuf:"varint,421,opt,name=all_nodes,json=allNodes,proto3" json:"all_nodes,omitempty"`
 	// Booked marks a booking, which may not ask for its own requeue.
-	Booked        bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
+	Booked bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
+	// PiecesAbroad are its workflow's at other sites, with empty scripts. A part's first task has them, for a parent that is restored.
+	PiecesAbroad  []*tuttiv1.Piece `protobuf:"bytes,700,rep,name=pieces_abroad,json=piecesAbroad,proto3" json:"pieces_abroad,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -557,6 +559,13 @@ func (x *Task) GetBooked() bool {
 		return x.Booked
 	}
 	return false
+}
+
+func (x *Task) GetPiecesAbroad() []*tuttiv1.Piece {
+	if x != nil {
+		return x.PiecesAbroad
+	}
+	return nil
 }
 
 // Readiness is the terms on which a piece becomes ready. Both times count from when its script begins.
@@ -991,6 +1000,11 @@ type RunStatus struct {
 	Waiting bool `protobuf:"varint,200,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Ready is set for good once a piece with a readiness has been ready.
 	Ready bool `protobuf:"varint,201,opt,name=ready,proto3" json:"ready,omitempty"`
+	// ReadyAt is when, and begun_at when the cue of a piece that waits reached its nodes. Each is by the node's own account.
+	ReadyAt int64 `protobuf:"varint,700,opt,name=ready_at,json=readyAt,proto3" json:"ready_at,omitempty"`
+	BegunAt int64 `protobuf:"varint,701,opt,name=begun_at,json=begunAt,proto3" json:"begun_at,omitempty"`
+	// Signals counts those that its cluster has saved for it.
+	Signals uint32 `protobuf:"varint,702,opt,name=signals,proto3" json:"signals,omitempty"`
 	// Dismissed is the outcome with which the parent had this piece stopped, and not the others.
 	Dismissed Outcome `protobuf:"varint,202,opt,name=dismissed,proto3,enum=tutti.wire.Outcome" json:"dismissed,omitempty"`
 	// LastWords is as in the state of the share with the script.
@@ -1303,6 +1317,27 @@ func (x *RunStatus) GetReady() bool {
 	return false
 }
 
+func (x *RunStatus) GetReadyAt() int64 {
+	if x != nil {
+		return x.ReadyAt
+	}
+	return 0
+}
+
+func (x *RunStatus) GetBegunAt() int64 {
+	if x != nil {
+		return x.BegunAt
+	}
+	return 0
+}
+
+func (x *RunStatus) GetSignals() uint32 {
+	if x != nil {
+		return x.Signals
+	}
+	return 0
+}
+
 func (x *RunStatus) GetDismissed() Outcome {
 	if x != nil {
 		return x.Dismissed
@@ -1564,7 +1599,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xda\b\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x91\t\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1606,7 +1641,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05grace\x18\x98\x02 \x01(\x03H\x01R\x05grace\x88\x01\x01\x12!\n" +
 	"\vpreemptible\x18\xa4\x03 \x01(\bR\vpreemptible\x12\x1c\n" +
 	"\tall_nodes\x18\xa5\x03 \x01(\x05R\ballNodes\x12\x17\n" +
-	"\x06booked\x18\xc2\x03 \x01(\bR\x06bookedB\x06\n" +
+	"\x06booked\x18\xc2\x03 \x01(\bR\x06booked\x125\n" +
+	"\rpieces_abroad\x18\xbc\x05 \x03(\v2\x0f.tutti.v1.PieceR\fpiecesAbroadB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_grace\"7\n" +
 	"\tReadiness\x12\x14\n" +
@@ -1638,8 +1674,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aordered\x18\x03 \x01(\bR\aordered\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06detail\x18\x05 \x01(\tR\x06detail\x12\x1b\n" +
-	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\xc3\n" +
-	"\n" +
+	"\tcosts_try\x18\x06 \x01(\bR\bcostsTry\"\x96\v\n" +
 	"\tRunStatus\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x12\n" +
@@ -1679,7 +1714,10 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x05basis\x18- \x01(\x0e2\x11.tutti.wire.BasisR\x05basis\x12(\n" +
 	"\x10exited_with_zero\x18. \x01(\bR\x0eexitedWithZero\x12\x19\n" +
 	"\awaiting\x18\xc8\x01 \x01(\bR\awaiting\x12\x15\n" +
-	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x122\n" +
+	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1a\n" +
+	"\bready_at\x18\xbc\x05 \x01(\x03R\areadyAt\x12\x1a\n" +
+	"\bbegun_at\x18\xbd\x05 \x01(\x03R\abegunAt\x12\x19\n" +
+	"\asignals\x18\xbe\x05 \x01(\rR\asignals\x122\n" +
 	"\tdismissed\x18\xca\x01 \x01(\x0e2\x13.tutti.wire.OutcomeR\tdismissed\x12\x1e\n" +
 	"\n" +
 	"last_words\x18\xcb\x01 \x01(\tR\tlastWords\x12.\n" +
@@ -1754,8 +1792,9 @@ var file_tutti_wire_run_proto_goTypes = []any{
 	(*tuttiv1.Array)(nil),   // 14: tutti.v1.Array
 	(*tuttiv1.Warning)(nil), // 15: tutti.v1.Warning
 	(tuttiv1.NodeLoss)(0),   // 16: tutti.v1.NodeLoss
-	(*tuttiv1.Signal)(nil),  // 17: tutti.v1.Signal
-	(*tuttiv1.Event)(nil),   // 18: tutti.v1.Event
+	(*tuttiv1.Piece)(nil),   // 17: tutti.v1.Piece
+	(*tuttiv1.Signal)(nil),  // 18: tutti.v1.Signal
+	(*tuttiv1.Event)(nil),   // 19: tutti.v1.Event
 }
 var file_tutti_wire_run_proto_depIdxs = []int32{
 	13, // 0: tutti.wire.Task.script:type_name -> tutti.v1.Script
@@ -1763,25 +1802,26 @@ var file_tutti_wire_run_proto_depIdxs = []int32{
 	15, // 2: tutti.wire.Task.warning:type_name -> tutti.v1.Warning
 	4,  // 3: tutti.wire.Task.readiness:type_name -> tutti.wire.Readiness
 	16, // 4: tutti.wire.Task.on_node_loss:type_name -> tutti.v1.NodeLoss
-	17, // 5: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
-	12, // 6: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
-	7,  // 7: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
-	0,  // 8: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
-	0,  // 9: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
-	10, // 10: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
-	8,  // 11: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
-	1,  // 12: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
-	0,  // 13: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
-	11, // 14: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
-	2,  // 15: tutti.wire.RunStatus.wish:type_name -> tutti.wire.Wish
-	18, // 16: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
-	8,  // 17: tutti.wire.Changes.loss:type_name -> tutti.wire.End
-	17, // 18: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	17, // 5: tutti.wire.Task.pieces_abroad:type_name -> tutti.v1.Piece
+	18, // 6: tutti.wire.Signals.latest:type_name -> tutti.v1.Signal
+	12, // 7: tutti.wire.Signals.earlier:type_name -> tutti.wire.Signals.Streak
+	7,  // 8: tutti.wire.Meeting.groups:type_name -> tutti.wire.NodeList
+	0,  // 9: tutti.wire.End.outcome:type_name -> tutti.wire.Outcome
+	0,  // 10: tutti.wire.RunStatus.outcome:type_name -> tutti.wire.Outcome
+	10, // 11: tutti.wire.RunStatus.silence:type_name -> tutti.wire.Silence
+	8,  // 12: tutti.wire.RunStatus.if_alive:type_name -> tutti.wire.End
+	1,  // 13: tutti.wire.RunStatus.basis:type_name -> tutti.wire.Basis
+	0,  // 14: tutti.wire.RunStatus.dismissed:type_name -> tutti.wire.Outcome
+	11, // 15: tutti.wire.RunStatus.changes:type_name -> tutti.wire.Changes
+	2,  // 16: tutti.wire.RunStatus.wish:type_name -> tutti.wire.Wish
+	19, // 17: tutti.wire.Changes.latest:type_name -> tutti.v1.Event
+	8,  // 18: tutti.wire.Changes.loss:type_name -> tutti.wire.End
+	18, // 19: tutti.wire.Signals.Streak.signal:type_name -> tutti.v1.Signal
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_run_proto_init() }

@@ -131,9 +131,6 @@ func (r *run) checkEnds(played *record.Record) error {
 	for _, line := range slices.Concat(r.trace.Lines, r.extra) {
 		if line.Kind() == trace.KindJob {
 			allowed[line.ID] = append(endsWithNewLimits(line, r.trace.Lines), ownEnd(line))
-			if waits(line) { // The audit judges how soon each cue came.
-				allowed[line.ID] = append(allowed[line.ID], record.Timeout)
-			}
 		}
 	}
 	for _, submit := range played.Submits {

@@ -2,7 +2,6 @@ package explore
 
 import (
 	"fmt"
-	"slices"
 
 	"tutti/internal/lab/trace"
 )
@@ -44,9 +43,4 @@ func addServices(t *trace.Trace, d dice) *trace.Trace {
 		}
 	}
 	return inOrder(lines, t.Stop)
-}
-
-// waits reports whether a fault could use up a job's time, by delaying a cue.
-func waits(job *trace.Line) bool {
-	return slices.ContainsFunc(job.Pieces, func(p trace.Piece) bool { return len(p.Needs) > 0 })
 }

@@ -25,12 +25,13 @@ func (a *Agent) cue(order *wire.CueShare) {
 }
 
 func (a *Agent) setBegun(s *share, at core.Time) {
-	s.state.Begun = true
+	s.state.Begun, s.state.BegunAt = true, int64(at)
 	a.witness(s, wire.Witness_KIND_RUN_BEGUN, at)
+	a.mention(s)
 }
 
 func (a *Agent) setReady(s *share, at core.Time) {
-	s.state.Ready = true
+	s.state.Ready, s.state.ReadyAt = true, int64(at)
 	a.witness(s, wire.Witness_KIND_RUN_READY, at)
 	a.mention(s)
 }
@@ -38,10 +39,10 @@ func (a *Agent) setReady(s *share, at core.Time) {
 // hearReadiness takes in what a watchdog says of its script's wait, and of its ready command.
 func (a *Agent) hearReadiness(s *share, news *wire.ShareState) {
 	if news.Begun && !s.state.Begun {
-		a.setBegun(s, a.env.Now())
+		a.setBegun(s, core.Time(news.BegunAt))
 	}
 	if news.Ready && !s.state.Ready {
-		a.setReady(s, a.env.Now())
+		a.setReady(s, core.Time(news.ReadyAt))
 	}
 	s.state.LastWords = news.LastWords
 }

@@ -18,7 +18,7 @@ import (
 func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 	p := b.pilots[m.Token]
 	if m.Passage != nil {
-		b.env.Reply(call, &wire.PilotOrders{Dismissed: p == nil || !p.task().Abroad || p.task().Home != m.Passage.Partner}, nil)
+		b.env.Reply(call, &wire.PilotOrders{Dismissed: p == nil || p.hold.row.Phase == ended || !p.task().Abroad || p.task().Home != m.Passage.Partner}, nil)
 		return
 	}
 	if p == nil || m.Incarnation == 0 || !p.takes(m) {
@@ -64,7 +64,7 @@ func (p *piece) note() {
 		status.Output, status.Error = cmp.Or(status.Output, short(share.GetOutput())), cmp.Or(status.Error, short(share.GetError()))
 		status.Lease = max(status.Lease, min(share.GetLease(), max(h.lease, int64(core.LeaseStep))))
 		p.noteStart(share, p.offset)
-		p.noteReadiness(share)
+		p.noteReadiness(share, p.offset)
 	}
 	p.noteStageIn()
 	p.noteEnd(p.latest, p.offset)
@@ -78,6 +78,7 @@ func (p *piece) readReceipt() {
 	if j := p.hold.ownJob(p.receiptKey()); j != nil && j.Receipt != nil && p.row.Ending == nil {
 		offset := core.Time(0).Sub(p.hold.start())
 		p.noteStart(j.Receipt.Share, offset)
+		p.noteReadiness(j.Receipt.Share, offset)
 		p.noteEnd(j.Receipt, offset)
 		p.hold.save()
 	}

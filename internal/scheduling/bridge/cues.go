@@ -3,6 +3,7 @@ package bridge
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -30,8 +31,14 @@ func (p *piece) kill() wire.Outcome { return cmp.Or(p.row.Status.Dismissed, p.ho
 // lacksCue reports whether the pilot's script may begin, and it has not been told.
 func (p *piece) lacksCue() bool { return p.task().Waits && !p.row.Status.Waiting && !p.latest.Cued }
 
-// noteReadiness takes the pilot's word of that.
-func (p *piece) noteReadiness(share *wire.ShareState) {
+// noteReadiness is like noteStart, for that and for its cue.
+func (p *piece) noteReadiness(share *wire.ShareState, offset time.Duration) {
 	status := p.row.Status
+	if share.GetReady() && !status.Ready {
+		status.ReadyAt = p.siteTime(share.ReadyAt, offset)
+	}
+	if share.GetBegun() && status.BegunAt == 0 {
+		status.BegunAt = p.siteTime(share.BegunAt, offset)
+	}
 	status.Ready, status.LastWords = status.Ready || share.GetReady(), cmp.Or(status.LastWords, short(share.GetLastWords()))
 }

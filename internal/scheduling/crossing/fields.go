@@ -45,7 +45,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Forget":       `job:job attempt charged_until:stays`,
 	"tutti.wire.Partners":     `job:job attempt in_doubt`,
 	"tutti.wire.Task": `piece limit:span script runtime:span exit_code name array_id array_index array sizes false_starts alternative where no_requeue grace:span
-		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays home_job:stays home:stays comment:stays features:stays
+		names waits readiness service world user:stays account:stays gid:stays warning:stays limits:stays abroad:stays pieces_abroad:stays home_job:stays home:stays comment:stays features:stays
 		prepare_limit:stays on_node_loss restarts:stays exclude:barred booked:stays preemptible all_nodes`,
 	"tutti.wire.Signals.Streak": `signal times`,
 
@@ -64,7 +64,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins progress emptied payer:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
-		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready dismissed last_words host_job
+		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready ready_at:time begun_at:time signals dismissed last_words host_job
 		whole_pieces:stays lasted:stays cpus:stays if_alive:stays changes`,
 	"tutti.wire.Changes": `count latest first_nodes version awaits loss felt_until:time`,
 	"tutti.wire.End":     `outcome at:time ordered exit_code detail costs_try`,

@@ -3,6 +3,7 @@ package fleet
 import (
 	"slices"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -42,8 +43,29 @@ func (f *Fleet) hearReadiness(s *share, state *wire.ShareState) {
 	if s.run.row.Scripted && (!s.row.Lead || s.hasLeft()) {
 		return
 	}
+	if state.Ready && !s.run.Status.Ready {
+		f.revise(s.run).ReadyAt = int64(f.dateInRun(s, state, state.ReadyAt))
+	}
+	if state.Begun && state.Ran {
+		f.noteBegun(s, f.dateInRun(s, state, state.BegunAt))
+	}
 	if was := s.run.Status; state.Ready && !was.Ready || state.LastWords != "" && was.LastWords == "" {
 		status := f.revise(s.run)
 		status.Ready, status.LastWords = was.Ready || state.Ready, state.LastWords
 	}
+}
+
+// noteBegun keeps the latest cue among the shares with which a run started.
+func (f *Fleet) noteBegun(s *share, at core.Time) {
+	if was := core.Time(s.run.Status.BegunAt); was == 0 || s.row.Recruit == nil && at.Sub(was) > jobspec.Simultaneous {
+		f.revise(s.run).BegunAt = int64(at)
+	}
+}
+
+// dateInRun converts a time in a share's life by way of its start, so that every report gives the same.
+func (f *Fleet) dateInRun(s *share, state *wire.ShareState, at int64) core.Time {
+	if s.row.Recruit != nil {
+		return f.siteTime(s.agent, core.Time(at))
+	}
+	return f.startTime(s, state) + core.Time(max(0, at-state.Started))
 }

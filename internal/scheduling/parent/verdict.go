@@ -89,7 +89,7 @@ func (r *runner) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, 
 		}
 	}
 	if piece := jobspec.Cause(ends...); piece >= 0 {
-		return r.besideLoss(w, verdicts[piece].besideFrozen(runs), runs), true
+		return r.besideLoss(w, w.besideLateCue(verdicts[piece].besideFrozen(runs), runs), runs), true
 	}
 	return verdict{}, false
 }

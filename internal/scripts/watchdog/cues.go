@@ -61,7 +61,7 @@ func (w *watchdog) openWait() (end *os.File, err error) {
 func (w *watchdog) letGo() bool {
 	if w.wait.cued && !w.state.Begun {
 		_, _ = w.wait.pipe.Write([]byte{0}) // A launcher that has died is about to be reaped.
-		w.state.Begun = true
+		w.state.Begun, w.state.BegunAt = true, int64(Now())
 		w.recorder.publish(w.report)
 	}
 	return w.state.Begun || !w.order.Task.Waits

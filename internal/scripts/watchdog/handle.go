@@ -225,6 +225,8 @@ func (w *handle) read() *rows.WatchdogReport {
 		if state.Stopped != 0 {
 			state.Stopped += now - state.Ended
 		}
+		shift := now - length - state.Started
+		state.BegunAt, state.ReadyAt = state.BegunAt+shift, state.ReadyAt+shift
 		report.Pid, state.Started, state.Ended, state.Rebooted = 0, now-length, now, true
 	}
 	return report

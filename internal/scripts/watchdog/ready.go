@@ -92,7 +92,7 @@ func (w *watchdog) coordinate() core.Time {
 }
 
 func (w *watchdog) becomeReady() {
-	w.state.Ready = true
+	w.state.Ready, w.state.ReadyAt = true, int64(Now())
 	w.recorder.publish(w.report)
 }
 
