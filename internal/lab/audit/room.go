@@ -16,9 +16,12 @@ func (r *roll) checkRoom(pass *wire.Pass) error {
 	if r.faults.during(-never, r.now+lag, down|cut|silent|nodeLost, nil) || len(r.Upkeep) > 0 && r.Upkeep[0].Sent <= r.now+lag {
 		return nil
 	}
-	kept := map[uint64]float64{}
+	kept, lastLot, mixed := map[uint64]float64{}, map[uint64]int{}, map[uint64]bool{}
 	for _, span := range pass.Spans {
-		for _, nodes := range span.Take {
+		for lot, nodes := range span.Take {
+			if last, has := lastLot[span.Job]; nodes > 0 {
+				lastLot[span.Job], mixed[span.Job] = lot, mixed[span.Job] || has && last != lot
+			}
 			kept[span.Job] += float64(nodes) * max(0, time.Duration(span.Until-max(span.From, pass.Now)).Seconds())
 		}
 	}
@@ -34,7 +37,11 @@ func (r *roll) checkRoom(pass *wire.Pass) error {
 		if j.usesFrom > r.now+lag && kept[j.number] == 0 || j.uncoupled || j.chooses() || j.number == 0 {
 			continue
 		}
-		if least, most := r.roomOf(j.job); kept[j.number] < least || kept[j.number] > most {
+		least, most := r.roomOf(j.job)
+		if mixed[j.number] {
+			most += r.roomOfUnlikeSpares(j.job)
+		}
+		if kept[j.number] < least || kept[j.number] > most {
 			return fmt.Errorf("%.0f node-seconds are kept for %q, which should have from %.0f to %.0f", kept[j.number], j.id, max(0, least), most)
 		}
 	}
@@ -76,4 +83,18 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 		least = nodes * shortest
 	}
 	return least, nodes*(longest+padding) + spares
+}
+
+// roomOfUnlikeSpares is for a job that is being prepared on several kinds of node. Any of its spares may be the one
+// that stays, so each is kept for as long as the job.
+func (r *roll) roomOfUnlikeSpares(j *job) float64 {
+	named := map[uint32][]string{}
+	var spares float64
+	for _, c := range j.chores {
+		if a := j.attempt(c.Attempt); c.Cluster == r.cluster && c.Start <= r.now+lag && (a == nil || a.firstStart >= r.now-blur) {
+			named[c.Attempt] = slices.Compact(slices.Sorted(slices.Values(append(named[c.Attempt], expand(c.Nodes)...))))
+			spares = max(spares, float64(len(named[c.Attempt]))-j.nodesOn(r.cluster))
+		}
+	}
+	return spares * (j.longest() + padding)
 }
