@@ -330,3 +330,19 @@ func TestANewLeaderTellsVictimsInTimeThoughAPartnerIsCutOff(t *testing.T) {
 	r.wantPreempted(55, 60, "p")
 	r.wantStart("u", 99, 101)
 }
+
+// The wide one is promised the old job's nodes for when the firm one has ended, so the plan is overbooked from then.
+func TestAnUrgentJobStartsOnceItsVictimHasGoneThoughAWiderOneWaits(t *testing.T) {
+	s := onShift(t, sim.Options{})
+	prompt, u := preemptible("prompt", 0, on("a", 1)), hurried("u", on("a", 1))
+	prompt.Grace, u.Limit, u.Runtime = nil, 2000, new(1999.0)
+	s.send(0, job("firm", "fay", 1000, on("a", 2)))
+	s.send(0, preemptible("old", 60, on("a", 5)))
+	s.send(50, prompt)
+	s.send(90, hurried("wide", on("a", 7)))
+	s.send(100, u)
+	r := s.finish(1100)
+	r.wantStart("u", 100, 101)
+	r.wantStart("wide", 1000, 1010)
+	r.wantAppointmentsKept()
+}

@@ -211,10 +211,15 @@ func (l *layers) uncovered(victims []Span, list []*reservation, now int64) []Spa
 			cover = append(cover, s.cover...)
 		}
 	}
-	if cover == nil {
-		return victims
+	return l.less(victims, cover, now)
+}
+
+// less returns what some spans have beyond others, from now on.
+func (l *layers) less(spans, others []Span, now int64) []Span {
+	if others == nil {
+		return spans
 	}
 	line := l.blankLine()
-	swap(line, victims, cover)
+	swap(line, spans, others)
 	return clipToFree(line, l.everything(now))
 }

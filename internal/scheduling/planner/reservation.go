@@ -261,8 +261,11 @@ func (p *Planner) SlotEnds() (names map[int64]string) {
 	return names
 }
 
-// overbookedFor returns what gives way to a part, if that is an accepted booking that has lost its hold.
+// overbookedFor returns what gives way to a part, if that is an accepted booking that has lost its hold, or has had its victims.
 func (p *Planner) overbookedFor(pt *part) []Span {
+	if pt.spec.Evicts && !pt.seeksVictims() {
+		return p.awaitingVictims(pt.hold)
+	}
 	if pt.Priority != core.KeptPriority || pt.hold != nil {
 		return nil
 	}

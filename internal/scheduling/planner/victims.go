@@ -84,6 +84,15 @@ func (p *Planner) evictable(now int64) []Span {
 	return p.uncovered(toldIn(tellingTime, p.clearing.evictor.Victims(now)), p.reservations.list, now)
 }
 
+// awaitingVictims returns as much of the other holds that have yet to be cleared as victims can make room for.
+func (p *Planner) awaitingVictims(h *Hold) []Span {
+	now, others := int64(p.env.Now()), p.unclearedSpans(h)
+	if others == nil {
+		return nil
+	}
+	return p.less(others, p.less(others, p.evictable(now), now), now)
+}
+
 // evictableFor is yieldingTo for a part that evicts. It also overlooks what lower ones keep, and have not been promised.
 func (p *pass) evictableFor(pt *part) (spans []Span) {
 	state := p.stateOf(pt)
@@ -101,7 +110,7 @@ func (p *pass) evictableFor(pt *part) (spans []Span) {
 		}
 	}
 	if spans = append(spans, p.planner.forRuns...); !pt.seeksVictims() {
-		return spans
+		return append(spans, p.planner.overbookedFor(pt)...)
 	}
 	if p.evictable == nil {
 		p.evictable = p.planner.evictable(p.now)
