@@ -87,7 +87,7 @@ func (h *history) mayHaveEvicted(u, victim *job, a *attempt) bool {
 			}
 			// A leader that fails may not have told of a commit which it saved.
 			committed := or(hold.Committed, never)
-			if hold.Committed == nil && h.faults.during(hold.Placed, told, struck, []string{hold.Cluster}) {
+			if hold.Committed == nil && h.faults.during(hold.Placed, told, down, []string{hold.Cluster}) {
 				committed = hold.Placed
 			}
 			if committed > told+blur {
@@ -102,13 +102,29 @@ func (h *history) mayHaveEvicted(u, victim *job, a *attempt) bool {
 	})
 }
 
-// evictedLate reports whether a victim was told only as a fault of the job's schedulers ended, and so outlasted the beginning of a promise's hold.
+// evictedLate reports whether a victim's grace outlasted a promised start, because outages had kept the order to stop it
+// from being given ever since that was due. A failover is too short for that.
 func (h *history) evictedLate(j *job, p *record.Promise) bool {
-	return j.mayEvict() && slices.ContainsFunc(j.holds, func(hold *record.Hold) bool {
-		return hold.Attempt == p.Attempt && hold.Revision == p.Revision && slices.ContainsFunc(h.Runs, func(run record.Run) bool {
-			told := or(run.Told, never)
-			return run.Outcome == record.Preempted && run.Cluster == hold.Cluster && p.At < told && told <= p.Start+window &&
-				endOf(&run) > hold.From && h.faults.during(told-lag, told, down|cut, j.groups())
+	if !j.mayEvict() {
+		return false
+	}
+	holds := slices.DeleteFunc(slices.Clone(j.holds), func(hold *record.Hold) bool { return hold.Attempt != p.Attempt || hold.Revision != p.Revision })
+	committed := p.At
+	for _, hold := range holds {
+		committed = max(committed, or(hold.Committed, p.Start))
+	}
+	return slices.ContainsFunc(holds, func(hold *record.Hold) bool {
+		// A cluster that has had leave to evict needs nobody else.
+		harm, groups := down, []string{hold.Cluster}
+		if h.faults.during(p.At, committed+lag, down|cut, j.groups()) {
+			harm, groups = down|cut, j.groups()
+		}
+		return slices.ContainsFunc(h.Runs, func(run record.Run) bool {
+			told, over := or(run.Told, never), endOf(&run)-hold.From
+			if run.Outcome != record.Preempted || run.Cluster != hold.Cluster || told <= p.At || told > p.Start+window || over <= armAhead {
+				return false
+			}
+			return h.faults.butFailovers().during(p.At, told, harm, groups) && h.faults.lasted(told-max(p.At, told-over), told, told, harm, groups)
 		})
 	})
 }

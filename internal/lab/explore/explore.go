@@ -84,6 +84,8 @@ func Run(seed uint64, log io.Writer) Result {
 	case r.hasFacilities() && seed&focusedSeeds != 0:
 	case seed&togetherSeeds == togetherSeeds:
 		play = r.playTogether
+	case seed&evictionSeeds == evictionSeeds:
+		play = r.playEvictions
 	case seed&focusedSeeds != 0:
 		play = func(seed uint64, log io.Writer) (*record.Record, error) {
 			return focuses[seed%uint64(len(focuses))](r, seed, log)

@@ -36,6 +36,10 @@ var bugs = []bug{
 	{"prologs: a node whose prolog failed stays in service", "scheduling/agent/steps.go", "a.blame(indices(nodes), PrologFailed, trouble)", ""},
 	{"prologs: a new leader forgets a hold's berths", "scheduling/child/book.go", "if row.Berth != 0 && !h.over() {", "if false {"},
 	{"urgent: a victim's partners have no grace", "scheduling/parent/urgent.go", "return wire.Outcome_OUTCOME_PREEMPTED", "return outcomeFor(tuttiv1.State_STATE_FAILED)"},
+	{"evicting: a cluster needs only its own commit", "scheduling/planner/clearing.go", " || h.Uncleared() && h.Row.EvictsFor != h.Row.Committed.Revision", ""},
+	{"evicting: the parent needs only one commit", "scheduling/parent/urgent.go", "w.every(committed)", "committed(pt)"},
+	{"evicting: a job is preempted without end", "scheduling/lobby/preemption.go", " && t.GetForfeited() < wholeLimit", ""},
+	{"urgent: a victim's other clusters are free", "scheduling/child/gate.go", "if m.Payer != nil {", "if false {"},
 	{"urgent: any job is preempted", "scheduling/lobby/preemption.go", "spec.Preemptible && ", "!spec.Urgent && "},
 	{"urgent: the right counts each job alone", "scheduling/jobspec/urgency.go", "case inUse+more >", "case more >"},
 	{"slices: a job that wants a whole machine gets one", "contract/site/class.go", "(!need.Whole || c.Slices == 0)", "true"},
@@ -158,6 +162,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "capped: ") {
 				first, seeds = cappedSeeds, 500
+			}
+			if strings.HasPrefix(b.name, "evicting: ") {
+				first, seeds = evictionSeeds, 100
 			}
 			if strings.HasPrefix(b.name, "urgent: ") {
 				first, seeds = urgentSeeds, 1000

@@ -98,7 +98,7 @@ func leastRebate(played *record.Record, job record.Submit, charged float64) floa
 }
 
 // emptied bounds what the owner of the urgent jobs is charged for the runs that were preempted. A workflow's parts
-// on other clusters are free, and a fault may end a victim in some other way.
+// at other sites are free, and a fault may end a victim in some other way.
 func emptied(played *record.Record) (least, most float64) {
 	for _, job := range played.Submits {
 		for _, run := range played.Runs {
@@ -107,7 +107,7 @@ func emptied(played *record.Record) (least, most float64) {
 			}
 			smallest, largest := portionsIn(played, run.Cluster)
 			most += largest * float64(run.Count) * (*run.End - run.Start + 60 + overtime)
-			if run.Outcome == record.Preempted && len(job.Pieces) == 1 && len(played.Faults) == 0 {
+			if run.Outcome == record.Preempted && (len(job.Pieces) == 1 || job.Hosts == nil) && len(played.Faults) == 0 {
 				least += smallest * float64(run.Count) * max(0, *run.End-run.Start-rounding)
 			}
 		}

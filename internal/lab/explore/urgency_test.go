@@ -8,8 +8,13 @@ import (
 )
 
 func TestFixedSeedsWithUrgentJobsKeepEveryPromise(t *testing.T) {
+	wantPreemptions(t, urgentSeeds, 30)
+	wantPreemptions(t, evictionSeeds, 8)
+}
+
+func wantPreemptions(t *testing.T, first, seeds uint64) {
 	preempted := 0
-	Many(t.Context(), urgentSeeds, 30, runtime.GOMAXPROCS(0), func(result Result) {
+	Many(t.Context(), first, seeds, runtime.GOMAXPROCS(0), func(result Result) {
 		if result.Err != nil {
 			t.Errorf("seed %d: %v", result.Seed, result.Err)
 			return
