@@ -152,7 +152,7 @@ func (p *pass) run(until int) outcome {
 			return outOfWork
 		}
 		e := p.next()
-		if e != nil && e.part != nil && e.part.spec.Evicts {
+		if p.evicting > 0 && e != nil && e.part != nil && e.part.spec.Evicts {
 			p.evicting--
 		}
 		switch {
