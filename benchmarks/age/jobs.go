@@ -17,6 +17,8 @@ const (
 	users     = 1800
 	campaigns = 2
 	batchJobs = 250
+	// mostUnfinished is what a scheduler may have before more is sent.
+	mostUnfinished = 6000
 )
 
 // A user has one login environment, and a script for each campaign.
@@ -72,16 +74,26 @@ func draw(dice *rand.Rand, scripted bool, clusters ...string) *tuttiv1.JobSpec {
 	return spec
 }
 
-// submit sends so many jobs from several goroutines, and waits while c1 has over mostQueued.
-func (s *site) submit(count int, mostQueued int32, next func(*rand.Rand) *tuttiv1.JobSpec) {
+// await returns once a scheduler has at most so many unfinished jobs.
+func (s *site) await(scheduler string, most int32) {
+	for ; ; time.Sleep(10 * time.Millisecond) {
+		if status := must(s.Status(s.ctx, scheduler)); status.Queued+status.Held+status.Running <= most {
+			return
+		}
+	}
+}
+
+// submit sends specs of so many tasks each from several goroutines, as fast as the pacing scheduler finishes them, if there is one.
+func (s *site) submit(count, tasks int, pacing string, next func(*rand.Rand) *tuttiv1.JobSpec) {
 	var all errgroup.Group
 	all.SetLimit(6)
-	for sent := 0; sent < count && s.ctx.Err() == nil; sent += batchJobs {
-		for sent%(8*batchJobs) == 0 && must(s.Status(s.ctx, "c1")).Queued > mostQueued {
-			time.Sleep(20 * time.Millisecond)
+	batch := max(1, min(batchJobs, mostUnfinished/tasks))
+	for sent := 0; sent < count && s.ctx.Err() == nil; sent += batch {
+		if pacing != "" && sent%(8*batch) == 0 {
+			s.await(pacing, mostUnfinished)
 		}
 		all.Go(func() error {
-			dice, specs := rand.New(rand.NewPCG(rand.Uint64(), 2)), make([]*tuttiv1.JobSpec, min(batchJobs, count-sent))
+			dice, specs := rand.New(rand.NewPCG(rand.Uint64(), 2)), make([]*tuttiv1.JobSpec, min(batch, count-sent))
 			for i := range specs {
 				specs[i] = next(dice)
 			}

@@ -1,7 +1,8 @@
-// Command age measures what a site's past and its waiting scripts cost, on real processes.
+// Command age measures what a site's past, its waiting scripts and its turnover cost, on real processes.
 //
 //	go run ./benchmarks/age -tutti bin/tutti -finished 2000000
 //	go run ./benchmarks/age -tutti bin/tutti -waiting 100000
+//	go run ./benchmarks/age -tutti bin/tutti -replicas 3 -turnover 80000 -launches 400
 //
 // A real script costs a process, so the finished jobs that have one end as dependents of a job
 // that failed. The rest run on simulated nodes. Every answer that is timed is also checked.
@@ -36,7 +37,10 @@ func main() {
 	dir := flag.String("dir", "", "a new folder in which to leave the site")
 	replicas := flag.Int("replicas", 1, "of each scheduler")
 	finished := flag.Int("finished", 0, "how many jobs to put through one cluster")
+	tasks := flag.Int("tasks", 1, "how many of those are submitted as one array")
 	scripted := flag.Float64("scripted", 0.9, "the share of the jobs that have a 4 KB script and a 4 KB environment for each piece")
+	turnover := flag.Int("turnover", 0, "how many workflows to start and finish")
+	launches := flag.Int("launches", 0, "how many real scripts to run")
 	waiting := flag.Int("waiting", 0, "how many workflows to leave waiting")
 	copies := flag.Bool("copies", false, "then time refilling a replica, a backup and a restore; it needs -replicas 3")
 	flag.Parse()
@@ -49,8 +53,14 @@ func main() {
 	s := &site{ctx: ctx, tutti: *tutti, dir: must(filepath.Abs(*dir))}
 	defer s.run(s.tutti, "down")
 	s.up(*replicas)
+	if *turnover > 0 {
+		s.turnOver(*turnover)
+	}
+	if *launches > 0 {
+		s.launch(*launches)
+	}
 	if *finished > 0 {
-		s.age(*finished, *scripted)
+		s.age(*finished, *tasks, *scripted)
 	}
 	if *copies {
 		s.copies()
