@@ -35,7 +35,21 @@ The first version grew its unacknowledged bytes with `append`, and the sending a
 
 I then blamed page faults, wrongly. A profile showed each relay busy for under a third of the time, and a rate that fell with the round trip. Yamux renews a window only once half of it is used, so about half is in flight.
 
-A relay takes 1.8 ms of CPU for each MB, in one goroutine: two fifths for TLS, and the rest for a read and a write of each 16 kB record. That caps any tunnel near 550 MB/s. What holds it to half of that is not known.
+A relay takes 1.8 ms of CPU for each MB, in one goroutine: two fifths for TLS, and the rest for a read and a write of each 16 kB record. That caps any tunnel near 550 MB/s.
+
+To find what holds it below that, one suspect at a time was taken out of 18e9d3dd. Each variant sent for 4 s at 45 ms, three times, and direct TLS did 651 to 719 MB/s. CPU is from one second near the end.
+
+| Variant | MB/s | Sending agent's cores |
+| --- | --- | --- |
+| as it is | 161 (155–163) | 0.3–0.4 |
+| eight threads for agents, and not two | 166 (157–178) | 0.3–0.5 |
+| a tether's window of 128 MB, and not 32 | 156 (145–180) | 0.4–0.5 |
+| yamux's window wide open from the start | 233 (226–239) | 1.2–1.3 |
+| that, with eight threads and a tenth of the collections | 292 (261–298) | 0.8–1.3 |
+
+I had expected the first two to matter, and they do not. As it is, every process is mostly idle, and a stream waits for its window, which begins at 256 kB and doubles at most once a round trip.
+With that gone, the sending agent is the limit: it copies each byte into the tether's buffer and out again, and collects the buffers that it outgrows.
+Neither cure was kept. Open windows would let 4,096 connections that nobody reads take 128 MB each, and an agent's threads and memory belong to the node's jobs. Together they still reach only 41%.
 
 A round trip costs 1.2 to 1.7 ms more. Each way, a byte passes two agents and four replicas, which is about 0.12 ms for each process. The direct connection has both ends in one process.
 Letting nodes dial the parent would save two of the six, but needs a route that sites do not have to give them today.
