@@ -119,7 +119,12 @@ func (r *bridgedRun) judge(w *bridgedWorkflow, final *tuttiv1.Job) {
 	case state != tuttiv1.State_STATE_COMPLETED || completed == 0:
 		r.fail("workflow %d ended as %v (%s), and completed %d times", w.id, state, final.Summary.Reason, completed)
 	}
+	yielded := r.yieldedAbroad(w)
 	for _, event := range final.History {
+		if yielded > 0 && strings.HasSuffix(event.Text, "its site could not keep its nodes for the start") {
+			yielded--
+			continue
+		}
 		if !r.crashed && strings.Contains(event.Text, "within the piece's limit") {
 			r.fail("workflow %d %s", w.id, event.Text)
 		}

@@ -99,4 +99,14 @@ func (r *bridgedRun) judgeDiscretion(job *tuttiv1.Job) {
 	}
 }
 
-var indiscreet = regexp.MustCompile(`/[abc]\b[^:]*: [^:]*(behind \d+ job|Slurm's job \d|its job \d+, which|MaxJobs of)`)
+var indiscreet = regexp.MustCompile(`/[abc]\b[^:]*: [^:]*(behind \d+ job|Slurm's job \d|ranks higher|MaxJobs of)`)
+
+// yieldedAbroad counts the holds of a workflow that gave way to a higher job at a partner. Only the partner knows why.
+func (r *bridgedRun) yieldedAbroad(w *bridgedWorkflow) (holds int) {
+	for _, seen := range r.witnesses {
+		if seen.Job == w.id && strings.HasSuffix(seen.Reason, "which ranks higher") && r.sim.Facility(int(seen.Group)) != r.sim.Facility(w.home) {
+			holds++
+		}
+	}
+	return holds
+}

@@ -13,7 +13,7 @@ const cappedSeeds = 1 << 52
 // drawCaps returns more of the site file.
 func (r *run) drawCaps(d dice) (text string) {
 	for _, user := range users {
-		if r.seed&cappedSeeds != 0 && !hasRelays(r.seed) && r.seed&(focusedSeeds|facilitySeeds) == 0 && d.chance(0.8) {
+		if r.seed&cappedSeeds != 0 && !hasRelays(r.seed) && r.seed&focusedSeeds == 0 && d.chance(0.8) {
 			text += fmt.Sprintf("\n[policy.users.%s]\nmax_nodes = %d\n", user, d.between(3, 8))
 		}
 	}

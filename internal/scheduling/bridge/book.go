@@ -182,6 +182,7 @@ func (b *book) leave(h *hold) {
 
 // giveUp ends an attempt that has not had go. No pilot of it was told to start, or will be.
 func (b *book) giveUp(h *hold, reason string) {
+	b.env.Witness(&wire.Witness{Kind: wire.Witness_KIND_HOLD_RELEASED, Job: h.id.Job, Attempt: h.id.Number, Reason: reason})
 	b.answerHold(h, false)
 	b.dropPieces(h)
 	b.spare(h)

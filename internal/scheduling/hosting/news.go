@@ -143,9 +143,6 @@ func whyGivenUp(reason string) string {
 	if strings.HasPrefix(reason, jobspec.PrologsFailed) {
 		return jobspec.PrologsFailed + "many nodes, and passed on none: its site's admin can say why"
 	}
-	if strings.HasSuffix(reason, ", which ranks higher") {
-		return "its hold delayed a job which ranks higher"
-	}
 	return "its site could not keep its nodes for the start"
 }
 

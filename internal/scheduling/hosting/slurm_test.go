@@ -21,3 +21,9 @@ func TestSlurmsRefusalsNameNothingOfTheHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldThatGaveWayToAJobLooksLikeAnyThatWasLost(t *testing.T) {
+	if got := whyGivenUp("its hold delayed Slurm's job 7, which ranks higher"); got != whyGivenUp("a node failed") {
+		t.Errorf("the home is told %q", got)
+	}
+}

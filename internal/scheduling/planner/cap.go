@@ -11,7 +11,7 @@ import (
 // A cap on an owner's nodes admits entries to the plan, like a throttle. The invariants:
 //  1. The owner's runs, holds and admitted entries fit the cap together, so no plan need heed it.
 //  2. Any other entry is capped: no plan sees it, so it keeps no nodes here or, having no joint start, on its other clusters.
-//  3. Entries are admitted in an order that all clusters share, so no two workflows wait for each other.
+//  3. Entries are admitted in an order that all clusters share, at every site, so no two workflows wait for each other.
 //
 // Parts that are booked or evict have rights of their own. They are always admitted, and count only once they run.
 
@@ -33,6 +33,7 @@ type seat struct {
 	stage, nodes int
 	// These fix its place in the lines.
 	priority, since int64
+	tieBreak        uint64
 	// held is set if it is in no line, and counts as busy. over is a quota that it can never pass, or nil.
 	held bool
 	over *quota
@@ -71,7 +72,7 @@ func (q *Queue) CountNodes(owner *Member, nodes int32) {
 }
 
 func (s *seat) compare(other *seat) int {
-	return cmp.Or(cmp.Compare(other.priority, s.priority), cmp.Compare(s.since, other.since), cmp.Compare(s.ID, other.ID))
+	return cmp.Or(cmp.Compare(other.priority, s.priority), cmp.Compare(s.since, other.since), cmp.Compare(s.tieBreak, other.tieBreak), cmp.Compare(s.ID, other.ID))
 }
 
 func (e *Entry) capped() bool {
@@ -115,6 +116,9 @@ func (all *quotas) seat(e *Entry) {
 	s := &seat{Entry: e, quotas: list, nodes: int(e.Asked()), priority: e.Priority, since: max(int64(e.Submitted), e.NotBefore), held: e.Held}
 	if e.seat = s; pt != nil {
 		s.nodes, s.since = s.nodes+int(Total(pt.extras())), max(pt.spec.Submitted, pt.spec.Begin)
+		if shared := pt.spec.Order; shared != nil {
+			s.priority, s.since, s.tieBreak = min(s.priority, shared.MostPriority), int64(shared.Since), shared.TieBreak
+		}
 	}
 	if i := slices.IndexFunc(list, func(q *quota) bool { return q.Nodes < s.nodes }); s.held {
 		all.count(s.nodes, list...)
