@@ -21,7 +21,7 @@ func (known *bounds) of(j *Job, v *view, b *board) (start core.Time) {
 		return 0 // Nothing says how many of its nodes are to be here.
 	}
 	for _, k := range *known {
-		if k.start > start && k.Size <= j.Size && k.Limit <= j.Limit && sameNodes(k.Usable, j.Usable) {
+		if k.start > start && k.Counted == nil && k.Size <= j.Size && k.Limit <= j.Limit && sameNodes(k.Usable, j.Usable) {
 			start = k.start
 		}
 	}

@@ -17,6 +17,7 @@ func (b *book) inspect(h *hold) {
 			h.seen[r.Number] = b.env.Now()
 			delete(h.refused, r.Number)
 		}
+		b.noteUnseen(h, r)
 	}
 	for _, p := range h.pieces {
 		b.timeProlog(p)

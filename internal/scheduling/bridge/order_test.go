@@ -164,6 +164,24 @@ func TestAPieceWaitsAtItsGateForThePlansOfTheHigherJobsThatCameBeforeItsHold(t *
 	f.wantQuote(partOf(1000, 2), true, 19)
 }
 
+func TestAHoldGivesWayToAHigherJobThatItsScanHadMissed(t *testing.T) {
+	f := atGate(t)
+	higher := pending(1, 1, 60, 0)
+	higher.Eligible, higher.Usable = at(0), []int32{3}
+	f.slurm.state.Jobs = append(f.slurm.state.Jobs, higher)
+	f.pass(15)
+	f.wantQuote(partOf(1000, 2), true, 40)
+}
+
+func TestAJobWithNoPlanIsGuessedOntoAsManyOfAFeatureAsItCounts(t *testing.T) {
+	counting := pending(2, 2, 4*3600, 0)
+	counting.Totals, counting.Counted = true, []FeatureCount{{"rare", 1}}
+	r := newRig(t, running(1, 36000, 3), counting)
+	r.slurm.state.Classes, r.slurm.state.Nodes[3].Class = []site.Class{{Count: 3, CPUs: 1}, {Count: 1, CPUs: 1, Features: []string{"rare"}}}, 1
+	r.until(11)
+	r.wantQuote(partOf(1000, 3), true, 11+75)
+}
+
 func TestNoStartIsQuotedWithinTheFirstCycleOfAHigherJob(t *testing.T) {
 	r, part := newRig(t), partOf(1000, 2)
 	r.slurm.state.Cycle = 5 * time.Minute

@@ -67,12 +67,37 @@ func (b *book) reserve(m *wire.Hold) *reservation {
 	}
 	board, higher, _ := b.line.boardAtRank(spec)
 	r := b.reserveOn(board, spec, s)
-	for _, w := range higher {
-		if r != nil && w.nodes != nil {
-			r.Higher = append(r.Higher, &rows.BridgeHold_Higher{Job: w.ID, Start: int64(max(w.start, w.Start, board.now))})
-		}
+	if r != nil {
+		r.Chosen = int64(b.env.Now())
+		noteHigher(r, higher, board.now)
 	}
 	return r
+}
+
+func noteHigher(r *reservation, higher []waiter, now core.Time) {
+	for _, w := range higher {
+		if w.nodes != nil {
+			r.Higher = append(r.Higher, &rows.BridgeHold_Higher{Job: w.ID, Start: int64(max(w.start, w.Start, now))})
+		}
+	}
+}
+
+// noteUnseen adds the higher jobs that came before a reservation was chosen, too late for the scan that it was chosen by.
+func (b *book) noteUnseen(h *hold, r *reservation) {
+	v, chosen, had := b.view, core.Time(r.Chosen), len(r.Higher)
+	if v.at > chosen.Add(v.Cycle+passTime) {
+		return
+	}
+	probe, due := b.line.probeJob(h.row.Part), dueBeside(r)
+	if probe == nil && !v.ByArrival {
+		return
+	}
+	noteHigher(r, slices.DeleteFunc(slices.Clone(v.higher(core.Time(h.row.Part.Submitted), probe)), func(w waiter) bool {
+		return due[w.ID] != 0 || w.Start != 0 || w.Eligible > chosen
+	}), v.at)
+	if len(r.Higher) > had {
+		h.save()
+	}
 }
 
 func (b *book) reserveOn(board *board, spec *wire.Part, s span) *reservation {
@@ -86,7 +111,7 @@ func (b *book) reserveOn(board *board, spec *wire.Part, s span) *reservation {
 	if chosen == nil {
 		return nil
 	}
-	r := &reservation{From: int64(max(s.from, board.now)), Until: int64(s.until), Chosen: int64(b.env.Now())}
+	r := &reservation{From: int64(max(s.from, board.now)), Until: int64(s.until)}
 	for _, nodes := range chosen {
 		r.Nodes = append(r.Nodes, b.view.names(nodes))
 	}

@@ -162,6 +162,8 @@ type Job struct {
 	LacksLicence bool
 	// Totals is set if it asks for a count over all its nodes, as of GPUs or of nodes with a feature. Only a plan shows which would do.
 	Totals bool
+	// Counted has those of its totals that are of nodes with one feature.
+	Counted []FeatureCount
 	// Reason is Slurm's word for why the job waits or ended.
 	Reason string
 	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.

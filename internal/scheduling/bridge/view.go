@@ -201,21 +201,7 @@ func (v *view) needsOf(j *Job) []plan.Need {
 			need.Classes = append(need.Classes, int32(class))
 		}
 	}
-	return []plan.Need{need}
-}
-
-// needsLike returns as many of each class as some nodes have.
-func (v *view) needsLike(nodes []int32) (needs []plan.Need) {
-	counts := make([]int32, len(v.Classes))
-	for _, n := range nodes {
-		counts[v.Nodes[n].Class]++
-	}
-	for class, count := range counts {
-		if count > 0 {
-			needs = append(needs, plan.Need{Nodes: count, Classes: []int32{int32(class)}})
-		}
-	}
-	return needs
+	return v.splitBy(j.Counted, need)
 }
 
 // pencil puts a pending job on a board, both where it is expected and where backfill has it,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -144,6 +145,12 @@ func readPending(r record, j *bridge.Job, places map[string]int32) {
 	j.Named, j.Eligible = r.text("ReqNodes")+r.text("ExcNodes") != "", r.time("EligibleTime")
 	j.LacksLicence = j.Reason == "Licenses"
 	j.Totals = countGPUs(r["tres-per-job"]) > 1 || wantsGPUs.MatchString(r["tres-per-task"]) || strings.ContainsAny(r.text("Feature"), "*[")
+	for term := range strings.SplitSeq(strings.Trim(r["Feature"], "[]"), "&") {
+		feature, count, _ := strings.Cut(term, "*")
+		if nodes, _ := strconv.ParseInt(count, 10, 32); nodes > 0 { // Most have none.
+			j.Counted = append(j.Counted, bridge.FeatureCount{Feature: feature, Nodes: int32(nodes)})
+		}
+	}
 	if j.Start != 0 {
 		j.Nodes = r.nodes("SchedNodes", places)
 	}

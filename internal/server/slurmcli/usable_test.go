@@ -116,3 +116,12 @@ func TestScanSaysWhichPendingJobsAskForTotals(t *testing.T) {
 		}
 	}
 }
+
+func TestScanReadsCountsOfFeatures(t *testing.T) {
+	for features, want := range map[string]string{"rare*1": "[{rare 1}]", "[fat*2&nvme*4]": "[{fat 2} {nvme 4}]", "ib&fat": "[]"} {
+		var j bridge.Job
+		if readPending(record{"Feature": features}, &j, nil); fmt.Sprint(j.Counted) != want {
+			t.Errorf("%s is read as %v", features, j.Counted)
+		}
+	}
+}
