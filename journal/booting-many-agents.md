@@ -59,3 +59,10 @@ Probably most tries there end in a timeout, which stretches nothing. And a few u
 ## Left as it is
 
 A spare connection is probed after 30 s, and ends if that one probe is lost, since the kernel counts its 3 s from the last word. It is made again within 50 ms.
+
+## The federation again
+
+**The question.** Does [a round that goes by the machine](bugs/bug-042-federation-boots-slowly.md) bring all 250,000 agents up, and how soon? One machine cannot say: what ran out was the link of a machine with 20 replicas, and loopback has no such limit.
+
+**The test.** It keeps the failed run's layout and its packets of 1,500 bytes. The largest cluster has three machines, the other 39 share six, and the parent has one. Forty more have 6,250 agents each, since
+about 1,000 to a core had starved them before. All have 8 cores. Every process starts at once, three times over. We expect about 60 s: a first try, and then one round of 30 s or two.
