@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,11 +34,13 @@ func playPartners(ctx context.Context, config load.Config, port int) (err error)
 		return err
 	}
 	var homes errgroup.Group
+	var busy sync.WaitGroup
+	busy.Add(len(record.Sites))
 	for _, site := range record.Sites {
 		own := config
 		own.Site, own.Out, own.Notes = sites.Folder(site), filepath.Join(config.Out, site), filepath.Join(open, site)
 		homes.Go(func() error {
-			return errors.Join(load.RunAt(ctx, own, site), os.CopyFS(filepath.Join(own.Out, record.NotesFolder), os.DirFS(own.Notes)))
+			return errors.Join(load.RunAt(ctx, own, site, &busy), os.CopyFS(filepath.Join(own.Out, record.NotesFolder), os.DirFS(own.Notes)))
 		})
 	}
 	timing, done := context.WithTimeout(ctx, config.For)

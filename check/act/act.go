@@ -65,19 +65,12 @@ func Play(argument string) (int, error) {
 			return 0, err
 		}
 	}
-	var world chan *record.World
-	if part.Task && part.MPI {
-		world = make(chan *record.World, 1)
-		go func() { world <- joinWorld(part) }()
-	}
-	var step chan int
-	if part.Step > 0 {
-		step = make(chan int, 1)
-		go func() { step <- runStep(part) }()
-	}
+	world := beside(part.Task && part.MPI, func() *record.World { return joinWorld(part) })
+	step := beside(part.Step > 0, func() int { return runStep(part) })
+	talked := beside(part.Talks, talk)
 	progress := record.Progress{Last: record.Now()}
 	beats, over := time.Tick(beat), time.After(record.Duration(part.Seconds))
-	for over != nil || world != nil || step != nil && !part.Leave {
+	for over != nil || world != nil || talked != nil || step != nil && !part.Leave {
 		select {
 		case <-beats:
 		case <-over:
@@ -87,6 +80,8 @@ func Play(argument string) (int, error) {
 				// It fails as its rank has, but a SIGTERM that ended the rank has time to be noted.
 				over, part.Exit = time.After(3*beat), 1
 			}
+		case progress.Talk = <-talked:
+			talked = nil
 		case code := <-step:
 			progress.Step, step = &code, nil
 			if part.Follow && code != 0 {
@@ -97,7 +92,7 @@ func Play(argument string) (int, error) {
 		case <-terms:
 			progress.Term, terms = record.Now(), nil
 			if !part.Stubborn {
-				over, step, world = nil, nil, nil
+				over, step, world, talked = nil, nil, nil, nil
 			}
 		}
 		now := record.Now()
@@ -122,6 +117,16 @@ func Play(argument string) (int, error) {
 	progress.Exit = &part.Exit
 	log.Add(progress)
 	return part.Exit, log.Close()
+}
+
+// beside does some work in the background if it is wanted, and otherwise returns nil.
+func beside[T any](wanted bool, work func() T) <-chan T {
+	if !wanted {
+		return nil
+	}
+	done := make(chan T, 1)
+	go func() { done <- work() }()
+	return done
 }
 
 func number(variable string) float64 {

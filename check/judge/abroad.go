@@ -15,6 +15,8 @@ type hearing struct {
 	*record.Partnership
 	byID   map[homeID]*voyage
 	byName map[string]*order
+	// ending runs from the first call to end a partnership until its answer.
+	ending span
 }
 
 type homeID struct {
@@ -41,8 +43,12 @@ func Partnership(p *record.Partnership) *Verdict {
 		h.arrange(home, r)
 		calls, notes = calls+len(r.Calls), notes+len(r.Notes)
 	}
+	h.findEnding()
 	for _, v := range h.byID {
 		h.judgeRuns(v)
+		h.judgeTalks(v)
+		h.judgeBills(v)
+		h.judgeParting(v)
 		h.judgeEnd(v)
 		h.judgePromises(v)
 		h.judgeConvoy(v)

@@ -24,7 +24,9 @@ func honestTale() tale {
 		f.see(record.Submit, n, 50, record.Promised).Ask = &record.Ask{Name: fmt.Sprint("north-w", n), Round: 1, Place: n, Pieces: []record.Piece{
 			{Cluster: "north", Nodes: 1, Act: act}, {Cluster: "south/south", Nodes: 1, Act: act},
 		}}
-		f.see(record.Final, n, 900, record.Completed).Jobs[0].Detail = &record.Detail{Ended: start + 9, History: []record.Event{{At: 50, T: start}}}
+		f.see(record.Final, n, 900, record.Completed).Jobs[0].Detail = &record.Detail{Ended: start + 9, NodeSeconds: 18, History: []record.Event{{At: 50, T: start}}}
+		guest := record.Seen{Name: fmt.Sprint("north/", n+1), Detail: &record.Detail{NodeSeconds: 9}}
+		p.Homes["south"].Calls = append(p.Homes["south"].Calls, record.Call{Op: record.Final, Outcome: record.OK, Sent: 900, Jobs: []record.Seen{guest}})
 		for piece, site := range record.Sites[:2] {
 			f.Notes = append(f.Notes, record.Note{
 				Job: uint64(n + 1), Piece: piece, Nodes: []string{site + "01"}, Rendezvous: fmt.Sprint("word", n),
@@ -110,6 +112,18 @@ var tallTales = []struct {
 	{visited, func(f tale) { f.call(record.Exec, 101) }},
 	{visited, func(f tale) { f.call(record.Exec, 101).Said = "word0 root" }},
 	{visited, func(f tale) { f.call(record.Output, 101).Said = "word1 nobody" }},
+	{faithful, func(f tale) { f.Notes[0].Talk = &record.Talk{Wrong: "word1"} }},
+	{unbroken, func(f tale) {
+		f.Notes[0].Talk = &record.Talk{Lines: 7}
+		f.fault(record.Fault{Kind: record.Cut, Procs: []string{"north"}, Others: []string{"south"}, From: 101, To: 108})
+		f.fault(record.Fault{Kind: record.Kill, Note: "south/parent-replica-1", From: 101, To: 102})
+	}},
+	{homeBill, func(f tale) { f.end().NodeSeconds = 9 }},
+	{homeBill, func(f tale) { f.end().NodeSeconds = 27 }},
+	{hostBill, func(f tale) { f.Homes["south"].Calls[1].Jobs = nil }},
+	{hostBill, func(f tale) { f.Homes["south"].Calls[1].Jobs[0].NodeSeconds = 18 }},
+	{dissolved, func(f tale) { f.call(record.End, 104) }},
+	{endsRightly, func(f tale) { f.end().State = record.Cancelled; f.call(record.End, 200) }},
 }
 
 func TestTheRulesAcrossSitesPassAnHonestRecordAndCatchEachForgery(t *testing.T) {

@@ -126,7 +126,7 @@ func (t *trial) judgeAnswer(call *record.Call) {
 		case record.Completed:
 			t.check(notEarly, j.overBy(call.Back), "%v was completed at %.2f", j, call.Back)
 		case record.Running:
-			t.check(reallyRuns, t.mayRun(j, call), "%v was running at %.2f, by %s", j, call.Sent, call.Op)
+			t.check(reallyRuns, t.mayRun(j, call) || j.keptForItsUser(call), "%v was running at %.2f, by %s", j, call.Sent, call.Op)
 			t.judgeReach(j, call)
 			t.judgeGuess(j, call)
 		case record.Unsure:

@@ -141,7 +141,8 @@ func stageInsOf(r *record.Record) map[uint64][]record.Chore {
 	return byJob
 }
 
-// troubled reports whether some fault came near a chore.
+// troubled reports whether a fault of its agent or its cluster's replicas came near a chore.
 func (t *trial) troubled(c record.Chore) bool {
-	return slices.ContainsFunc(t.faults, func(f record.Fault) bool { return f.From <= c.Last+recovery && c.Start <= f.To+recovery })
+	cluster, agent, _ := t.Locate(c.Node)
+	return union(t.during(shaken, cluster), t.during(out, agent)).touch(c.Start, c.Last+recovery)
 }

@@ -29,6 +29,9 @@ func (t *trial) judgeSubmission(o *order) {
 		once = oneBatch
 	}
 	t.check(once, len(o.jobs) <= max(1, o.Tasks), "%s made %d jobs", o.Name, len(o.jobs))
+	if o.Interactive {
+		t.check(attended, len(o.jobs) > 0, "%s made no job: %s", o.Name, tries[0].Error)
+	}
 	if o.Plain && len(o.jobs) > 0 {
 		vain := slices.DeleteFunc(slices.Clone(tries), func(try *record.Call) bool {
 			return try.Outcome == record.OK || try.Unread || try.Sent < o.jobs[0].end.Submitted || t.hindrances(try).touch(try.Sent, try.Back)

@@ -68,10 +68,10 @@ func (o *order) scripted() (n int) {
 
 func (j *job) whole(a *attempt) bool { return len(a.scripts) >= j.scripted() }
 
-// completed reports whether every script of an attempt, but for services, came to its end with 0.
+// completed reports whether every script of an attempt, but for services and a cancelled piece, came to its end with 0.
 func (j *job) completed(a *attempt) bool {
 	return j.whole(a) && !slices.ContainsFunc(a.scripts, func(n *record.Note) bool {
-		return !j.Pieces[n.Piece].Service && (n.Exit == nil || *n.Exit != 0)
+		return !j.Pieces[n.Piece].Service && !j.dismissed(n) && (n.Exit == nil || *n.Exit != 0)
 	})
 }
 
@@ -149,6 +149,7 @@ func (t *trial) arrange(r *record.Record) {
 	}
 	for _, o := range t.orders {
 		o.acked = o.granted(record.Submit)
+		o.extend()
 	}
 	for _, call := range t.calls[record.Final] {
 		for _, end := range call.Jobs {

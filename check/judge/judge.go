@@ -4,6 +4,7 @@ package judge
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"text/tabwriter"
 
@@ -64,6 +65,16 @@ var promises = []string{
 	arrays, holds, upkeep, limits, history, slurm, steps, keeping,
 }
 
+// promisesOf adds those that only some plans try.
+func promisesOf(l record.Layout) []string {
+	tried := map[string]bool{
+		bridged: l.Mixed, prepared: l.Programs != "", expiring: l.Keep, rationing: l.Reserved, lending: l.Reserved, deadlines: l.Reserved,
+		preempting: l.Urgent || l.Reserved, amending: l.Amends(), outliving: l.Survivors, sliced: l.HasSlices, attending: l.HasSlices,
+	}
+	maps.DeleteFunc(tried, func(_ string, is bool) bool { return !is })
+	return slices.Concat(promises, slices.Sorted(maps.Keys(tried)))
+}
+
 // A Verdict counts each rule's checks, and describes its failures.
 type Verdict struct {
 	checks   map[*rule]int
@@ -101,34 +112,20 @@ func (v *Verdict) check(r *rule, ok bool, format string, args ...any) {
 // Judge applies every rule.
 func Judge(r *record.Record) *Verdict {
 	t := &trial{Verdict: &Verdict{checks: map[*rule]int{}, failures: map[*rule][]string{}}, weather: newWeather(r.Layout, r.Faults)}
-	if t.promises = promises; r.Mixed {
-		t.promises = append(slices.Clone(promises), bridged)
-	}
-	if r.Programs != "" {
-		t.promises = append(slices.Clone(t.promises), prepared)
-	}
-	if r.Keep {
-		t.promises = append(slices.Clone(t.promises), expiring)
-	}
-	if r.Reserved {
-		t.promises = append(slices.Clone(t.promises), rationing)
-	}
-	if r.Urgent {
-		t.promises = append(slices.Clone(t.promises), preempting)
-	}
-	if r.Survivors {
-		t.promises = append(slices.Clone(t.promises), outliving)
-	}
+	t.promises = promisesOf(r.Layout)
 	t.drainedBySlurm, t.sicknesses = r.DrainedBySlurm, r.Sicknesses
 	t.arrange(r)
 	t.judgeChores(r)
 	if r.HasSlices {
-		t.promises = append(slices.Clone(t.promises), sliced)
 		t.judgeSlices()
 	}
 	t.stageIns = stageInsOf(r)
 	for _, j := range t.jobs {
 		if j.small() {
+			continue
+		}
+		if j.Interactive {
+			t.judgeInteractive(j)
 			continue
 		}
 		if j.survivor() {
@@ -138,6 +135,7 @@ func Judge(r *record.Record) *Verdict {
 		for _, apply := range []func(*job){
 			t.judgeStarts, t.judgePartners, t.judgeAttempts, t.judgeRequeues, t.judgeAppointments, t.judgeEnd, t.judgeLaunch, t.judgeVerdict, t.judgeLetDown, t.judgePreemptions,
 			t.judgeRation, t.judgeScripts, t.judgeRestarts, t.judgeChain, t.judgeSteps, t.judgeHolds, t.judgeDependency, t.judgeUpkeep, t.judgeCharge, t.judgeSilence, t.judgeServices,
+			t.judgeDeadline, t.judgeLending, t.judgeExtension, t.judgeDismissal, t.judgeExclusion,
 		} {
 			apply(j)
 		}
@@ -169,7 +167,7 @@ func Judge(r *record.Record) *Verdict {
 
 // Report prints the counts, and up to most failures of each rule. It reports whether every promise was checked and kept.
 func (v *Verdict) Report(out io.Writer, most int) (passed bool) {
-	passed = true
+	passed = len(v.failures) == 0
 	fmt.Fprintf(out, "%s\n\n", v.summary)
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "PROMISE\tCHECKS\tFAILED")
@@ -182,7 +180,7 @@ func (v *Verdict) Report(out io.Writer, most int) (passed bool) {
 			}
 		}
 		fmt.Fprintf(table, "%s\t%d\t%d\n%s", promise, checks, failed, lines)
-		passed = passed && checks > 0 && failed == 0
+		passed = passed && checks > 0
 	}
 	table.Flush()
 	for _, r := range rules {

@@ -99,7 +99,7 @@ func (t *trial) judgeSequel(j *job, s *sequel, backup span) {
 	}
 	released := cmp.Or(s.asked[record.Release], never)
 	t.check(heldAgain, !slices.ContainsFunc(s.scripts, func(script record.Note) bool { return script.Start < released }), "%v ran", j)
-	agrees := j.decidedBy(backup) || (j.cannotStage() || j.NoFolder) && s.end.State == record.Failed || s.asked[record.Cancel] != 0 || j.After != "" && s.end.State == record.Cancelled ||
+	agrees := j.decidedBy(backup) || j.missedDeadline(s.end) || (j.cannotStage() || j.NoFolder) && s.end.State == record.Failed || s.asked[record.Cancel] != 0 || j.After != "" && s.end.State == record.Cancelled ||
 		s.end.Ended > backup.to && s.end.State != record.Cancelled && (len(s.scripts) >= j.scripted() || len(s.scripts) > 0 && s.end.State == record.Failed)
 	t.check(runsAgain, agrees && record.Finished(s.end.State), "%v is %s after %d more scripts: %s", j, s.end.State, len(s.scripts), s.end.Reason)
 }

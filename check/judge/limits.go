@@ -39,6 +39,8 @@ func (t *trial) judgeRefusal(call *record.Call) {
 			jobs = []*job{j}
 		}
 		allowed = jobs != nil && !slices.ContainsFunc(jobs, func(j *job) bool { return !j.tooLateFor(call) })
+	case record.Extend:
+		allowed = t.mayRefuseExtension(call)
 	case record.Declare:
 		_, agent, _ := t.Locate(call.Nodes[0])
 		allowed = !t.when[subject{surelySilent, agent}].cover(call.Sent-window, call.Back)

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 
 	"tutti/check/record"
 )
@@ -23,11 +24,12 @@ func (t *trial) judgeRank() {
 		nodes, gpus int
 		needs       record.Kind
 		limit       float64
+		exclude     string
 	}
 	alike := map[likeness][]*job{}
 	for _, j := range t.jobs {
 		if piece := j.Pieces[0]; j.plain() {
-			like := likeness{piece.Cluster, piece.Nodes, piece.GPUs, piece.Needs, j.Limit}
+			like := likeness{piece.Cluster, piece.Nodes, piece.GPUs, piece.Needs, j.Limit, strings.Join(piece.Exclude, ",")}
 			alike[like] = append(alike[like], j)
 		}
 	}

@@ -350,7 +350,7 @@ func TestAnHonestRecordBreaksNoRule(t *testing.T) {
 
 func TestEachRuleCatchesItsForgeries(t *testing.T) {
 	forged := map[*rule]bool{}
-	for i, forgery := range slices.Concat(forgeries, rationForgeries,
+	for i, forgery := range slices.Concat(forgeries, rationForgeries, lendingForgeries, deadlineForgeries, amendmentForgeries, interactiveForgeries,
 		survivorForgeries, sliceForgeries, expiryForgeries, choreForgeries, chainForgeries, urgentForgeries) {
 		f := honest()
 		forgery.forge(f)
@@ -379,6 +379,10 @@ func TestAPassNeedsEveryPromiseCheckedAndKept(t *testing.T) {
 	if !verdict.Report(io.Discard, 1) {
 		t.Error("a record that kept every promise did not pass")
 	}
+	if verdict.check(keptInFull, false, "expired"); verdict.Report(io.Discard, 1) {
+		t.Error("a failure passed, since its plan does not try that promise")
+	}
+	clear(verdict.failures)
 	if verdict.check(kept, false, "missed"); verdict.Report(io.Discard, 1) {
 		t.Error("a record with a failure passed")
 	}

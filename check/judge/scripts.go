@@ -76,7 +76,8 @@ func (t *trial) judgeEnd(j *job) {
 		agrees = some(func(script *record.Note) bool {
 			return script.Exit != nil && *script.Exit != 0 && *script.Exit == j.end.Exit
 		}) ||
-			j.NoRequeue && t.cutShort(j, last) || t.asked(record.Settle, j, j.seenInDoubt, never) || j.turnedDown() || j.NoFolder || j.cannotStage()
+			j.NoRequeue && t.cutShort(j, last) || t.asked(record.Settle, j, j.seenInDoubt, never) || j.turnedDown() || j.NoFolder || j.cannotStage() ||
+			j.missedDeadline(&j.end) && (last.number == 0 || t.cutShort(j, last))
 	case record.Timeout:
 		agrees = some(func(script *record.Note) bool {
 			return script.Exit == nil && script.Last >= script.Launch+j.Limit-slack ||

@@ -35,6 +35,14 @@ func (ss spans) cover(from, to float64) bool {
 	return slices.ContainsFunc(ss, func(s span) bool { return s.from <= from && s.to >= to })
 }
 
+// within adds up the seconds that the spans have of another.
+func (ss spans) within(outer span) (seconds float64) {
+	for _, s := range ss {
+		seconds += max(0, min(s.to, outer.to)-max(s.from, outer.from))
+	}
+	return seconds
+}
+
 // longer keeps the spans of at least some seconds.
 func (ss spans) longer(seconds float64) spans {
 	return slices.DeleteFunc(slices.Clone(ss), func(s span) bool { return s.to-s.from < seconds })

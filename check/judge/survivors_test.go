@@ -14,4 +14,8 @@ var survivorForgeries = []forgery{
 	{outlives, func(f *forge) { f.survive(record.Replace).State = record.Failed }},
 	{toldLoss, func(f *forge) { f.survive(record.Replace).History = nil }},
 	{toldLoss, func(f *forge) { f.survive(record.Continue) }},
+	{outlives, func(f *forge) {
+		end := f.survive(record.Replace)
+		f.ask("plain").Preemptible, end.Attempts, end.History = true, 2, append(end.History, record.Event{At: 101, Text: "requeued: it was preempted"})
+	}},
 }

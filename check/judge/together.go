@@ -63,7 +63,7 @@ func (t *trial) judgePartners(j *job) {
 		for _, note := range a.notes() {
 			due := t.stopBy(j, note, j.granted(record.Cancel))
 			for _, script := range a.scripts {
-				if script.Exit == nil || *script.Exit != 0 {
+				if !j.dismissed(script) && (script.Exit == nil || *script.Exit != 0) {
 					due = min(due, t.stopBy(j, note, script.Last, t.agentOf(script)))
 				}
 			}

@@ -9,7 +9,7 @@ import (
 const preempting = "Urgent jobs"
 
 var (
-	forCause   = newRule(preempting, "a job is preempted only while an urgent one on one of its clusters has a start decided, and has not finished")
+	forCause   = newRule(preempting, "a job is preempted only while an urgent or reserved one on one of its clusters has a start decided, and has not finished")
 	wholeGrace = newRule(preempting, "each of its scripts is told, and has the job's grace")
 	comesBack  = newRule(preempting, "it runs again")
 )
@@ -49,7 +49,7 @@ func (t *trial) judgePreemptions(j *job) {
 }
 
 func (j *job) mayPreempt(victim *job, at float64) bool {
-	return j.Urgent && at <= j.end.Ended+slack &&
+	return (j.Urgent || j.Reservation != "" && !victim.Workflow()) && at <= j.end.Ended+slack &&
 		slices.ContainsFunc(j.end.History, func(event record.Event) bool { return event.T != 0 && event.At <= j.late.deadline(at, slack) }) &&
 		slices.ContainsFunc(j.Clusters(), func(cluster string) bool { return slices.Contains(victim.Clusters(), cluster) })
 }

@@ -91,7 +91,7 @@ func (h *hearing) judgeEnd(v *voyage) {
 	case record.Completed:
 		right = len(v.attempts) > 0 && v.completed(v.attempts[len(v.attempts)-1])
 	case record.Cancelled:
-		right = v.firstSent(record.Cancel) <= v.end.Ended+slack
+		right = v.firstSent(record.Cancel) <= v.end.Ended+slack || h.unpartnered(v, v.end.Ended)
 	case record.Failed:
 		right = len(v.attempts) > 0 && v.end.Exit != 0 && v.end.Exit == v.Pieces[0].Act.Exit || h.overQuota(v)
 	}
@@ -109,7 +109,7 @@ func (h *hearing) judgePromises(v *voyage) {
 		}
 		lostAt := min(promise.T, events[i+1].At)
 		met := slices.ContainsFunc(v.attempts, func(a *attempt) bool { return v.whole(a) && math.Abs(a.launch-promise.T) < slack })
-		excused := v.withdrawn(promise, lostAt) || h.restored(v.sites, promise.At, max(lostAt, min(events[i+1].At, promise.T+cleanup))) ||
+		excused := v.withdrawn(promise, lostAt) || h.unpartnered(v, lostAt) || h.restored(v.sites, promise.At, max(lostAt, min(events[i+1].At, promise.T+cleanup))) ||
 			lostAt >= promise.T-arming-slack && v.cut.touch(promise.T-arming, promise.T+window) || v.cut.longer(linkLease).touch(lostAt, lostAt)
 		h.check(kept, met || excused || v.wentBack(promise, events[i+1:]),
 			"%v was promised T=%.2f at %.2f, and then at %.2f: %s", v, promise.T, promise.At, events[i+1].At, events[i+1].Text)

@@ -22,7 +22,7 @@ func (p *player) run(who *person, call *record.Call, input, program string, args
 	defer cancel()
 	var printed, complaint bytes.Buffer
 	command := exec.CommandContext(ctx, program, args...)
-	command.Env = []string{"TUTTI_CREDENTIAL=" + who.credential, "HOME=" + p.Out, "PATH=/usr/bin:/bin", "CUDA_VISIBLE_DEVICES=9"}
+	command.Env = p.environment(who)
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = "/", strings.NewReader(input), &printed, &complaint
 	if call.Unread {
 		full, _ := os.OpenFile("/dev/full", os.O_WRONLY, 0) // Without it the answer is not lost, and the judge sees a second job.
@@ -33,6 +33,10 @@ func (p *player) run(who *person, call *record.Call, input, program string, args
 		call.Outcome, call.Error, call.Printed = record.Unknown, fmt.Sprint(err, ": ", &complaint), printed.Len() > 0
 	}
 	return printed.String(), command.ProcessState.ExitCode()
+}
+
+func (p *player) environment(who *person) []string {
+	return []string{"TUTTI_CREDENTIAL=" + who.credential, "HOME=" + p.Out, "PATH=/usr/bin:/bin", "CUDA_VISIBLE_DEVICES=9"}
 }
 
 // viaCLI makes a call with the tutti command. It submits only plain jobs.

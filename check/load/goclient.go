@@ -88,6 +88,13 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 		return one(c.Cancel(ctx, call.ID))
 	case record.Hold, record.Release:
 		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Held: new(call.Op == record.Hold), Rerun: call.Rerun, Key: key(call)}))
+	case record.Extend:
+		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Limit: &call.Limit, Key: key(call)}))
+	case record.Dismiss:
+		return one(c.CancelPiece(ctx, call.ID, len(call.Ask.Pieces)-1))
+	case record.End:
+		_, err := c.Partners(ctx, &tuttiv1.PartnersRequest{Name: record.Sites[1], Change: &tuttiv1.PartnersRequest_End{End: true}})
+		return nil, err
 	case record.Settle:
 		return one(c.Settle(ctx, call.ID, false))
 	case record.Priority:
@@ -124,6 +131,9 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 	}
 	if ask.Begin != 0 {
 		spec.Begin = ask.Begin + p.epoch
+	}
+	if ask.Deadline != 0 {
+		spec.Deadline = ask.Deadline + p.epoch
 	}
 	if ask.Tasks > 0 {
 		spec.Array = &tuttiv1.Array{Indices: fmt.Sprint("0-", ask.Tasks-1), Throttle: int32(ask.Throttle)}
@@ -168,6 +178,7 @@ func (p *player) spec(ask *record.Ask) *tuttiv1.JobSpec {
 func shapeOn(cluster string, piece record.Piece) *tuttiv1.Piece {
 	shape := &tuttiv1.Piece{
 		Cluster: cluster, Nodes: int32(piece.Nodes), Gpus: int32(piece.GPUs), Cpus: int32(piece.Needs.CPUs), Memory: int64(piece.Needs.GiB) << 30,
+		Exclude: strings.Join(piece.Exclude, ","),
 	}
 	if piece.Needs.NVMe {
 		shape.Features = []string{"nvme"}

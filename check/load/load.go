@@ -86,6 +86,20 @@ func Run(ctx context.Context, config Config) (err error) {
 		return errors.New("the site took no job")
 	}
 	stopArchiving := p.archive(ctx)
+	for i, role := range p.roles() {
+		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
+	}
+	p.tasks.Wait()
+	if p.settle(); p.Mixed {
+		p.settleSlurm()
+	}
+	stopArchiving()
+	p.living = ctx
+	return p.readEnds()
+}
+
+// roles lists the users. A role's place fixes its dice, so new ones go last.
+func (p *player) roles() []func(*rand.Rand) {
 	roles := []func(*rand.Rand){
 		p.crowd, p.marathon, p.orders, p.drains, p.windows, p.hoard, p.bursts, p.storms, p.polls, p.listings, p.surveys,
 		p.duets, p.revocations, p.backups, p.inquiries, p.veterans,
@@ -108,16 +122,17 @@ func Run(ctx context.Context, config Config) (err error) {
 	if p.Programs != "" {
 		roles = append(roles, p.stagings)
 	}
-	for i, role := range append(roles, p.households, p.astray, p.tiers, p.chains) {
-		p.tasks.Go(func() { role(rand.New(rand.NewPCG(p.Seed, uint64(i)))) })
+	roles = append(roles, p.households, p.astray, p.tiers, p.chains)
+	if p.Reserved {
+		roles = append(roles, p.deadlines, p.borrowers)
 	}
-	p.tasks.Wait()
-	if p.settle(); p.Mixed {
-		p.settleSlurm()
+	if p.Amends() {
+		roles = append(roles, p.extensions, p.dismissals, p.exclusions)
 	}
-	stopArchiving()
-	p.living = ctx
-	return p.readEnds()
+	if p.HasSlices {
+		roles = append(roles, p.interactives)
+	}
+	return roles
 }
 
 func (p *player) openLogs() error {

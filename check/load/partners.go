@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"tutti/api/tuttiv1"
 	"tutti/check/record"
@@ -26,8 +27,10 @@ type home struct {
 	name string
 }
 
-// RunAt plays them. Its jobs' names begin with the site's.
-func RunAt(ctx context.Context, config Config, site string) (err error) {
+// RunAt plays them. Its jobs' names begin with the site's. busy counts the sites that have yet to finish their work.
+func RunAt(ctx context.Context, config Config, site string, busy *sync.WaitGroup) (err error) {
+	done := sync.OnceFunc(busy.Done)
+	defer done()
 	h := home{newPlayer(config), site}
 	h.epoch += record.Ahead[site]
 	h.admin, err = newPerson(filepath.Join(h.Site, "credential.pem"), h.Site)
@@ -42,10 +45,14 @@ func RunAt(ctx context.Context, config Config, site string) (err error) {
 	playing, stop := context.WithTimeout(ctx, h.For)
 	defer stop()
 	h.me, h.living, h.playing = h.admin, living, playing
-	for i, role := range []func(*rand.Rand){h.couplers, h.locals, h.hoarder, h.convoys, h.visits, h.watchers} {
+	for i, role := range []func(*rand.Rand){h.couplers, h.locals, h.hoarder, h.convoys, h.visits, h.watchers, h.talkers} {
 		h.tasks.Go(func() { role(rand.New(rand.NewPCG(h.Seed, uint64(100*slices.Index(record.Sites, site)+i)))) })
 	}
 	h.tasks.Wait()
+	h.finish()
+	done()
+	busy.Wait()
+	h.part()
 	h.finish()
 	h.living = ctx
 	for _, job := range h.ask(record.Call{Op: record.All}).Jobs {

@@ -31,6 +31,8 @@ type Call struct {
 	Until float64  `json:"until,omitempty"`
 	// Rerun has a release run even a no_requeue job again.
 	Rerun bool `json:"rerun,omitempty"`
+	// Limit is the one that an extension asks for.
+	Limit float64 `json:"limit,omitempty"`
 
 	Jobs []Seen `json:"jobs,omitempty"`
 	// Ballast counts the ballast's tasks in a listing, which Jobs leaves out.
@@ -44,6 +46,8 @@ type Call struct {
 	NodeSeconds float64  `json:"node_seconds,omitempty"`
 	// Said is what was read, in a call to a site with partners.
 	Said string `json:"said,omitempty"`
+	// Exit is the code of the command that kept an interactive job.
+	Exit int `json:"exit,omitempty"`
 	// Printed is set if a command that failed wrote to standard output.
 	Printed bool `json:"printed,omitempty"`
 }
@@ -60,6 +64,9 @@ const (
 	Release  = "release"
 	Settle   = "settle" // as failed
 	Priority = "priority"
+	Extend   = "extend"
+	Dismiss  = "dismiss" // Cancel, of the last piece alone
+	Attend   = "attend"  // the whole of an interactive job. From is when its user vanished, if that happened
 	Drain    = "drain"
 	Declare  = "declare" // Drain, with the word that the nodes are dead
 	Resume   = "resume"
@@ -154,6 +161,9 @@ type Ask struct {
 	Reservation string  `json:"reservation,omitempty"`
 	Urgent      bool    `json:"urgent,omitempty"`
 	Preemptible bool    `json:"preemptible,omitempty"`
+	Deadline    float64 `json:"deadline,omitempty"`
+	// Interactive has the first piece's Act run as the command of tutti alloc.
+	Interactive bool `json:"interactive,omitempty"`
 }
 
 // A Piece is nodes on one cluster, and what its script does there.
@@ -174,7 +184,8 @@ type Piece struct {
 	// Or names another cluster on which the same piece may run in its place.
 	Or string `json:"or,omitempty"`
 	// Small is set in a piece that is meant for slices. It has no script.
-	Small bool `json:"small,omitempty"`
+	Small   bool     `json:"small,omitempty"`
+	Exclude []string `json:"exclude,omitempty"`
 }
 
 // What a piece does on the loss of a node.
@@ -206,6 +217,8 @@ type Act struct {
 	Again float64 `json:"again,omitempty"`
 	// Chained has the script ask for its requeue at the end of its first run.
 	Chained bool `json:"chained,omitempty"`
+	// Talks has the script exchange TalkLines with the other piece's, at the first one's port.
+	Talks bool `json:"talks,omitempty"`
 }
 
 // Workflow reports whether the job has several pieces.

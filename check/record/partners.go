@@ -25,7 +25,22 @@ const (
 	Exec     = "exec"     // Said is the command's rendezvous and account
 	Output   = "output"   // likewise, as the script printed them
 	Intrude  = "intrude"  // Submit, for a user who is in no offer
+	End      = "end"      // the first site ends its partnership with the second
 )
+
+// Two pieces that talk send each other TalkLines, and give up after TalkLimit seconds.
+const (
+	TalkLines = 100
+	TalkLimit = 30
+)
+
+// A Talk is what one of them heard.
+type Talk struct {
+	// Lines counts those that were right, and Wrong is the beginning of the first that was not.
+	Lines int    `json:"lines"`
+	Wrong string `json:"wrong,omitempty"`
+	Error string `json:"error,omitempty"`
+}
 
 // Restored is the fault that takes a whole site back to a backup, which was begun Seconds before it.
 const Restored = "restored"

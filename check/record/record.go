@@ -104,6 +104,8 @@ type Progress struct {
 	// Asking is set as the script asks for its requeue, and Asked once that has been taken.
 	Asking bool `json:"asking,omitempty"`
 	Asked  bool `json:"asked,omitempty"`
+	// Talk is set once its talk with the other piece is over.
+	Talk *Talk `json:"talk,omitempty"`
 }
 
 // A World is a task's place among those that it met.

@@ -31,6 +31,10 @@ const (
 	Reserver = "reserver"
 	Capped   = "capped"
 	Ration   = 2
+	// Lent is another reservation of Reserver's. It has LentNodes of Lender's nodes with GPUs, which is half of them.
+	Lent      = "lent"
+	Lender    = "a"
+	LentNodes = 6
 	// OnShift is the account that may submit urgent jobs.
 	OnShift = "shift"
 	// BallastName is a held array of BallastTasks on Rank, which makes listings long.
@@ -81,6 +85,9 @@ type Layout struct {
 	// Urgent adds urgent and preemptible jobs.
 	Urgent bool `json:"urgent,omitempty"`
 }
+
+// Amends reports whether running jobs are extended or lose a piece to a cancel, and whether some exclude nodes.
+func (l Layout) Amends() bool { return l.Urgent || l.Programs != "" }
 
 // shape gives a cluster's number of nodes, and of nodes for each agent.
 func (l Layout) shape(cluster string) (nodes, each int) {
