@@ -185,7 +185,9 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 		if s.lacks(submit) && (job == nil || strings.HasPrefix(job.Summary.Reason, "its submission was lost")) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
-			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Missing))
+			if job == nil {
+				played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Missing))
+			}
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.back, Reason: job.Summary.Reason})
 			played.Finals[final].State = record.Unknown
