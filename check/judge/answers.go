@@ -173,7 +173,7 @@ func (t *trial) doubts(j *job) spans {
 			agents = append(agents, t.agentsIn(j, a)...)
 		}
 	}
-	return union(j.cut, t.during(shaken, j.Clusters()...), t.during(out, agents...), t.during(lost, agents...))
+	return union(j.cut, t.during(shaken, j.Clusters()...), t.during(out, agents...), t.during(lost, agents...), t.unconfirmed(j))
 }
 
 // mayWait allows a job to wait beside an attempt that has been given up, or stands frozen past its lease.

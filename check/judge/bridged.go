@@ -33,6 +33,20 @@ func (t *trial) slurmFailing(j *job) spans {
 	return all
 }
 
+// unconfirmed gives the rest of each outage of the controller in which one of a job's scripts on Slurm ended. That end may have been Slurm's doing.
+func (t *trial) unconfirmed(j *job) (all spans) {
+	for _, outage := range t.during(unruled, record.Bridged) {
+		for _, a := range j.attempts {
+			for _, script := range a.scripts {
+				if groupOf(t.agentOf(script)) == record.Bridged && outage.from <= script.Last && script.Last <= outage.to-recovery {
+					all = append(all, span{script.Last, outage.to})
+				}
+			}
+		}
+	}
+	return all
+}
+
 // lostBySlurm reports whether a promise stood while Slurm failed, or while the bridge was away for long enough to be reaped.
 func (t *trial) lostBySlurm(j *job, promise record.Event, lostAt float64) bool {
 	return t.slurmFailing(j).touch(promise.At, lostAt+window) ||

@@ -54,3 +54,13 @@ func TestHonestChoresBreakNoRule(t *testing.T) {
 		t.Errorf("%s: %v", r.text, failures)
 	}
 }
+
+func TestAStageInGoesUnchargedOnlyForAFaultOnItsOwnCluster(t *testing.T) {
+	onlyIf(t, notUnder, func(f *forge) {
+		f.withChores()[1].Last = 109
+		f.fault(record.Kill, 107, 108, "b-replica-1")
+	}, map[string]func(*forge){
+		"no fault":        noFault,
+		"another cluster": func(f *forge) { f.Faults[0].Procs = []string{"c-replica-1"} },
+	})
+}

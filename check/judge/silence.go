@@ -77,10 +77,14 @@ func (t *trial) stopBy(j *job, note *record.Note, at float64, sources ...string)
 	return union(j.cut, t.waitedFor(j, sources...), t.during(out, t.agentOf(note))).passed(at) + cleanup
 }
 
-// usedBy lists the agents of an attempt's processes that were alive at some time.
+// usedBy lists the agents of an attempt's processes that were alive at some time. One that completed has noted its very end.
 func (t *trial) usedBy(a *attempt, at float64) (agents []string) {
 	for _, note := range a.notes() {
-		if note.Start <= at && at <= note.Last+2*beat {
+		end := note.Last + 2*beat
+		if note.Exit != nil && *note.Exit == 0 {
+			end = note.Last
+		}
+		if note.Start <= at && at <= end {
 			agents = append(agents, t.agentOf(note))
 		}
 	}
