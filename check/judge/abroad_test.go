@@ -65,6 +65,10 @@ var tallTales = []struct {
 }{
 	{nearT, func(f tale) { f.Notes[1].Start += 6 }},
 	{nearT, func(f tale) { f.Notes[1].Launch = 100 }},
+	{nearT, func(f tale) {
+		f.end().History = nil
+		f.fault(record.Fault{Kind: record.Restored, Procs: []string{"north"}, From: 105.1, To: 106, Seconds: 5})
+	}},
 	{loneDies, func(f tale) { f.Notes = f.Notes[1:]; f.Notes[0].Last = 131 }},
 	{partners, func(f tale) { f.Notes[0].Exit, f.Notes[1].Last = nil, 140 }},
 	{idle, func(f tale) { f.Calls[0].Held = 1 }},

@@ -21,7 +21,8 @@ func (h *hearing) judgeRuns(v *voyage) {
 			h.check(oneAttempt, !ran[script.Piece], "%v started piece %d twice", v, script.Piece)
 			ran[script.Piece] = true
 			if v.Workflow() {
-				promised := v.end.Detail == nil || v.forgot(a.launch, never) || v.forgot(a.launch-arming, never) ||
+				// A start that is due at once is agreed after its T, though before its first script.
+				promised := v.end.Detail == nil || v.forgot(a.from, never) || v.forgot(a.launch-arming, never) ||
 					slices.ContainsFunc(v.end.History, func(e record.Event) bool { return math.Abs(e.T-script.Launch) < slack })
 				h.check(nearT, promised && math.Abs(script.Start-a.launch) <= window, "%v piece %d started at %.2f, told T=%.2f", v, script.Piece, script.Start, script.Launch)
 			}
@@ -93,7 +94,8 @@ func (h *hearing) judgeEnd(v *voyage) {
 	case record.Cancelled:
 		right = v.firstSent(record.Cancel) <= v.end.Ended+slack || h.unpartnered(v, v.end.Ended)
 	case record.Failed:
-		right = len(v.attempts) > 0 && v.end.Exit != 0 && v.end.Exit == v.Pieces[0].Act.Exit || h.overQuota(v)
+		right = len(v.attempts) > 0 && v.end.Exit != 0 && v.end.Exit == v.Pieces[0].Act.Exit || h.overQuota(v) ||
+			len(v.attempts) == 0 && h.unpartnered(v, v.end.Submitted)
 	}
 	h.check(endsRightly, right, "%v is %s: %s", v, v.end.State, v.end.Reason)
 }
