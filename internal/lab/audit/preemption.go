@@ -33,6 +33,11 @@ func (j *job) yieldsBy(a *attempt, at float64) bool {
 	return j.isPreemptible() && slices.ContainsFunc(a.runs, func(run *record.Run) bool { return or(run.Told, endOf(run)) <= at })
 }
 
+// stillYields is yieldsBy for an attempt whose grace outlasts the record, which therefore lacks its outcome.
+func (j *job) stillYields(a *attempt, at float64) bool {
+	return j.isPreemptible() && slices.ContainsFunc(a.runs, func(run *record.Run) bool { return run.End == nil && or(run.Told, never) <= at })
+}
+
 // leastRate is the least share of a job's node-seconds that fair-share counts.
 func (h *history) leastRate(j *job) float64 {
 	if j.isPreemptible() && h.Site != nil {

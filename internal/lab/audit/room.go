@@ -69,7 +69,7 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 				least = nodes * (a.firstStart + shortest - r.now)
 			}
 			if j.yieldsBy(a, r.now+lag) {
-				least = min(least, nodes*(a.firstEnd-lag-r.now))
+				least = min(least, nodes*(min(a.firstEnd, r.closed)-lag-r.now))
 			}
 			return least, nodes*(max(0, a.lastStart+longest-r.now)+padding) + spares
 		}
