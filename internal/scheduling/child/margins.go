@@ -113,7 +113,7 @@ func (k *timekeeper) distrust(classes []int32) {
 
 // revise brings the margins up to date, and saves the row if they or anything else has changed.
 func (k *timekeeper) revise(changed bool) {
-	moved := false
+	moved, grown := false, int64(0)
 	for _, kind := range k.row.Kinds {
 		if count := kind.Prolog.GetCount(); !kind.Trusted && count > 0 && count >= endedPerPending*uint64(len(k.preparer.open)) {
 			kind.Trusted, changed = true, true
@@ -127,15 +127,22 @@ func (k *timekeeper) revise(changed bool) {
 		if kind.Epilog != nil {
 			tail = leads.Allowance(k.epilogsFor(kind), epilogsInTail, k.cluster.Epilog.Limit) + time.Second
 		}
+		had := kind.Lead + kind.Tail
 		moved = follow(&kind.Lead, lead) || moved
 		moved = follow(&kind.Tail, tail) || moved
+		grown += kind.Lead + kind.Tail - had
 	}
 	if changed || moved {
 		k.env.Put(leadsKey, k.row)
 	}
 	if moved {
 		k.planner.SetMargins(k.margins())
-		k.redescribeQueue(k.jobs.pageNumbers(), k.planner.StaleParts())
+		// Passes go on meanwhile, so no job may be left shorter than an earlier one that is like it.
+		pages := k.jobs.pageNumbers()
+		if grown > 0 {
+			slices.Reverse(pages)
+		}
+		k.redescribeQueue(pages, k.planner.StaleParts())
 	}
 }
 
