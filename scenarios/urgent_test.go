@@ -346,3 +346,27 @@ func TestAnUrgentJobStartsOnceItsVictimHasGoneThoughAWiderOneWaits(t *testing.T)
 	r.wantStart("wide", 1000, 1010)
 	r.wantAppointmentsKept()
 }
+
+// The wide one has two spares for its prologs, and the other needs one of those nodes for longer.
+func TestTheSparesOfAnUrgentJobThatWaitsDelayNoOther(t *testing.T) {
+	s := onShift(t, sim.Options{}, &trace.Line{At: -1, Prologs: trace.Prologs{Prolog: "a[1-8]", Takes: []float64{2, 2}}})
+	u := hurried("u", on("a", 1))
+	u.Limit, u.Runtime = 2000, new(1999.0)
+	s.send(0, job("firm", "fay", 1000, on("a", 3)))
+	s.send(0, preemptible("p", 10, on("a", 5)))
+	s.send(90, hurried("wide", on("a", 6)))
+	s.send(100, u)
+	r := s.finish(1700)
+	r.wantStart("u", 110, 117)
+	r.wantAppointmentsKept()
+}
+
+func TestTheAuditKnowsAVictimThatIsInItsGraceAtTheStop(t *testing.T) {
+	s := onShift(t, sim.Options{})
+	s.send(0, preemptible("p", 60, on("a", 8), on("b", 2)))
+	s.send(100, hurried("u", on("a", 1)))
+	other := job("other", "pat", 1, on("b", 1))
+	other.Priority = 1
+	s.send(120, other)
+	s.finish(130).wantCompleted("other")
+}

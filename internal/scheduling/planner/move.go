@@ -138,6 +138,7 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 	line := &p.line.Timeline
 	held.release(line)
 	swap(line, h.spare, nil)
+	defer lift(line, p.planner.overpadded(held))()
 	p.ownHold = held
 	at := own
 	p.atWorst(pt.family, func() {
@@ -161,6 +162,26 @@ func (p *pass) claimMove(pt *part, first, last, own int64) (more []Span) {
 	held.reserve(line)
 	swap(line, nil, h.spare)
 	return more
+}
+
+// overpadded returns by how much spares overbook the lots of a hold's span. An earlier start takes no more of those nodes,
+// so it is in nobody's way there.
+func (l *layers) overpadded(held Span) (spans []Span) {
+	for i, n := range held.Take {
+		lot := int32(i)
+		if n == 0 || l.padded.Lowest(lot, held.From, held.Until) >= 0 || l.base.Lowest(lot, held.From, held.Until) < 0 {
+			continue
+		}
+		for from := held.From; from < held.Until; {
+			step := Span{held.Job, from, min(held.Until, l.padded.StepEnd(lot, from)), nil}
+			if over := -l.padded.Lowest(lot, from, step.Until); over > 0 {
+				step.Take = make([]int32, len(held.Take))
+				step.Take[lot], spans = over, append(spans, step)
+			}
+			from = step.Until
+		}
+	}
+	return spans
 }
 
 // mayHideMoveToNow reports whether a hold, which is lifted, fits now but for what the pass has left out.

@@ -107,6 +107,8 @@ func (p *pass) evictableFor(pt *part) (spans []Span) {
 	for _, h := range p.planner.holds.placed {
 		if h.firmness() < pt.Priority && (p.quotes || !h.isUndecided(p.now)) {
 			spans = append(spans, h.spare...)
+		} else if claim := h.Row.Committed; h != pt.hold && h.firmness() == pt.Priority && h.Uncleared() && claim != nil && claim.ClearBy == 0 {
+			spans = append(spans, h.spare...) // It waits for something else, and can evict more if a node fails.
 		}
 	}
 	if spans = append(spans, p.planner.forRuns...); !pt.seeksVictims() {
