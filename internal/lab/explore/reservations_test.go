@@ -38,3 +38,9 @@ func TestAPrologOnAGuessedClockTakesNoJobPastItsDeadline(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAReservationEndsOnTimeSoonAfterTheClockWasAGuess(t *testing.T) {
+	if err := Run(3382097767039047, nil).Err; err != nil {
+		t.Error(err)
+	}
+}

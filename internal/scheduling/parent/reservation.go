@@ -183,7 +183,7 @@ func (p *Parent) followSlots(r *reservation) {
 	switch {
 	case !r.Granted:
 		p.timers.Set(&r.timer, now.Add(bookingPatience), func() { p.dropReservation(r, "its clusters did not agree to it in time") })
-	case p.env.Guessing():
+	case p.env.Guessing() && (r.first == r.Count() || r.End(r.first) > now.Add(time.Minute)):
 		p.timers.Set(&r.timer, now.Add(time.Minute), func() { p.followSlots(r) })
 	default:
 		p.timers.Set(&r.timer, r.End(r.first), func() { p.followSlots(r) })
