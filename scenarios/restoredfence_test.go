@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/site"
@@ -95,4 +97,20 @@ func TestAGuestThatItsHostsParentHasLostRunsAgainOnlyOnceItHasStopped(t *testing
 	s.wantListed(id, tuttiv1.State_STATE_WAITING, "since the restore")
 	s.RunUntil(35)
 	s.wantListed(id, tuttiv1.State_STATE_COMPLETED, "")
+}
+
+func TestAGuestThatItsHostsParentHasLostIsCharged(t *testing.T) {
+	t.Parallel()
+	s := stageAnd(t, twoSites)
+	s.At(5, func() { s.BackUp(south, func(b *sim.Backup) { s.At(30, func() { s.Restore(b, 10) }) }) })
+	s.send(10, job("w", "ann", 100, on("a", 1), on("b", 2)))
+	s.RunUntil(60)
+	// A record leaves guests out, so the host is asked in its own terms.
+	var past *tuttiv1.HistoryResponse
+	leader, _ := s.Leader(south)
+	s.CallReplica(leader, "admin", &tuttiv1.HistoryRequest{}, func(response proto.Message, _ error) { past, _ = response.(*tuttiv1.HistoryResponse) })
+	s.RunUntil(61)
+	if jobs := past.GetJobs(); len(jobs) != 1 || jobs[0].NodeSeconds < 58 || jobs[0].NodeSeconds > 62 {
+		t.Errorf("it had two nodes from 10 s to 40 s, and the host has %v", jobs)
+	}
 }

@@ -121,7 +121,7 @@ func TestWhatARestoredParentTakesOverKeepsItsThrottleAndLimitAndCanEnd(t *testin
 	ask[*tuttiv1.CancelResponse](s, parent, &tuttiv1.CancelRequest{Id: s.Number("cancelled")})
 	s.RunUntil(90)
 	s.wantFate("cancelled", tuttiv1.State_STATE_CANCELLED, "")
-	s.wantFate("broken", tuttiv1.State_STATE_FAILED, "cannot run again")
+	s.wantFate("broken", tuttiv1.State_STATE_WAITING, "held after a restore")
 	if status := s.status("a"); status.Classes[0].Busy != 2 {
 		t.Errorf("want only one task and the longer job, got %v", status)
 	}

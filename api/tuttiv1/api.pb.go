@@ -4378,9 +4378,10 @@ func (x *HistoryResponse) GetExpiredUntil() float64 {
 // Expired is all that is known of a job or an array that is no longer kept. It is also
 // the detail of the out_of_range error for a call that names it, or repeats its key.
 type Expired struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	State         State                  `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// State is UNKNOWN if the id may have been lost when its scheduler was restored alone.
+	State         State `protobuf:"varint,2,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

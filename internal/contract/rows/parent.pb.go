@@ -1181,7 +1181,7 @@ type ParentSurvivor struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Groups have attempts of it that the parent has yet to take over or release.
 	Groups []int32 `protobuf:"varint,1,rep,packed,name=groups,proto3" json:"groups,omitempty"`
-	// PiecedTogether marks a live workflow whose submission is lost.
+	// PiecedTogether marks a live workflow of whose submission too little was found for another start.
 	PiecedTogether bool `protobuf:"varint,2,opt,name=pieced_together,json=piecedTogether,proto3" json:"pieced_together,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

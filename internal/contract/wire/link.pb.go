@@ -1719,7 +1719,7 @@ type JobNews struct {
 	Last   uint64          `protobuf:"varint,400,opt,name=last,proto3" json:"last,omitempty"`
 	Heard  uint64          `protobuf:"varint,401,opt,name=heard,proto3" json:"heard,omitempty"`
 	Naming *JobNews_Naming `protobuf:"bytes,510,opt,name=naming,proto3" json:"naming,omitempty"`
-	// Remnant, from a restored parent, has only a job and an attempt. The child answers with the rest.
+	// Remnant, from a restored parent, names an attempt. The child answers with the rest.
 	Remnant       *Remnant `protobuf:"bytes,541,opt,name=remnant,proto3" json:"remnant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4411,9 +4411,9 @@ type Remnant struct {
 	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// Part is unset if the child does not know the attempt.
 	Part *Part `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`
-	// Tasks and signals match the part's pieces, if they are still known. A script has no more than its hetjob.
-	Tasks         []*Task    `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
-	Signals       []*Signals `protobuf:"bytes,5,rep,name=signals,proto3" json:"signals,omitempty"`
+	// Tasks match the part's pieces, if it was armed and the question has with_tasks.
+	Tasks         []*Task `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	WithTasks     bool    `protobuf:"varint,700,opt,name=with_tasks,json=withTasks,proto3" json:"with_tasks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4476,11 +4476,11 @@ func (x *Remnant) GetTasks() []*Task {
 	return nil
 }
 
-func (x *Remnant) GetSignals() []*Signals {
+func (x *Remnant) GetWithTasks() bool {
 	if x != nil {
-		return x.Signals
+		return x.WithTasks
 	}
-	return nil
+	return false
 }
 
 // End says that nothing of a job or array runs, or ever will. Its state is
@@ -5145,13 +5145,14 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05begin\x18\x02 \x01(\x03R\x05begin\x12\x14\n" +
 	"\x05nodes\x18\x03 \x01(\x05R\x05nodes\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"\xb2\x01\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\xa3\x01\n" +
 	"\aRemnant\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12$\n" +
 	"\x04part\x18\x03 \x01(\v2\x10.tutti.wire.PartR\x04part\x12&\n" +
-	"\x05tasks\x18\x04 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12-\n" +
-	"\asignals\x18\x05 \x03(\v2\x13.tutti.wire.SignalsR\asignals*f\n" +
+	"\x05tasks\x18\x04 \x03(\v2\x10.tutti.wire.TaskR\x05tasks\x12\x1e\n" +
+	"\n" +
+	"with_tasks\x18\xbc\x05 \x01(\bR\twithTasks*f\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fPHASE_COMMITTED\x10\x01\x12\x0f\n" +
@@ -5314,14 +5315,13 @@ var file_tutti_wire_link_proto_depIdxs = []int32{
 	53, // 72: tutti.wire.Lacks.lacks:type_name -> tutti.wire.Lacks.Lack
 	4,  // 73: tutti.wire.Remnant.part:type_name -> tutti.wire.Part
 	56, // 74: tutti.wire.Remnant.tasks:type_name -> tutti.wire.Task
-	58, // 75: tutti.wire.Remnant.signals:type_name -> tutti.wire.Signals
-	62, // 76: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
-	50, // 77: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	62, // 75: tutti.wire.JobNews.End.state:type_name -> tutti.v1.State
+	50, // 76: tutti.wire.JobNews.Probe.ends:type_name -> tutti.wire.JobNews.End
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_link_proto_init() }

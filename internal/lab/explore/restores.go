@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"connectrpc.com/connect/v2"
-
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
@@ -110,7 +108,7 @@ func (r *run) readFates() (map[string]*tuttiv1.Job, error) {
 			return nil, fmt.Errorf("%s and %s were both given the id %d", other, line.ID, number)
 		}
 		response, err := sim.Ask[*tuttiv1.GetResponse](r.sim, core.GroupOf(number), &tuttiv1.GetRequest{Id: number})
-		if err != nil && connect.CodeOf(err) != connect.CodeNotFound {
+		if err != nil && jobspec.ExpiredIn(err).GetState() != tuttiv1.State_STATE_UNKNOWN {
 			return nil, fmt.Errorf("%s: %w", line.ID, err)
 		}
 		jobs[line.ID], owners[number] = response.GetJob(), line.ID
@@ -185,9 +183,6 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 		if s.lacks(submit) && (job == nil || strings.HasPrefix(job.Summary.Reason, "its submission was lost")) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
-			if job == nil {
-				played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Missing))
-			}
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.back, Reason: job.Summary.Reason})
 			played.Finals[final].State = record.Unknown

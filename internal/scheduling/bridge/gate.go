@@ -182,6 +182,12 @@ func (b *book) Extend(m *wire.Extend) {
 func (b *book) Signal(m *wire.SignalPart) {
 	if h := b.find(m.Job, m.Attempt); h != nil {
 		h.signals = m
+		for _, p := range h.pieces {
+			if status := p.row.Status; status.Signals < jobspec.SignalsOf(m, status.Piece).GetCount() {
+				status.Signals = jobspec.SignalsOf(m, status.Piece).Count
+				h.save()
+			}
+		}
 		b.wake(h)
 	}
 }

@@ -1,17 +1,9 @@
 package bridge
 
-import (
-	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
-)
+import "tutti/internal/contract/wire"
 
 func (b *book) Describe(remnant *wire.Remnant) {
-	h := b.find(remnant.Job, remnant.Attempt)
-	if h == nil {
-		return
-	}
-	remnant.Part = h.row.Part
-	for _, task := range h.row.Tasks {
-		remnant.Tasks = append(remnant.Tasks, jobspec.AsRemnant(task, task.Script))
+	if h := b.find(remnant.Job, remnant.Attempt); h != nil {
+		remnant.Part, remnant.Tasks = h.row.Part, h.row.Tasks
 	}
 }

@@ -21,7 +21,7 @@ func (b *book) stepGoing(h *hold) {
 		}
 	}
 	if !slices.ContainsFunc(h.pieces, func(p *piece) bool { return p.row.Status.Ended == 0 }) {
-		h.row.Phase, h.row.Tasks = ended, nil
+		h.row.Phase = ended
 		h.save()
 	}
 }

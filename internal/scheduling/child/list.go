@@ -63,7 +63,7 @@ func inSlices[T any](l *lister, items []T, size int, visit func(T)) {
 func (l *lister) visitID(id uint64) {
 	row := l.findJob(id)
 	if row == nil {
-		if job := l.lobby.History.Expired(id); job != nil {
+		if job := l.lobby.Gone(id); job != nil {
 			l.expired = append(l.expired, job)
 		}
 		return

@@ -1,12 +1,6 @@
 package child
 
-import (
-	"cmp"
-
-	"tutti/api/tuttiv1"
-	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
-)
+import "tutti/internal/contract/wire"
 
 func (b *book) Describe(remnant *wire.Remnant) {
 	h := b.find(remnant.Job, remnant.Attempt)
@@ -14,14 +8,8 @@ func (b *book) Describe(remnant *wire.Remnant) {
 		return
 	}
 	remnant.Part = h.Row.Part
-	for i, run := range h.runs {
-		task, scripted := run.Ordered()
-		var script *tuttiv1.Script
-		if scripted {
-			script = &tuttiv1.Script{}
-		}
-		remnant.Tasks = append(remnant.Tasks, jobspec.AsRemnant(task, cmp.Or(h.Row.Tasks[i].Script, script)))
-		remnant.Signals = append(remnant.Signals, cmp.Or(b.fleet.Signals(run.ID), &wire.Signals{}))
+	for _, run := range h.runs {
+		remnant.Tasks = append(remnant.Tasks, run.Ordered())
 	}
 }
 

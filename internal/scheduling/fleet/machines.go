@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/fnv"
 	"maps"
@@ -69,8 +70,12 @@ func (p *peer) isForgottenPiece(stray uint64) bool {
 	return core.GroupOf(p.strays[stray].job) == core.ParentGroup && p.lost[stray] == nil
 }
 
-// Ordered returns a run's task, and whether that had a script.
-func (r *Run) Ordered() (task *wire.Task, scripted bool) { return r.row.Task, r.row.Scripted }
+// Ordered returns the task of a piece that has not been forgotten, with its script.
+func (r *Run) Ordered() *wire.Task {
+	task := proto.CloneOf(r.row.Task)
+	task.Script = cmp.Or(r.script, r.spentScript)
+	return task
+}
 
 // RunOf returns the run that a row is, or nil.
 func RunOf(key core.Key, value []byte) (*rows.FleetRun, error) {

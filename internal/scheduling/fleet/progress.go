@@ -134,9 +134,9 @@ func (f *Fleet) progress(r *Run) {
 		if len(r.lost)+len(r.kept) == 0 && status.Unheard == "" {
 			f.timers.Stop(&r.timer)
 		}
-		if r.script != nil {
-			r.script = nil
-			f.env.Delete(r.ID.key(scriptTable))
+		r.script, r.spentScript = nil, r.script
+		if !r.leased() {
+			f.dropScript(r)
 		}
 	}
 }

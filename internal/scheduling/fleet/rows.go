@@ -91,7 +91,11 @@ func (f *Fleet) loadScript(row *rows.FleetScript) error {
 	if r == nil {
 		return fmt.Errorf("a script of job %d is saved without its run", row.Job)
 	}
-	r.script = row.Script
+	if r.Status.Ended == 0 {
+		r.script = row.Script
+	} else {
+		r.spentScript = row.Script
+	}
 	return nil
 }
 

@@ -45,6 +45,8 @@ type Run struct {
 	lost     []*share // those that were given up on, and are not among shares
 	lead     *share   // the one with the first node, or nil once it has ended
 	lostLead *share   // the same, while it is among lost
+	// spentScript is a piece's script from its end until it is forgotten, for a parent that is restored.
+	spentScript *tuttiv1.Script
 	// presumed sums up the lost shares.
 	presumed  *rows.FleetLosses
 	inherited bool  // from an earlier leader
@@ -222,10 +224,18 @@ func (f *Fleet) Forget(id RunID) {
 		return
 	}
 	r.row.Forgotten = true
+	f.dropScript(r)
 	if r.Status.Unheard != "" || r.size() > 0 {
 		f.save(r)
 	}
 	f.dropIfDone(r)
+}
+
+func (f *Fleet) dropScript(r *Run) {
+	if r.spentScript != nil {
+		r.spentScript = nil
+		f.env.Delete(r.ID.key(scriptTable))
+	}
 }
 
 func (f *Fleet) dropIfDone(r *Run) {

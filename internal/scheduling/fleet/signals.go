@@ -18,8 +18,7 @@ func (f *Fleet) Signal(id RunID, signals *wire.Signals) {
 	if slices.ContainsFunc(jobspec.SignalsAfter(signals, r.row.Signals.GetCount()), (*tuttiv1.Signal).GetRestart) {
 		f.restartByOwner(r)
 	}
-	r.row.Signals = signals
-	f.save(r)
+	r.row.Signals, f.revise(r).Signals = signals, signals.Count
 	f.forShares(r, urgent, f.sendSignals)
 }
 

@@ -1,9 +1,14 @@
 package lobby
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 )
 
@@ -25,6 +30,35 @@ func (l *Lobby) sought(id uint64) bool {
 func (l *Lobby) mayHaveLostJobs() bool {
 	seeker, ok := l.host.(Seeker)
 	return ok && seeker.RestoredAlone()
+}
+
+// CheckSought refuses to say that any of some ids is lost while it may yet be found.
+func (l *Lobby) CheckSought(ids ...uint64) error {
+	if i := slices.IndexFunc(ids, l.sought); i >= 0 {
+		return connect.Errorf(connect.CodeUnavailable, "job %d is later than the backup that was restored, and not every cluster has said what it has of it", ids[i])
+	}
+	return nil
+}
+
+// Gone returns what can be said of an id that is neither a job nor an array here, or nil if it was never given out.
+func (l *Lobby) Gone(id uint64) *tuttiv1.Expired {
+	return cmp.Or(l.History.Expired(id), cmp.Or(l.MayBeLost(id)...))
+}
+
+// MayBeLost returns what is to be said of those of some ids that are lost, unless the history has them.
+func (l *Lobby) MayBeLost(ids ...uint64) (lost []*tuttiv1.Expired) {
+	for i := 0; i < len(ids) && l.mayHaveLostJobs(); i++ {
+		if id := ids[i]; core.GroupOf(id) == l.group && core.MaxGroups <= id && id <= l.host.LastID() && !l.awaited(id) {
+			lost = append(lost, &tuttiv1.Expired{Id: id, State: tuttiv1.State_STATE_UNKNOWN})
+		}
+	}
+	return lost
+}
+
+// awaited reports whether an id is that of a job which is live, or is yet to be made.
+func (l *Lobby) awaited(id uint64) bool {
+	_, live := l.host.Live(id)
+	return live || l.isUnborn(id)
 }
 
 // Recheck passes on the ends of the jobs that are sought no longer.

@@ -61,7 +61,9 @@ func (e *expiry) spare(ids ...uint64) {
 
 // Absent returns the answer to a call about an id that is neither a job nor an array here.
 func (l *Lobby) Absent(id uint64) error {
-	if job := l.History.Expired(id); job != nil {
+	if err := l.CheckSought(id); err != nil {
+		return err
+	} else if job := l.Gone(id); job != nil {
 		return jobspec.ExpiredError(job)
 	}
 	return jobspec.NotFound(l.site, l.group, id)

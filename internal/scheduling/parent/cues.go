@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -20,6 +21,9 @@ import (
 func (r *runner) sendCues(w *workflow, runs []*wire.RunStatus) {
 	if w.row.Cancelled == nil && !slices.ContainsFunc(w.spec.Pieces, func(p *tuttiv1.Piece) bool { return p.Service || len(p.Needs) > 0 }) {
 		return
+	}
+	if reason := cmp.Or(w.describeWait(runs), w.row.Reason); reason != w.summary.Reason {
+		r.show(w, core.Time(w.row.ShownStart), reason)
 	}
 	done := w.workHasEnded(runs)
 	for _, pt := range w.parts {

@@ -5,14 +5,18 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // A workflow that the backup lacks is pieced together from what its clusters have. That is enough to see a running attempt to its
-// end and to charge for it. It has no scripts, so it never starts again.
+// end and to charge for it. If it is whole, it can also run again, but is held first like those of the backup.
 
 const submissionLost = "its submission was lost when the parent scheduler was restored from a backup"
 
@@ -29,30 +33,81 @@ func describedBy(finds []*find) (part *wire.Part, task *wire.Task) {
 // owner is archived as failed, and the result is nil.
 func (p *Parent) pieceTogether(id uint64, finds []*find) *workflow {
 	part, task := describedBy(finds)
-	if part.GetAllPieces() == 0 { // Formats 1 to 5 have no count, so a later report could be of any piece.
+	guest := slices.ContainsFunc(finds, func(f *find) bool { return f.isGuest() && f.hadGo() })
+	if part.GetAllPieces() == 0 && !guest { // Formats 1 to 5 have no count, so a later report could be of any piece.
 		return nil
 	}
+	spec, submitted := specOf(part, task, finds), core.Time(part.Submitted)
+	switch {
+	case guest:
+		p.archiveLacked(id, spec, submitted, finds, submissionLost+", and it was a partner's guest")
+	case !slices.ContainsFunc(finds, (*find).hadGo):
+		p.archiveLacked(id, spec, submitted, finds, submissionLost+", and it had yet to start: submit it again")
+	case countRuns(finds) != int(part.AllPieces) || slices.Contains(spec.Pieces, nil):
+		p.archiveLacked(id, spec, submitted, finds, submissionLost+", and not all of its pieces were found: it may have completed")
+	default:
+		var ticket *rows.Ticket
+		if isWhole(finds) {
+			ticket = lobby.Restoration{}.Ticket(id, nil, finds[0].report.Attempt, spec.NoRequeue)
+		}
+		host{p}.Create(id, p.lobby.Scripts.Stow(id, spec), ticket, submitted)
+		row := p.live[id].row
+		row.History[0].At, row.FalseStarts = submitted.Seconds(), task.GetFalseStarts()
+	}
+	return p.live[id]
+}
+
+// isWhole reports whether an attempt's finds have all that a script of another would be given.
+func isWhole(finds []*find) bool {
+	_, task := describedBy(finds)
+	return task != nil && !task.Abroad && task.ArrayId == 0 && task.Where == "" &&
+		every(finds, func(f *find) bool { return len(f.remnant.GetTasks()) == len(f.report.Pieces) })
+}
+
+// specOf undoes splitParts and tasks. The task may be nil, and so may the pieces that it returns.
+func specOf(part *wire.Part, task *wire.Task, finds []*find) *tuttiv1.JobSpec {
 	spec := &tuttiv1.JobSpec{
-		User: part.User, Account: part.Account, Name: task.GetName(), Comment: task.GetComment(), NoRequeue: part.NoRequeue,
-		Pieces: piecesIn(finds, int(part.AllPieces)),
+		User: part.User, Account: part.Account, Priority: int32(part.Priority), NoRequeue: part.NoRequeue, ForParent: part.AtOnce,
+		Begin: core.Time(part.Begin).Seconds(), Deadline: core.Time(part.Deadline).Seconds(), FixedStart: part.FixedStart,
+		Book: part.Booked || part.WasBooked, Reservation: part.Reservation, Urgent: part.Evicts && part.Reservation == "",
+		Name: task.GetName(), Comment: task.GetComment(), Preemptible: task.GetPreemptible(), Pieces: piecesIn(finds, int(part.AllPieces)),
+	}
+	if part.Priority == core.KeptPriority {
+		spec.Priority = core.BookingPriority
 	}
 	if task != nil && task.Grace != nil {
 		spec.Grace = new(time.Duration(*task.Grace).Seconds())
 	}
 	for _, f := range finds {
 		spec.Limit = max(spec.Limit, time.Duration(f.remnant.GetPart().GetLimit()).Seconds())
+		for _, task := range f.remnant.GetTasks() {
+			if task.Script == nil && !task.Service && (task.Runtime != task.Limit || task.ExitCode != 0) {
+				spec.Runtime, spec.ExitCode = new(time.Duration(task.Runtime).Seconds()), task.ExitCode
+			}
+		}
 	}
-	submitted := core.Time(part.Submitted)
-	switch {
-	case !slices.ContainsFunc(finds, (*find).hadGo):
-		p.archiveLacked(id, spec, submitted, finds, submissionLost+", and it had yet to start: submit it again")
-	case countRuns(finds) != int(part.AllPieces) || slices.Contains(spec.Pieces, nil):
-		p.archiveLacked(id, spec, submitted, finds, submissionLost+", and not all of its pieces were found: it may have completed")
-	default:
-		host{p}.Create(id, spec, nil, submitted)
-		p.live[id].row.History[0].At = submitted.Seconds()
+	abroad := task.GetPiecesAbroad()
+	for i, piece := range spec.Pieces {
+		if len(abroad) > 0 && piece.GetCluster() == abroad[0].Cluster {
+			spec.Pieces[i], spec.Limit, abroad = abroad[0], max(spec.Limit, abroad[0].Limit), abroad[1:]
+		}
 	}
-	return p.live[id]
+	return spec
+}
+
+// piecesAbroad returns a task's. A partner tells a restored parent of nothing but their runs.
+func piecesAbroad(spec *tuttiv1.JobSpec) (pieces []*tuttiv1.Piece) {
+	for _, piece := range spec.Pieces {
+		if !jobspec.Remote(piece) {
+			continue
+		}
+		told := proto.CloneOf(jobspec.WithoutScript(piece))
+		if told.Limit = jobspec.LimitOf(spec, piece); piece.Script != nil {
+			told.Script = &tuttiv1.Script{}
+		}
+		pieces = append(pieces, told)
+	}
+	return pieces
 }
 
 // archiveLacked leaves it to the clusters' reports to fill in the runs, and with them the charge.
@@ -74,7 +129,7 @@ func (p *Parent) archiveLacked(id uint64, spec *tuttiv1.JobSpec, submitted core.
 		}
 		spec.Pieces[i], job.Runs = cmp.Or(piece, &tuttiv1.Piece{Cluster: "unknown"}), append(job.Runs, &tuttiv1.PieceRun{})
 	}
-	job.Summary = jobspec.Summarize(id, spec, submitted.Seconds())
+	job.Spec, job.Summary = p.lobby.Scripts.Stow(id, spec), jobspec.Summarize(id, spec, submitted.Seconds())
 	job.Summary.State, job.Summary.Reason, job.Summary.Recorded = tuttiv1.State_STATE_FAILED, reason, now
 	p.lobby.History.Put(id, job)
 }

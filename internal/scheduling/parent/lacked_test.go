@@ -26,7 +26,7 @@ func TestARestoredParentOutlivesAWorkflowFromBeforeAnUpgrade(t *testing.T) {
 	r.open(c)
 	r.report(a, over(a, wire.Outcome_OUTCOME_KILLED_ALONE, 110))
 	r.report(b, over(b, wire.Outcome_OUTCOME_NOT_STARTED, 110))
-	if err := r.call("ann", &tuttiv1.GetRequest{Id: first}).Err; connect.CodeOf(err) != connect.CodeNotFound || strings.Count(r.transcript(), "release") != 2 {
+	if err := r.call("ann", &tuttiv1.GetRequest{Id: first}).Err; connect.CodeOf(err) != connect.CodeOutOfRange || strings.Count(r.transcript(), "release") != 2 {
 		t.Errorf("want it released and gone, got %v", err)
 	}
 }

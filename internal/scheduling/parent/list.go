@@ -22,6 +22,9 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 		return err
 	}
 	matching, others := p.listed(request, ids)
+	if err := p.lobby.CheckSought(others...); err != nil {
+		return err
+	}
 	var lost []lostLink
 	for _, l := range p.links {
 		// A partner may be away for good, which must not cost everyone their listings.
@@ -98,9 +101,12 @@ func (p *Parent) answer(ls *listing) {
 		p.env.ReplyLater(ls.call, func() proto.Message { return ls.response(nil) })
 		return
 	}
+	lost := p.lobby.MayBeLost(ls.others...)
 	p.env.ReplyFromArchive(ls.call, func(from core.Archive) (proto.Message, error) {
 		var finished []*tuttiv1.Summary
-		err := history.Pick(from, finishedTable, ls.others, func(_ uint64, value []byte) error {
+		found := map[uint64]bool{}
+		err := history.Pick(from, finishedTable, ls.others, func(id uint64, value []byte) error {
+			found[id] = true
 			summary, err := archive.Summarize(value)
 			if err == nil && ls.admits(summary.User) {
 				finished = append(finished, summary)
@@ -112,7 +118,10 @@ func (p *Parent) answer(ls *listing) {
 			return nil, connect.Errorf(connect.CodeUnavailable, "the finished workflows cannot be read: %v", err)
 		}
 		response := ls.response(finished)
-		response.Expired = expired
+		for _, job := range expired {
+			found[job.Id] = true
+		}
+		response.Expired = slices.Concat(expired, slices.DeleteFunc(slices.Clone(lost), func(job *tuttiv1.Expired) bool { return found[job.Id] }))
 		return response, nil
 	})
 }

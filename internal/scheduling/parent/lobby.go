@@ -71,6 +71,7 @@ func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []
 		}
 		tasks = append(tasks, task)
 	}
+	tasks[0].PiecesAbroad = piecesAbroad(spec)
 	return tasks
 }
 

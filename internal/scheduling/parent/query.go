@@ -110,7 +110,7 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 	}
 	job := p.lookUp(id)
 	if job == nil {
-		if err := cmp.Or(p.checkSearch(id), p.checkReach(id)); err != nil {
+		if err := p.checkReach(id); err != nil {
 			return err
 		}
 		return p.lobby.Get(call, id)

@@ -16,6 +16,7 @@ import (
 func (r *runner) stepRunning(w *workflow) {
 	runs := w.runs()
 	r.correctGroups(w, runs)
+	r.countSignals(w, runs)
 	r.sendSignals(w)
 	if w.row.Stage == rows.ParentProgress_STAGE_GO && !slices.ContainsFunc(runs, notStarted) {
 		w.row.Stage = rows.ParentProgress_STAGE_STARTED

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
@@ -211,7 +210,8 @@ func (s *survivor) find(l *link, attempt uint32) *find {
 }
 
 func (p *Parent) askForRemnant(l *link, report *wire.Report) {
-	host{p}.Tell(l.cluster.Group, &wire.JobNews{Remnant: &wire.Remnant{Job: report.Job, Attempt: report.Attempt}})
+	question := &wire.Remnant{Job: report.Job, Attempt: report.Attempt, WithTasks: p.live[report.Job] == nil}
+	host{p}.Tell(l.cluster.Group, &wire.JobNews{Remnant: question})
 }
 
 func (p *Parent) takeRemnant(l *link, remnant *wire.Remnant) {
@@ -223,7 +223,7 @@ func (p *Parent) takeRemnant(l *link, remnant *wire.Remnant) {
 			p.settleSurvivor(remnant.Job)
 		}
 	}
-	p.takeSignals(l, remnant)
+	p.takeLimit(l, remnant.Job, remnant.Attempt, remnant.Part.GetLimit()) // It may have been changed before the start.
 }
 
 func (p *Parent) settleSurvivors() {
@@ -270,12 +270,12 @@ func (p host) Seeks(id uint64) bool {
 	return s != nil && p.live[id] == nil && (s.survivors[id].pending() || p.lacks(id) && s.awaitsOwnClusters() && !p.wasArchived(id))
 }
 
-// checkSearch refuses to say that an id is unknown while it may yet be found.
-func (p *Parent) checkSearch(id uint64) error {
-	if (host{p}).Seeks(id) {
-		return connect.Errorf(connect.CodeUnavailable, "job %d is later than the backup that was restored, and not every cluster has said what it has of it", id)
+// checkSearched refuses to signal a workflow, or an array's tasks, while the count of its signals may be the backup's.
+func (p *Parent) checkSearched(id uint64) error {
+	if p.search == nil {
+		return nil
 	}
-	return nil
+	return p.checkReach(id)
 }
 
 // isGuest reports whether a find is known to be a partner's. Its home will be told that it is forgotten, so it is only stopped.

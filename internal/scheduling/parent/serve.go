@@ -113,7 +113,6 @@ func (p *Parent) obstacle(w *workflow) string {
 				return fmt.Sprintf("%s has ended, but %s has not heard from all of its nodes", jobspec.PieceLabel(w.spec.Pieces, piece), w.spec.Pieces[piece].Cluster)
 			}
 		}
-		return w.describeWait(w.runs())
 	}
 	if l := w.soughtOn(); l != nil && !jobspec.Held(w.summary.Cause) {
 		return l.unsearched()

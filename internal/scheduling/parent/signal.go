@@ -12,7 +12,7 @@ import (
 
 // signal is never parked, for the same reason as update.
 func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
-	if err := p.checkPiece(request.Id, request.Piece); err != nil {
+	if err := cmp.Or(p.checkPiece(request.Id, request.Piece), p.checkSearched(request.Id)); err != nil {
 		return err
 	}
 	if request.Signal.GetRestart() {
@@ -40,9 +40,7 @@ func (w *workflow) addSignal(signal *tuttiv1.Signal, only *int32) {
 	row := w.row
 	if only != nil {
 		row.History[len(row.History)-1].Text += " in " + jobspec.PieceLabel(w.spec.Pieces, int(*only))
-		if row.PieceSignals == nil {
-			row.PieceSignals = slices.Repeat([]*wire.Signals{cmp.Or(row.Signals, &wire.Signals{})}, len(w.spec.Pieces))
-		}
+		w.splitSignals()
 	}
 	if row.PieceSignals == nil {
 		row.Signals = jobspec.WithSignal(row.Signals, signal)
@@ -51,6 +49,26 @@ func (w *workflow) addSignal(signal *tuttiv1.Signal, only *int32) {
 	for piece, sent := range row.PieceSignals {
 		if only == nil || piece == int(*only) {
 			row.PieceSignals[piece] = jobspec.WithSignal(sent, signal)
+		}
+	}
+}
+
+// splitSignals gives each piece a list of its own, unless it has one.
+func (w *workflow) splitSignals() {
+	if row := w.row; row.PieceSignals == nil {
+		row.PieceSignals = slices.Repeat([]*wire.Signals{cmp.Or(row.Signals, &wire.Signals{})}, len(w.spec.Pieces))
+	}
+}
+
+// countSignals learns of those that the pieces were sent after a backup. They would take as many more for repeats.
+func (r *runner) countSignals(w *workflow, runs []*wire.RunStatus) {
+	for piece, run := range runs {
+		had, row := run.GetSignals(), w.row
+		if had > 0 && had > jobspec.SignalsOf(&wire.SignalPart{Signals: row.Signals, OfPieces: row.PieceSignals}, int32(piece)).GetCount() {
+			w.splitSignals()
+			row.PieceSignals = slices.Clone(row.PieceSignals)
+			row.PieceSignals[piece] = &wire.Signals{Count: had}
+			r.save(w)
 		}
 	}
 }

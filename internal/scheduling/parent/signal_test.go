@@ -55,3 +55,18 @@ func TestNoSignalIsTakenThatAClusterWhichIsAwayWouldMiss(t *testing.T) {
 		t.Errorf("%d were taken, and %d are kept", sent.Count, kept)
 	}
 }
+
+func TestASignalFollowsThoseThatAPieceHadAfterTheBackup(t *testing.T) {
+	r := started(t)
+	report := running(b, 0)
+	report.Pieces[0].Signals = 3
+	r.report(b, report)
+	r.drain()
+	r.call("ann", &tuttiv1.SignalRequest{Id: first, Signal: &tuttiv1.Signal{Number: 10}})
+	sent := r.drain()
+	for piece, had := range []uint32{0, 3} {
+		if signals := jobspec.SignalsOf(sent[piece].Message.GetToChild().GetSignal(), int32(piece)); len(jobspec.SignalsAfter(signals, had)) != 1 {
+			t.Errorf("piece %d has had %d, and is sent %v", piece, had, signals)
+		}
+	}
+}

@@ -23,7 +23,7 @@ func (r *runner) chargeStageIns(l *link, report *wire.Report) {
 	for _, s := range report.StageIns {
 		if w := r.live[report.Job]; w != nil {
 			r.chargeLive(w, int(s.Piece), l.cluster.Name, s.GetNodeSeconds())
-		} else if job := r.stored(report.Job); job != nil && !hosting.WasGuest(job) {
+		} else if job := r.stored(report.Job); job != nil && !hosting.WasGuest(job) && int(s.Piece) < len(job.Spec.Pieces) {
 			addUse(job, int(s.Piece), l.cluster.Name, s.GetNodeSeconds())
 			r.correct(job)
 		}

@@ -31,7 +31,7 @@ func (p *Parent) settleSurvivor(id uint64) {
 		s.row.Groups, s.finds = nil, nil
 		if lacked {
 			w = p.pieceTogether(id, latest)
-			s.row.PiecedTogether = w != nil
+			s.row.PiecedTogether = w != nil && !isWhole(latest)
 		}
 		p.takeOver(w, latest, finds)
 		p.env.Put(core.NumberKey(searchTable, id), &s.row)
@@ -98,6 +98,7 @@ func countRuns(finds []*find) (runs int) {
 func (p *Parent) takeOver(w *workflow, latest, all []*find) {
 	adopts := p.counter.RestoredAlone && w != nil && slices.ContainsFunc(latest, (*find).hadGo) && (!w.begun() || latest[0].report.Attempt > w.row.Attempt)
 	for _, f := range all {
+		p.running.chargeStageIns(f.link, f.report)
 		if adopts && slices.Contains(latest, f) {
 			continue
 		}
@@ -135,6 +136,8 @@ func (p *Parent) adopt(w *workflow, finds []*find) {
 	}
 	w.row, w.phase, w.offered = row, idle, row.Reserved
 	w.applyChoice()
+	row.Retries = w.spec.Book && !w.spec.NoRequeue
+	w.rankAsAccepted()
 	for _, f := range finds {
 		if pt := f.link.parts[w.id]; pt != nil {
 			pt.report = f.report
@@ -211,41 +214,16 @@ func piecesIn(finds []*find, least int) []*tuttiv1.Piece {
 	return pieces
 }
 
-// catchUp learns what was done to the current attempt after the backup, which the parent must not undo or count again.
+// catchUp learns of a limit that the current attempt was given after the backup, which the parent must not undo.
 func (p *Parent) catchUp(l *link, report *wire.Report) {
-	w, _ := p.find(l, report.Job)
-	if w == nil || w.row.Attempt != report.Attempt {
-		return
-	}
-	if limit := time.Duration(report.Room.GetLimit()); limit > w.limit() {
-		w.row.Limit = limit.Seconds()
-		w.applyChanges()
-		p.save(w)
-	}
+	p.takeLimit(l, report.Job, report.Attempt, report.Room.GetLimit())
 	p.askForRemnant(l, report)
 }
 
-// takeSignals notes those that the current attempt's pieces have had. They would take as many more for repeats.
-func (p *Parent) takeSignals(l *link, remnant *wire.Remnant) {
-	w, pt := p.find(l, remnant.Job)
-	if w == nil || !w.begun() || w.row.Attempt != remnant.Attempt || len(remnant.Signals) != len(pt.pieces) {
-		return
-	}
-	row := w.row
-	if limit := time.Duration(remnant.Part.GetLimit()); limit > w.limit() { // It was changed before the start.
-		row.Limit = limit.Seconds()
+func (p *Parent) takeLimit(l *link, job uint64, attempt uint32, limit int64) {
+	if w, _ := p.find(l, job); w != nil && w.begun() && w.row.Attempt == attempt && time.Duration(limit) > w.limit() {
+		w.row.Limit = time.Duration(limit).Seconds()
 		w.applyChanges()
+		p.announce(w, w.row.State, core.Time(w.row.ShownStart), w.row.Reason)
 	}
-	for i, had := range remnant.Signals {
-		known := jobspec.SignalsOf(&wire.SignalPart{Signals: row.Signals, OfPieces: row.PieceSignals}, int32(pt.pieces[i]))
-		if had.GetCount() <= known.GetCount() {
-			continue
-		}
-		if row.PieceSignals == nil {
-			row.PieceSignals = slices.Repeat([]*wire.Signals{known}, len(w.spec.Pieces))
-		}
-		row.PieceSignals = slices.Clone(row.PieceSignals)
-		row.PieceSignals[pt.pieces[i]] = had
-	}
-	p.announce(w, row.State, core.Time(row.ShownStart), row.Reason)
 }
