@@ -613,10 +613,10 @@ func (x *PrepareNodes) GetRound() uint32 {
 	return 0
 }
 
-// ScriptPart is some of an encoded script, for the node of a berth that is likely to run it.
+// ScriptPart is some of an encoded script, for a node that is likely to run it. One with no bytes withdraws the script.
 type ScriptPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Berth         uint64                 `protobuf:"fixed64,1,opt,name=berth,proto3" json:"berth,omitempty"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
 	Node          int32                  `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
 	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	Bytes         []byte                 `protobuf:"bytes,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
@@ -654,9 +654,9 @@ func (*ScriptPart) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *ScriptPart) GetBerth() uint64 {
+func (x *ScriptPart) GetKey() uint64 {
 	if x != nil {
-		return x.Berth
+		return x.Key
 	}
 	return 0
 }
@@ -735,8 +735,6 @@ type NodeSteps struct {
 	Berth uint64                 `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
 	// Trouble says why their stage-in failed.
 	Trouble string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	// ScriptBytes is how much of a script they have been sent ahead.
-	ScriptBytes int64 `protobuf:"varint,5,opt,name=script_bytes,json=scriptBytes,proto3" json:"script_bytes,omitempty"`
 	// Output and error are the files of a stage-in that failed.
 	Output        string `protobuf:"bytes,400,opt,name=output,proto3" json:"output,omitempty"`
 	Error         string `protobuf:"bytes,401,opt,name=error,proto3" json:"error,omitempty"`
@@ -800,13 +798,6 @@ func (x *NodeSteps) GetTrouble() string {
 		return x.Trouble
 	}
 	return ""
-}
-
-func (x *NodeSteps) GetScriptBytes() int64 {
-	if x != nil {
-		return x.ScriptBytes
-	}
-	return 0
 }
 
 func (x *NodeSteps) GetOutput() string {
@@ -1220,8 +1211,8 @@ type StartShare struct {
 	Fence int64 `protobuf:"varint,40,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Replaces names the lost node whose place it takes, if it does.
 	Replaces string `protobuf:"bytes,220,opt,name=replaces,proto3" json:"replaces,omitempty"`
-	// ScriptBytes is set if the task lacks its script, of which one of the nodes has been sent so many, in parts.
-	ScriptBytes   int64 `protobuf:"varint,180,opt,name=script_bytes,json=scriptBytes,proto3" json:"script_bytes,omitempty"`
+	// ScriptKey is set if the task lacks its script, which has been sent in parts.
+	ScriptKey     uint64 `protobuf:"fixed64,780,opt,name=script_key,json=scriptKey,proto3" json:"script_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1326,9 +1317,9 @@ func (x *StartShare) GetReplaces() string {
 	return ""
 }
 
-func (x *StartShare) GetScriptBytes() int64 {
+func (x *StartShare) GetScriptKey() uint64 {
 	if x != nil {
-		return x.ScriptBytes
+		return x.ScriptKey
 	}
 	return 0
 }
@@ -2139,8 +2130,10 @@ type FromAgent struct {
 	ChoreTimes []*ChoreTime `protobuf:"bytes,181,rep,name=chore_times,json=choreTimes,proto3" json:"chore_times,omitempty"`
 	// Programs is set when they change, and in an inventory if there are any.
 	Programs *NodePrograms `protobuf:"bytes,182,opt,name=programs,proto3" json:"programs,omitempty"`
-	// GotScript answers a ScriptPart.
-	GotScript     bool `protobuf:"varint,183,opt,name=got_script,json=gotScript,proto3" json:"got_script,omitempty"`
+	// GotScript answers a ScriptPart that has bytes.
+	GotScript bool `protobuf:"varint,183,opt,name=got_script,json=gotScript,proto3" json:"got_script,omitempty"`
+	// Scripts has, in an inventory, an empty part at the end of each that the agent has.
+	Scripts       []*ScriptPart `protobuf:"bytes,780,rep,name=scripts,proto3" json:"scripts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2257,6 +2250,13 @@ func (x *FromAgent) GetGotScript() bool {
 		return x.GotScript
 	}
 	return false
+}
+
+func (x *FromAgent) GetScripts() []*ScriptPart {
+	if x != nil {
+		return x.Scripts
+	}
+	return nil
 }
 
 // Trouble says that one of the admin's programs has failed on some nodes.
@@ -3243,21 +3243,20 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x03job\x18\x03 \x01(\v2\x16.tutti.wire.StartShareR\x03job\x12\x1f\n" +
 	"\vstage_limit\x18\x04 \x01(\x03R\n" +
 	"stageLimit\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\rR\x05round\"d\n" +
+	"\x05round\x18\x05 \x01(\rR\x05round\"`\n" +
 	"\n" +
-	"ScriptPart\x12\x14\n" +
-	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x12\n" +
+	"ScriptPart\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\x05R\x04node\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"$\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\xce\x01\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\xab\x01\n" +
 	"\tNodeSteps\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
 	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +
-	"\atrouble\x18\x04 \x01(\tR\atrouble\x12!\n" +
-	"\fscript_bytes\x18\x05 \x01(\x03R\vscriptBytes\x12\x17\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x12\x17\n" +
 	"\x06output\x18\x90\x03 \x01(\tR\x06output\x12\x15\n" +
 	"\x05error\x18\x91\x03 \x01(\tR\x05error\">\n" +
 	"\fNodePrograms\x12\x16\n" +
@@ -3295,7 +3294,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05opens\x18\x02 \x01(\x03R\x05opens\x12\x16\n" +
 	"\x06closes\x18\x03 \x01(\x03R\x06closes\x12\x18\n" +
 	"\amachine\x18\x04 \x01(\x04R\amachine\x12\x14\n" +
-	"\x05place\x18\x05 \x01(\x06R\x05place\"\xd2\x02\n" +
+	"\x05place\x18\x05 \x01(\x06R\x05place\"\xce\x02\n" +
 	"\n" +
 	"StartShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
@@ -3307,8 +3306,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05lease\x18\a \x01(\x03R\x05lease\x12-\n" +
 	"\asetting\x18\b \x01(\v2\x13.tutti.wire.SettingR\asetting\x12\x14\n" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
-	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\"\n" +
-	"\fscript_bytes\x18\xb4\x01 \x01(\x03R\vscriptBytes\"\xd5\x02\n" +
+	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\x1e\n" +
+	"\n" +
+	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKey\"\xd5\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -3364,7 +3364,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xf7\x03\n" +
+	"\tReadClock\"\xaa\x04\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
@@ -3379,7 +3379,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"choreTimes\x125\n" +
 	"\bprograms\x18\xb6\x01 \x01(\v2\x18.tutti.wire.NodeProgramsR\bprograms\x12\x1e\n" +
 	"\n" +
-	"got_script\x18\xb7\x01 \x01(\bR\tgotScriptJ\x04\bF\x10G\"O\n" +
+	"got_script\x18\xb7\x01 \x01(\bR\tgotScript\x121\n" +
+	"\ascripts\x18\x8c\x06 \x03(\v2\x16.tutti.wire.ScriptPartR\ascriptsJ\x04\bF\x10G\"O\n" +
 	"\aTrouble\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x16\n" +
@@ -3584,20 +3585,21 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	7,  // 40: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
 	10, // 41: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
 	8,  // 42: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	13, // 43: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	16, // 44: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	42, // 45: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 46: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	41, // 47: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	16, // 48: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	43, // 49: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	35, // 50: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	44, // 51: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	5,  // 43: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	13, // 44: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	16, // 45: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	42, // 46: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 47: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	41, // 48: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	16, // 49: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	43, // 50: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	35, // 51: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	44, // 52: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }

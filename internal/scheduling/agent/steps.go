@@ -30,6 +30,8 @@ const (
 type preparing struct {
 	chores   Chores
 	programs *site.Programs
+	// ahead has, by key, as much of each script as has been sent ahead of its start.
+	ahead map[uint64]*wire.ScriptPart
 	// What the next report must mention.
 	steppedNodes               []*node
 	choreTimes                 []*wire.ChoreTime
@@ -42,8 +44,6 @@ type readiness struct {
 	// order says what it is being prepared for. It is nil if that is nothing.
 	order *wire.PrepareNodes
 	task  *task
-	// script is as much of an encoded one as has been sent ahead.
-	script []byte
 	// owed is the job that it has been used for since its last epilog, or nil.
 	owed *wire.StartShare
 	// trouble says why its stage-in failed.
@@ -182,7 +182,7 @@ func (a *Agent) tidy(nodes []*node, end *wire.ShareState) {
 	for _, alike := range groupBy(nodes, func(n *node) *wire.StartShare { return n.owed }) {
 		job := alike[0].owed
 		for _, n := range alike {
-			n.owed, n.trouble, n.failure, n.script = nil, "", nil, nil
+			n.owed, n.trouble, n.failure = nil, "", nil
 		}
 		if job == nil || !a.has(alike[0], epilog) {
 			a.resume(alike, idle)
@@ -283,6 +283,7 @@ func (a *Agent) tellSteps(report *wire.FromAgent) {
 func (a *Agent) listSteps(inventory *wire.FromAgent) {
 	nodes := slices.SortedFunc(maps.Values(a.nodes), byIndex)
 	inventory.Steps = describeSteps(slices.DeleteFunc(nodes, func(n *node) bool { return n.step == idle }))
+	inventory.Scripts = a.listScripts()
 	if programs := a.describePrograms(); programs.Prolog != nil || programs.Epilog != nil {
 		inventory.Programs = programs
 	}
@@ -293,15 +294,14 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		step    wire.NodeStep
 		berth   uint64
 		trouble string
-		script  int
 		failure *wire.ShareState
 	}
 	for _, alike := range groupBy(nodes, func(n *node) likeness {
-		return likeness{n.step, n.order.GetBerth(), n.trouble, len(n.script), n.failure}
+		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure}
 	}) {
 		n := alike[0]
 		steps = append(steps, &wire.NodeSteps{
-			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble, ScriptBytes: int64(len(n.script)),
+			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble,
 			Output: n.failure.GetOutput(), Error: n.failure.GetError(),
 		})
 	}

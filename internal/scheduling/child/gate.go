@@ -51,6 +51,7 @@ func (b *book) tryToArm(h *hold, now core.Time) {
 	} else if takes != nil {
 		b.armHold(h, takes)
 	} else if from := core.Time(h.Committed().From); now < from {
+		b.sendAhead(h)
 		b.timers.Set(&h.arm, from, func() {})
 	} else if !h.arm.Pending() {
 		b.timers.Set(&h.arm, deadline, func() {})

@@ -22,7 +22,7 @@ import (
 const renudge = 250 * time.Millisecond
 
 // A script of over largeScript bytes goes to its node before the start, so that many such can have one start. If the
-// hold has no lead, its nodes are named up to sendingTime early for that, as soon as they are idle.
+// hold has no lead, its nodes are named up to sendingTime early for that, as soon as they are idle. Until then one is earmarked.
 const (
 	largeScript = 16 << 10
 	sendingTime = 30 * time.Second
@@ -42,6 +42,25 @@ func (h *hold) namedFrom() core.Time {
 		return min(from, core.Time(h.Row.Committed.Start).Add(-sendingTime))
 	}
 	return from
+}
+
+// sendAhead is for a placed hold that cannot have its nodes yet.
+func (b *book) sendAhead(h *hold) {
+	start := core.Time(h.Row.Committed.Start)
+	for i, task := range h.Row.Tasks {
+		if !isLarge(task) {
+			continue
+		}
+		var lots []int
+		classes := b.preparer.cluster.Matching(h.Row.Part.Pieces[i])
+		for lot, nodes := range h.Committed().Take {
+			if nodes > 0 && slices.Contains(classes, int32(b.preparer.calendar.marks[lot].class)) {
+				lots = append(lots, lot)
+			}
+		}
+		b.fleet.SendAhead(h.runID(task), task.Script, start)
+		b.fleet.Earmark(h.runID(task), lots, start)
+	}
 }
 
 // needsPreparing is asked of a placed hold whose span has begun. That is too soon to arm one whose prolog has gone since.
@@ -86,7 +105,7 @@ func (b *book) followBerths(h *hold, takes [][]int32) {
 		}
 		h.preparations = append(h.preparations, p)
 		if b.preparer.begin(p, task, take); isLarge(task) {
-			p.berth.SendAhead()
+			b.fleet.SendAhead(p.run, task.Script, p.start)
 		}
 	}
 }

@@ -40,8 +40,6 @@ type Berth struct {
 	// named counts all that have been enlisted, in so many rounds.
 	named  int
 	rounds uint32
-	// script is the encoded one, if that is sent ahead.
-	script []byte
 	// quickest is how soon the first prolog that this leader saw ended, or zero.
 	quickest time.Duration
 	// lastWords are those of its latest prolog to count against its owner.
@@ -79,6 +77,7 @@ func (f *Fleet) CloseBerth(b *Berth) {
 	}
 	delete(f.berths, b.id)
 	delete(f.berthOf, b.run)
+	f.dropParcel(b.run)
 }
 
 // Enlist adds free nodes, if there are so many that its job does not exclude, and has them run their prolog.
@@ -91,7 +90,7 @@ func (f *Fleet) Enlist(b *Berth, take []int32) {
 	if b.named == 0 || f.inProlog(b) < b.named {
 		b.rounds++
 	}
-	picked := f.inOrder(f.pickFree(b.run.Job, take, 0))
+	picked := f.inOrder(f.pickHeeding(b.run, take, 0))
 	for _, n := range picked {
 		f.pool.nodes[n].step, f.pool.nodes[n].since = inProlog, f.env.Now()
 		f.berthNode(b, n)
@@ -202,7 +201,7 @@ func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func
 		}
 	}
 	if c.Passed >= want {
-		f.sendScript(b, all[:want])
+		f.addressAmong(b.run, all[:want])
 	}
 	if c.Staging = min(want, int32(len(ranked[0]))); b.task.PrepareLimit > 0 && c.Passed >= want && c.Staging < want {
 		f.stage(b, all[c.Staging:want], all[:want])
@@ -272,7 +271,7 @@ func (f *Fleet) covers(id RunID, take []int32) bool {
 func (f *Fleet) pickFor(id RunID, take []int32, preferred int) []int32 {
 	b := f.berthOf[id]
 	if b == nil {
-		return f.pickFree(id.Job, take, preferred)
+		return f.pickHeeding(id, take, preferred)
 	}
 	nodes := f.readyIn(b, total(take))
 	for _, n := range nodes {

@@ -18,6 +18,11 @@ type stepping struct {
 	berthOf map[RunID]*Berth
 	loose   []int32
 	sending map[*peer]*dispatch
+	// parcels are in the order of their making. StrayScripts has, by key, the nodes of those that inventories have named lately.
+	parcels      []*parcel
+	parcelOf     map[RunID]*parcel
+	strayScripts map[uint64]int32
+	lastEarmark  int
 	// untidy has the nodes that are tidying, and tidyChanged is set if Tidying may differ.
 	untidy      map[int32]bool
 	tidyChanged bool
@@ -37,8 +42,6 @@ type readiness struct {
 	listed *Berth
 	guest  guest
 	has    [2]bool
-	// scriptBytes is how much of its berth's script it has.
-	scriptBytes int
 }
 
 // A ChoreTimer learns how long prologs and epilogs take.
@@ -52,6 +55,7 @@ type ChoreTimer interface {
 func newStepping(classes int) stepping {
 	return stepping{
 		berths: map[uint64]*Berth{}, berthOf: map[RunID]*Berth{}, untidy: map[int32]bool{}, sending: map[*peer]*dispatch{},
+		parcelOf: map[RunID]*parcel{}, strayScripts: map[uint64]int32{},
 		programs: [2][]int32{make([]int32, classes), make([]int32, classes)},
 	}
 }
@@ -83,7 +87,9 @@ func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
 			}
 		}
 	}
-	if report.Greeting != nil || report.GotScript {
+	if report.Greeting != nil {
+		f.hearScripts(p, report.Scripts)
+	} else if report.GotScript {
 		f.partArrived(p)
 	}
 	if report.Greeting != nil || report.Programs != nil {
@@ -117,7 +123,6 @@ func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
 			f.berthNode(b, n)
 		}
 	}
-	node.scriptBytes = int(steps.ScriptBytes)
 }
 
 func (f *Fleet) hearFailure(b *Berth, n int32, steps *wire.NodeSteps) {
@@ -132,7 +137,6 @@ func (f *Fleet) setStep(n int32, step wire.NodeStep) {
 	if step != node.step {
 		node.step, node.since, node.inProlog = step, f.env.Now(), false
 	}
-	node.scriptBytes = 0
 	f.tidyChanged = f.tidyChanged || step == tidying || f.untidy[n]
 	if delete(f.untidy, n); step == tidying {
 		f.untidy[n] = true
