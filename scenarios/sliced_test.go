@@ -101,3 +101,16 @@ func TestOneSickMachineIsNotTakenForAJobsFault(t *testing.T) {
 		})
 	}
 }
+
+func TestAHoldOfSlicesKeepsItsStartWhenAMachineFails(t *testing.T) {
+	s := slicedStage(t, sim.Options{Full: true})
+	s.send(0, job("first", "ann", 100, inSlices("a", 16)))
+	s.send(1, job("w", "wendy", 100, inSlices("a", 1), inSlices("b", 8)))
+	for i := range 8 {
+		s.send(5, job(fmt.Sprint("long", i), "lou", 1000, inSlices("b", 1)))
+	}
+	s.RunUntil(10)
+	promised := s.shownStart("w", tuttiv1.State_STATE_PROMISED)
+	s.send(90, nodeDown("b4-slice[1-4]", 1000))
+	s.finish(300).wantStart("w", 100, promised+5)
+}

@@ -52,9 +52,10 @@ func (r *roll) checkRoom(pass *wire.Pass) error {
 func (r *roll) roomOf(j *job) (least, most float64) {
 	nodes := j.nodesOn(r.cluster)
 	shortest, longest := j.limits(nil)
-	spares := (1 + nodes/256) * (armAhead + window)
+	machine := r.spareMachine(r.cluster, j)
+	spares := max(1+nodes/256, machine) * (armAhead + window)
 	if margin := r.margins[r.cluster]; margin > 0 {
-		spares += (3*nodes + 4*float64(len(j.submit.Pieces))) * (margin + padding)
+		spares += max(3*nodes+4*float64(len(j.submit.Pieces)), machine) * (margin + padding)
 	}
 	if j.mayEvict() {
 		// It keeps its nodes while its partners' are prepared.

@@ -65,3 +65,13 @@ func (l *layout) portions(cluster string, j *job, a *attempt) (least, most float
 	}
 	return least, most
 }
+
+// spareMachine bounds the slices that a job's hold keeps idle against the loss of a machine.
+func (l *layout) spareMachine(cluster string, j *job) (nodes float64) {
+	for i := range l.kinds[cluster] {
+		if kind := &l.kinds[cluster][i]; kind.Slices > 0 && j.nodesOn(cluster) >= 8 && l.mayTake(j, *kind) {
+			nodes = max(nodes, float64(kind.Slices))
+		}
+	}
+	return nodes
+}

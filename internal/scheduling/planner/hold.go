@@ -79,11 +79,11 @@ func spanOfClaim(spec *wire.Part, b *Claim) Span {
 // Committed returns the span of the committed claim.
 func (h *Hold) Committed() Span { return h.SpanOf(h.Row.Committed) }
 
-func (h *Hold) spareOf(c *Claim) []Span {
+func (p *Planner) spareOf(h *Hold, c *Claim) []Span {
 	if c.GetNoSpare() {
 		return nil
 	}
-	return append(spareFor(h.Row.Part.Job, h.SpanOf(c).From, c), h.keptClear(c)...)
+	return append(p.spareFor(h.Row.Part.Job, h.SpanOf(c).From, c), h.keptClear(c)...)
 }
 
 // Claims returns those that there are, with the committed one first.
@@ -135,7 +135,7 @@ func (all *holds) note(h *Hold) {
 func (p *Planner) laySpans(h *Hold) {
 	claims := h.Claims()
 	spans := []Span{h.SpanOf(claims[0])}
-	p.setSpare(h, h.spareOf(claims[0]))
+	p.setSpare(h, p.spareOf(h, claims[0]))
 	for _, move := range claims[1:] {
 		spans = append(spans, h.SpanOf(move).beyond(spans[0])...)
 	}
@@ -167,7 +167,7 @@ func (p *Planner) unbook(h *Hold) *part {
 // Arm keeps spares for a retired hold whose nodes have been named, until Disarm.
 func (p *Planner) Arm(h *Hold) {
 	p.holds.armed, p.holds.armedByJob[h.Row.Part.Job] = with(p.holds.armed, h), h
-	p.setSpare(h, h.spareOf(h.Row.Committed))
+	p.setSpare(h, p.spareOf(h, h.Row.Committed))
 }
 
 // Disarm gives up a hold's spares.
@@ -264,13 +264,13 @@ func (p *Planner) chooseNodes(pt *part, view *plan.Timeline, start int64) (claim
 	way = putBack(lower, fits, lines...)
 	claim = m.allowIn(&Claim{Start: start, Take: takeFrom(needs, free())})
 	// Where no node is left for a spare, it is kept all the same, in case one comes free.
-	claim.NoSpare = view != nil && hasSpare(lines[0], from, claim) && !hasSpare(view, from, claim)
+	claim.NoSpare = view != nil && p.hasSpare(lines[0], from, claim) && !p.hasSpare(view, from, claim)
 	return claim, way
 }
 
 // hasSpare reports whether a line has room for the spare of a hold, beside the hold itself.
-func hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
-	for _, spare := range spareFor(0, from, c) {
+func (p *Planner) hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
+	for _, spare := range p.spareFor(0, from, c) {
 		for lot, free := range line.Free(spare.From, spare.Until, nil) {
 			if spare.Take[lot] > 0 && free < c.Take[lot]+spare.Take[lot] {
 				return false

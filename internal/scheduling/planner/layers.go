@@ -121,7 +121,7 @@ func (p *Planner) Divide(count int, lots, heirs plan.Lots, closed []Span) {
 			claim.Take = bequeath(claim.Take, heirs, count)
 		}
 		h.spare = nil
-		p.setSpare(h, h.spareOf(h.Row.Committed))
+		p.setSpare(h, p.spareOf(h, h.Row.Committed))
 	}
 	p.Replan()
 }

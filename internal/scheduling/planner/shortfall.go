@@ -17,7 +17,7 @@ import (
 func (p *Planner) coverShortfalls(now core.Time) (short, stuck []*Hold) {
 	for _, h := range p.holds.covered {
 		if h.part != nil && h.Row.Committed != nil {
-			p.setSpare(h, h.spareOf(h.Row.Committed))
+			p.setSpare(h, p.spareOf(h, h.Row.Committed))
 		}
 	}
 	p.holds.covered = nil
@@ -38,7 +38,7 @@ func (p *Planner) coverShortfalls(now core.Time) (short, stuck []*Hold) {
 		}
 		if wanted.Take != nil {
 			swap(line, []Span{held}, []Span{sure})
-			p.setSpare(h, append(h.spareOf(h.Row.Committed), wanted.beyond(held)...))
+			p.setSpare(h, append(p.spareOf(h, h.Row.Committed), wanted.beyond(held)...))
 			p.holds.covered = append(p.holds.covered, h)
 		}
 	}

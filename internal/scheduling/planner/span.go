@@ -45,14 +45,14 @@ func (s Span) beyond(own ...Span) []Span {
 }
 
 // A hold of at least spareFrom nodes keeps one more idle at its start for each
-// spareEach, so that a failed node can be replaced.
+// spareEach, so that a failed node can be replaced. Slices fail together, so it keeps a machine's worth of those.
 const (
 	spareFrom = 8
 	spareEach = 256
 )
 
 // spareFor returns the spares of a claim whose span begins at a time. One whose nodes have prologs has more.
-func spareFor(job uint64, from int64, c *Claim) []Span {
+func (p *Planner) spareFor(job uint64, from int64, c *Claim) []Span {
 	nodes := Total(c.GetTake())
 	spares := 1 + nodes/spareEach
 	if c.GetProlog() {
@@ -60,8 +60,10 @@ func spareFor(job uint64, from int64, c *Claim) []Span {
 	} else if nodes < spareFrom {
 		return nil
 	}
-	take := make([]int32, len(c.Take))
-	take[slices.Index(c.Take, slices.Max(c.Take))] = spares
+	take, most := make([]int32, len(c.Take)), slices.Index(c.Take, slices.Max(c.Take))
+	if take[most] = spares; nodes >= spareFrom && p.cluster.HasSlices() {
+		take[most] = max(spares, int32(p.cluster.Classes[slices.Index(p.lots.ByClass(take), spares)].Slices))
+	}
 	return []Span{{job, from, from + c.Lead + int64(core.ArmAhead+core.StartWindow), take}}
 }
 

@@ -293,7 +293,7 @@ func (p *Planner) chooseInRoom(pt *part, start int64) *Claim {
 	for _, overVictims := range []bool{false, pt.seeksVictims()} {
 		line := l.lineFor(pt, overVictims)
 		if claim.Take = takeFrom(p.lots.Needs(pt.Needs), line.Free(from, span.Until, nil)); claim.Take != nil {
-			claim.NoSpare = !hasSpare(line, from, claim)
+			claim.NoSpare = !p.hasSpare(line, from, claim)
 			return claim
 		}
 	}
