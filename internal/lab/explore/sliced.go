@@ -39,6 +39,7 @@ func sliceMachines(siteFile string, d dice) string {
 // addSizes has most pieces say that a slice is enough. The rest want whole machines, where there are enough of those.
 func (r *run) addSizes(d dice) {
 	for _, job := range r.trace.Lines {
+		wanted := map[string]int{}
 		var size func(piece *trace.Piece)
 		size = func(piece *trace.Piece) {
 			whole := 0
@@ -47,11 +48,9 @@ func (r *run) addSizes(d dice) {
 					whole += class.Count
 				}
 			}
-			if piece.CPUs = 1; int(piece.Nodes)*len(job.Pieces) <= whole*len(r.site.Clusters) && int(piece.Nodes) <= whole && d.chance(0.6) {
+			if piece.CPUs = 1; wanted[piece.Cluster]+int(piece.Nodes) <= whole && d.chance(0.6) {
+				wanted[piece.Cluster] += int(piece.Nodes)
 				piece.CPUs, piece.Exclusive = pick[int32](d, 0, 0, 1, 8), d.chance(0.5)
-			}
-			if whole > 0 && nodesOn(job, piece.Cluster) > whole {
-				piece.CPUs, piece.Exclusive = 1, false
 			}
 			for i := range piece.Or {
 				size(&piece.Or[i])
@@ -61,15 +60,6 @@ func (r *run) addSizes(d dice) {
 			size(&job.Pieces[i])
 		}
 	}
-}
-
-func nodesOn(job *trace.Line, cluster string) (nodes int) {
-	for _, piece := range job.Pieces {
-		if piece.Cluster == cluster && piece.GPUs == 0 {
-			nodes += int(piece.Nodes)
-		}
-	}
-	return nodes
 }
 
 func (r *run) nodesOf(group, agent int) (names []string) {
