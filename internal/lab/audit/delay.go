@@ -104,6 +104,7 @@ func (h *history) reservedBy(lines map[string]*timeline, high *job, low *tenant)
 	beside := room
 	for _, n := range needs {
 		line := lines[n.cluster]
+		n.nodes += int(h.widest(line, high, now) - high.nodesOn(n.cluster))
 		room = max(room, h.roomAt(line, n, low, 0))
 		if reserved := h.mayBeReserved(n.cluster, now-jointAge, now, never); reserved > 0 {
 			beside = max(beside, h.roomAt(line, n, low, reserved))

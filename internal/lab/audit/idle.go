@@ -41,7 +41,8 @@ func (h *history) checkIdleness(v *Verdict) (planned int) {
 
 // dueAt returns a job of a ranked queue that any plan must start now, or nil.
 func (h *history) dueAt(line *timeline, queue []*job, now float64) *job {
-	if h.margins[line.cluster] > 0 || h.mayStand(line.cluster, now, now) != nil {
+	padded := func(j *job) bool { return h.widest(line, j, now) > j.nodesOn(line.cluster) }
+	if h.margins[line.cluster] > 0 || h.mayStand(line.cluster, now, now) != nil || slices.ContainsFunc(queue, padded) {
 		return h.dueWithAnyMargins(line, queue, now)
 	}
 	// The plan must not hang on a tie between two times.

@@ -93,11 +93,11 @@ func (h *history) dueWithAnyMargins(line *timeline, queue []*job, now float64) *
 		}
 		room := idle - float64(h.keptInDoubt(j, line.cluster, now)) - float64(h.keptFrom(j, line.cluster, now, now))
 		for _, higher := range queue[:i] {
-			if nodes := higher.nodesOn(line.cluster); nodes <= left {
-				room -= nodes
+			if higher.nodesOn(line.cluster) <= left {
+				room -= h.widest(line, higher, now)
 			}
 		}
-		if or(j.submit.Begin, now) <= now && j.nodesOn(line.cluster) <= room {
+		if or(j.submit.Begin, now) <= now && h.widest(line, j, now) <= room {
 			return j
 		}
 	}

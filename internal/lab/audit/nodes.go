@@ -62,6 +62,7 @@ func (h *history) checkNodes(v *Verdict) {
 	}
 	h.checkUpkeep(v)
 	h.checkSlices(v)
+	h.checkExclusions(v, uses)
 	for _, j := range h.jobs {
 		if !j.uncoupled {
 			h.checkRunsOnce(v, j)

@@ -197,7 +197,7 @@ func (h *history) hasRoom(j *job, n need, from, until float64) bool {
 	if slices.ContainsFunc(h.Upkeep, func(u record.Upkeep) bool { return u.Cluster == n.cluster && u.Sent <= until }) || j.mayBeCapped() && j.uncapped > from {
 		return false
 	}
-	var taken []string
+	taken := h.excluded(j)
 	for _, o := range h.faults {
 		if o.from <= until && o.back+cleanUp >= from && o.does(silent|nodeLost, []string{n.cluster}) {
 			if o.nodes == nil {

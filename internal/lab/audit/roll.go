@@ -267,7 +267,7 @@ func (r *roll) checkEntry(j *job, e *wire.Pass_Entry) error {
 		return fmt.Errorf("job %d is planned, although it is held", e.Job)
 	case time.Duration(e.Length).Seconds() < j.shortest(nil):
 		return fmt.Errorf("job %d is planned for less than its limit", e.Job)
-	case !j.workflow && e.Needs[0].Nodes != j.submit.Pieces[0].Nodes:
+	case !j.workflow && (e.Needs[0].Nodes < j.submit.Pieces[0].Nodes || int(e.Needs[0].Nodes-j.submit.Pieces[0].Nodes) > len(r.excluded(j))):
 		return fmt.Errorf("job %d is planned on %d nodes, but asked for %d", e.Job, e.Needs[0].Nodes, j.submit.Pieces[0].Nodes)
 	}
 	return nil

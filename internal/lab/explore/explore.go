@@ -166,6 +166,9 @@ func (r *run) prepare(siteFile string, draw func() *trace.Trace, log io.Writer) 
 	if r.hasReservations() {
 		r.trace = addReservations(r.trace, dice{rand.New(rand.NewPCG(r.seed, 51))})
 	}
+	if r.seed&excludingSeeds != 0 && r.seed&focusedSeeds == 0 {
+		r.addExclusions(dice{rand.New(rand.NewPCG(r.seed, 57))})
+	}
 	if r.hardStop {
 		r.trace.Stop += timeInTurn(r.trace.Lines) - drawn + timeAdded(r.trace.Lines)
 	}

@@ -43,6 +43,9 @@ var bugs = []bug{
 	{"urgent: any job is preempted", "scheduling/lobby/preemption.go", "spec.Preemptible && ", "!spec.Urgent && "},
 	{"urgent: the right counts each job alone", "scheduling/jobspec/urgency.go", "case inUse+more >", "case more >"},
 	{"slices: a job that wants a whole machine gets one", "contract/site/class.go", "(!need.Whole || c.Slices == 0)", "true"},
+	{"exclusions: a launch ignores them", "scheduling/fleet/run.go", "defer f.hide(task.Exclude)()", ""},
+	{"exclusions: a prolog ignores them", "scheduling/fleet/berth.go", "defer f.hide(b.task.Exclude)()", ""},
+	{"exclusions: a job is never padded", "scheduling/child/exclude.go", "padding := c.fleet.InTheWay(j.spec.Pieces[0])", "padding := int32(0)"},
 	{"slices: each is charged as a machine", "scheduling/fleet/names.go", "status.Portion = f.portion(nodes)", ""},
 	{"slices: fair-share counts a running one as a machine", "scheduling/child/occupancy.go", "fairshare.Cost(o.machines(), limit)", "fairshare.Cost(o.nodes, limit)"},
 	{"restores: ids do not jump", "scheduling/parent/restore.go", "counter.Last+r.Skip", "counter.Last"},
@@ -168,6 +171,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "urgent: ") {
 				first, seeds = urgentSeeds, 1000
+			}
+			if strings.HasPrefix(b.name, "exclusions: ") {
+				first, seeds = excludingSeeds|prologSeeds, 200
 			}
 			if strings.HasPrefix(b.name, "slices: ") {
 				first, seeds = slicedSeeds, 200

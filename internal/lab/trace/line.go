@@ -153,6 +153,7 @@ type Piece struct {
 	Limit    float64 `json:"limit,omitempty"`
 	// These are as in the API.
 	Exclusive  bool     `json:"exclusive,omitempty"`
+	Exclude    string   `json:"exclude,omitempty"`
 	Name       string   `json:"name,omitempty"`
 	Service    bool     `json:"service,omitempty"`
 	Needs      []string `json:"needs,omitempty"`
@@ -271,7 +272,7 @@ func (p Piece) Spec() *tuttiv1.Piece {
 	piece := &tuttiv1.Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, Cpus: p.CPUs, Memory: int64(p.Memory),
 		Gpus: p.GPUs, GpuType: p.GPUType, OnNodeLoss: nodeLossOf(p.OnNodeLoss), Storage: int64(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
-		Exclusive: p.Exclusive, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
+		Exclusive: p.Exclusive, Exclude: p.Exclude, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, other.Spec())
@@ -284,7 +285,7 @@ func PieceOf(p *tuttiv1.Piece) Piece {
 	piece := Piece{
 		Cluster: p.Cluster, Nodes: p.Nodes, MaxNodes: p.MaxNodes, Limit: p.Limit, CPUs: p.Cpus, Memory: Size(p.Memory),
 		GPUs: p.Gpus, GPUType: p.GpuType, OnNodeLoss: nodeLosses[p.OnNodeLoss], Storage: Size(p.Storage), PrepareLimit: p.PrepareLimit, Features: p.Features,
-		Exclusive: p.Exclusive, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
+		Exclusive: p.Exclusive, Exclude: p.Exclude, Name: p.Name, Service: p.Service, Needs: p.Needs, ReadyAfter: p.ReadyAfter, ReadyLimit: p.ReadyLimit,
 	}
 	for _, other := range p.Or {
 		piece.Or = append(piece.Or, PieceOf(other))

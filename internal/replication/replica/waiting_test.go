@@ -62,7 +62,9 @@ func TestAForgottenAcknowledgementCommitsNothingForAnAbsentLeader(t *testing.T) 
 	g.link([]*machine{forgetful, others[0], others[1]}, []*machine{forgetful, apart}, []*machine{absent, apart})
 	forgetful.restartOn(old)
 	g.log.Reset()
-	g.await(8*time.Second, "it to join", func() bool { return forgetful.replica.Recovered() || strings.Contains(g.log.String(), "elected leader") })
+	g.await(8*time.Second, "it to join", func() bool {
+		return forgetful.replica.Recovered() || strings.Contains(g.log.String(), "elected leader")
+	})
 	g.link([]*machine{forgetful, others[0], others[1]}, []*machine{absent, apart})
 	if g.run(15 * time.Second); job.done && job.err == nil {
 		t.Error("the absent leader acknowledged a job that the others have gone on without")
