@@ -19,7 +19,7 @@ func (t *trial) judgeLending(j *job) {
 		return
 	}
 	if j.Reservation == record.Lent {
-		t.judgeReturn(j)
+		t.judgeHaste(getsBack, j)
 		return
 	}
 	for _, a := range j.attempts {
@@ -28,20 +28,6 @@ func (t *trial) judgeLending(j *job) {
 			t.check(onlyBorrowers, nodes <= record.LentNodes, "%v started at %.2f, when such jobs had %d nodes with GPUs", j, a.from, nodes)
 		}
 	}
-}
-
-func (t *trial) judgeReturn(j *job) {
-	wait := float64(window)
-	for _, borrower := range t.jobs {
-		if borrower.Preemptible {
-			wait = max(wait, borrower.Grace+window)
-		}
-	}
-	if t.during(shaken, append(j.Clusters(), record.Parent)...).touch(j.acked, j.acked+wait) {
-		wait += window
-	}
-	due := j.late.passed(j.acked) + wait
-	t.check(getsBack, len(j.attempts) > 0 && j.attempts[0].launch <= due, "%v was taken at %.2f, and had not started by %.2f", j, j.acked, due)
 }
 
 // firmGPUs counts the lender's nodes with GPUs that jobs have at some time, which are neither preemptible nor in that reservation.

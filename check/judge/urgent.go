@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"tutti/check/record"
@@ -11,6 +12,7 @@ const preempting = "Urgent jobs"
 var (
 	forCause   = newRule(preempting, "a job is preempted only while an urgent or reserved one on one of its clusters has a start decided, and has not finished")
 	wholeGrace = newRule(preempting, "each of its scripts is told, and has the job's grace")
+	startsSoon = newRule(preempting, "an urgent job that only preemptible ones keep out starts within their grace and 5 s, or 5 s more if a leader is lost")
 	comesBack  = newRule(preempting, "it runs again")
 )
 
@@ -28,7 +30,59 @@ func (t *trial) preemptedAt(j *job, a *attempt) float64 {
 	return told
 }
 
+// judgeHaste is for a job that has only to wait for its victims' grace.
+func (t *trial) judgeHaste(r *rule, j *job) {
+	wait := float64(window)
+	for _, victim := range t.jobs {
+		if victim.Preemptible {
+			wait = max(wait, cmp.Or(victim.Grace, grace)+window)
+		}
+	}
+	if t.during(shaken, append(j.Clusters(), record.Parent)...).touch(j.acked, j.acked+wait) {
+		wait += window
+	}
+	due := union(j.cut, j.failing).passed(j.acked) + wait
+	t.check(r, len(j.attempts) > 0 && j.attempts[0].launch <= due, "%v was taken at %.2f, and had not started by %.2f", j, j.acked, due)
+}
+
+// blocked reports whether jobs that cannot be preempted had, or had been promised, too many of the GPUs that an urgent job needs when it came.
+func (t *trial) blocked(urgent *job) bool {
+	return slices.ContainsFunc(urgent.Pieces, func(piece record.Piece) bool {
+		left := record.GPUNodes - piece.Nodes
+		for _, j := range t.jobs {
+			placed := len(j.attempts) > 0 && j.attempts[0].launch <= urgent.acked+slack ||
+				slices.ContainsFunc(j.end.History, func(event record.Event) bool { return event.T != 0 && event.At <= urgent.acked+slack })
+			if j != urgent && !j.Preemptible && placed && urgent.end.Submitted <= t.lastNeeded(j)+slack {
+				left -= t.gpuNodesOf(j, piece.Cluster)
+			}
+		}
+		return left < 0
+	})
+}
+
+// gpuNodesOf counts those of a cluster that a job asked for, or got all the same.
+func (t *trial) gpuNodesOf(j *job, cluster string) (nodes int) {
+	for _, piece := range j.Pieces {
+		if piece.Cluster == cluster && piece.GPUs > 0 {
+			nodes += piece.Nodes
+		}
+	}
+	for _, a := range j.attempts {
+		for _, script := range a.scripts {
+			for _, node := range script.Nodes {
+				if own, _, gpus := t.Locate(node); gpus && own == cluster && j.Pieces[script.Piece].GPUs == 0 {
+					nodes++
+				}
+			}
+		}
+	}
+	return nodes
+}
+
 func (t *trial) judgePreemptions(j *job) {
+	if j.Urgent && !t.blocked(j) {
+		t.judgeHaste(startsSoon, j)
+	}
 	for i, a := range j.attempts {
 		told := t.preemptedAt(j, a)
 		if told == never {

@@ -14,6 +14,7 @@ var urgentForgeries = []forgery{
 	{forCause, func(f *forge) { f.preempt(); f.ask("flow").Urgent = false }},
 	{forCause, func(f *forge) { f.preempt(); f.end(flow).History[0].At = 106 }},
 	{wholeGrace, func(f *forge) { f.preempt(); f.ask("next").Grace = 7 }},
+	{startsSoon, (*forge).preempt},
 	{comesBack, func(f *forge) { f.preempt(); f.Notes = f.Notes[:len(f.Notes)-1] }},
 	{requeueOnly, func(f *forge) { f.preempt(); f.ask("next").Preemptible = false }},
 }
@@ -22,4 +23,15 @@ func TestAJobThatAgreedMayBePreempted(t *testing.T) {
 	for _, r := range []*rule{forCause, wholeGrace, comesBack, requeueOnly} {
 		onlyIf(t, r, (*forge).preempt, nil)
 	}
+}
+
+func TestAnUrgentJobWaitsOnlyForThoseThatCannotBePreempted(t *testing.T) {
+	onlyIf(t, startsSoon, func(f *forge) {
+		f.preempt()
+		f.ask("plain").Pieces[0].GPUs, f.ask("plain").Pieces[0].Nodes, f.note(plain).Launch = 1, 12, 81
+	}, map[string]func(*forge){
+		"it leaves room":    func(f *forge) { f.ask("plain").Pieces[0].Nodes-- },
+		"it started later":  func(f *forge) { f.note(plain).Launch = 83 },
+		"it is preemptible": func(f *forge) { f.ask("plain").Preemptible = true },
+	})
 }

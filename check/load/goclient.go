@@ -92,6 +92,8 @@ func (p *player) askGo(ctx context.Context, c *client.Client, call *record.Call)
 		return one(c.Update(ctx, &tuttiv1.UpdateRequest{Id: call.ID, Limit: &call.Limit, Key: key(call)}))
 	case record.Dismiss:
 		return one(c.CancelPiece(ctx, call.ID, len(call.Ask.Pieces)-1))
+	case record.Restart:
+		return one(c.Signal(ctx, &tuttiv1.SignalRequest{Id: call.ID, Signal: &tuttiv1.Signal{Restart: true}, Key: key(call)}))
 	case record.End:
 		_, err := c.Partners(ctx, &tuttiv1.PartnersRequest{Name: record.Sites[1], Change: &tuttiv1.PartnersRequest_End{End: true}})
 		return nil, err

@@ -26,7 +26,7 @@ func (p *player) survivorScript(ask *record.Ask) string {
 }
 
 // survivors submits jobs that ask to outlive a node, and has the script's machine, or the last, die under each.
-// The last two are preemptible, and an urgent workflow wants their nodes at about the time of the replacement.
+// The last two are restarted before that. They are preemptible, and an urgent workflow wants their nodes at about the time of the replacement.
 func (p *player) survivors(dice *rand.Rand) {
 	for i, onLoss := range []string{record.Replace, record.Replace, record.Continue, record.Continue, record.Replace, record.Replace} {
 		ask := &record.Ask{Name: fmt.Sprint("survivor", i), Limit: 900, Pieces: []record.Piece{{Cluster: record.Crowd[i%2], Nodes: 3, OnNodeLoss: onLoss}}}
@@ -36,11 +36,14 @@ func (p *player) survivors(dice *rand.Rand) {
 			ask.Pieces[0].Nodes, ask.Pieces[0].GPUs, hurry = halfOfGPUs, 1, hurry+between(dice, -1, 4)
 		}
 		p.tasks.Go(func() {
-			if pieces := p.awaitNodes(accepted{ask, p.submit(p.admin, record.Go, ask)}); pieces != nil {
+			job := accepted{ask, p.submit(p.admin, record.Go, ask)}
+			if pieces := p.awaitNodes(job); pieces != nil {
 				target.Node, target.Spare = pieces[0][i%2*2], pieces[0]
 				p.targets.Add(target)
 			}
-			if ask.Preemptible && record.Sleep(p.playing, hurry-record.Now()) {
+			if ask.Preemptible && record.Sleep(p.playing, 20) {
+				p.insist(p.admin, about(record.Restart, record.Go, job))
+				record.Sleep(p.playing, hurry-record.Now())
 				p.hurry(i, ask.Pieces[0].Cluster, "c")
 			}
 		})

@@ -7,7 +7,7 @@ import (
 	"tutti/check/record"
 )
 
-const halfOfGPUs = 6
+const halfOfGPUs = record.GPUNodes / 2
 
 // emergencies gives half of some clusters' GPUs to a preemptible job that uses all its grace, and then asks urgently for more than the other half.
 func (p *player) emergencies(dice *rand.Rand) {

@@ -65,6 +65,7 @@ const (
 	Settle   = "settle" // as failed
 	Priority = "priority"
 	Extend   = "extend"
+	Restart  = "restart" // of a piece
 	Dismiss  = "dismiss" // Cancel, of the last piece alone
 	Attend   = "attend"  // the whole of an interactive job. From is when its user vanished, if that happened
 	Drain    = "drain"

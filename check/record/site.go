@@ -31,10 +31,10 @@ const (
 	Reserver = "reserver"
 	Capped   = "capped"
 	Ration   = 2
-	// Lent is another reservation of Reserver's. It has LentNodes of Lender's nodes with GPUs, which is half of them.
+	// Lent is another reservation of Reserver's. It has LentNodes of Lender's nodes with GPUs.
 	Lent      = "lent"
 	Lender    = "a"
-	LentNodes = 6
+	LentNodes = GPUNodes / 2
 	// OnShift is the account that may submit urgent jobs.
 	OnShift = "shift"
 	// BallastName is a held array of BallastTasks on Rank, which makes listings long.
@@ -43,6 +43,9 @@ const (
 
 	// KeepFor is how many seconds finished jobs are kept, if they expire.
 	KeepFor = 30
+
+	// GPUNodes is how many of a cluster's nodes have GPUs.
+	GPUNodes = crowdNodes + 1 - firstGPUNode
 
 	crowdNodes    = 48
 	firstGPUNode  = 37
