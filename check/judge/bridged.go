@@ -33,13 +33,14 @@ func (t *trial) slurmFailing(j *job) spans {
 	return all
 }
 
-// unconfirmed gives the rest of each outage of the controller in which one of a job's scripts on Slurm ended. That end may have been Slurm's doing.
+// unconfirmed gives the seconds after a job's script on Slurm failed while the controller was away. That may have been Slurm's doing.
 func (t *trial) unconfirmed(j *job) (all spans) {
 	for _, outage := range t.during(unruled, record.Bridged) {
 		for _, a := range j.attempts {
 			for _, script := range a.scripts {
-				if groupOf(t.agentOf(script)) == record.Bridged && outage.from <= script.Last && script.Last <= outage.to-recovery {
-					all = append(all, span{script.Last, outage.to})
+				failed := script.Exit != nil && *script.Exit != 0
+				if failed && groupOf(t.agentOf(script)) == record.Bridged && outage.from <= script.Last && script.Last <= outage.to-recovery {
+					all = append(all, span{script.Last, script.Last + window})
 				}
 			}
 		}

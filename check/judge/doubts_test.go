@@ -18,14 +18,16 @@ func TestAWorkflowRunsOnIfAMachineFallsSilentAfterItsPieceHasCompleted(t *testin
 	})
 }
 
-func TestAnEndOnSlurmMayBeUnknownWhileItsControllerIsAway(t *testing.T) {
+func TestAFailureOnSlurmMayBeUnknownWhileItsControllerIsAway(t *testing.T) {
 	onlyIf(t, realDoubt, func(f *forge) {
 		f.Mixed, f.ask("flow").Pieces[1].Cluster, f.Notes[3].Nodes = true, record.Bridged, []string{"s01"}
+		f.Notes[3].Exit = new(4)
 		f.fault(record.Kill, 111, 120, record.Controller)
 		f.see(117, flow, record.Unsure)
 	}, map[string]func(*forge){
 		"no fault":             noFault,
 		"it ended before that": func(f *forge) { f.Faults[0].From = 113 },
+		"it was stopped":       func(f *forge) { f.Notes[3].Exit = nil },
 		"it is still running":  func(f *forge) { f.Notes[3].Last = 119 },
 	})
 }
