@@ -229,3 +229,18 @@ func TestAScriptWaitsForAServiceThatStartsAgain(t *testing.T) {
 		t.Error(job)
 	}
 }
+
+func TestAWorkflowRunsAgainIfAnOutageTakesItsWaitingPiecesTime(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, 12*time.Second, "sleep 600", "echo $TUTTI_ATTEMPT > began")
+	spec.Pieces[0].Name, spec.Pieces[0].Service, spec.Pieces[0].Script.Ready, spec.Pieces[1].Needs = "db", true, "test -e up", []string{"db"}
+	id := s.running(spec).Summary.Id
+	undo := s.kill(ash, trace.AllReplicas)
+	s.touch("up")
+	time.Sleep(13 * time.Second)
+	check(s, undo())
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	if began := s.read("began"); began == "1" {
+		t.Error("it began in the outage")
+	}
+}

@@ -179,7 +179,7 @@ func (h *history) endsAttempt(j *job, a *attempt, run *record.Run, lost, end flo
 	}
 	stopped := end
 	if h.faults.on(run).during(lost, lost+lag, silent, []string{run.Cluster}) {
-		stopped = max(end, lost+h.frozenAfter(j, run)+renewalGap)
+		stopped = max(end, h.fenceOf(j, run, lost))
 	}
 	if i := slices.Index(j.attempts, a) + 1; left == 0 && !j.workflow {
 		// No run shows for how long it waited.
@@ -196,6 +196,18 @@ func (h *history) endsAttempt(j *job, a *attempt, run *record.Run, lost, end flo
 	default:
 		return onLoss == trace.Replace && replaced < nodesOf(run) && end >= lost+a.patience(lost)-2*lag
 	}
+}
+
+// fenceOf returns when a run that fell silent at some time is known to have stopped. A scheduler that was killed whole
+// before then cannot tell how long it was away, and counts afresh.
+func (h *history) fenceOf(j *job, run *record.Run, lost float64) float64 {
+	span := h.frozenAfter(j, run) + renewalGap
+	for _, f := range h.Faults {
+		if f.Fault == trace.Kill && f.Who == trace.AllReplicas && f.Target == run.Cluster && f.At < lost+span {
+			lost = max(lost, f.At+f.For)
+		}
+	}
+	return lost + span
 }
 
 // awaitsNodes reports whether an attempt may have been waiting at some time for the replacement of all that it had.
