@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/trace"
 )
 
@@ -59,10 +58,10 @@ func TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob(t *testing.T) {
 	s.slurm(ash, "scontrol", "update", "NodeName=ash3", "AvailableFeatures=rare", "ActiveFeatures=rare")
 	s.awaitPlan(s.queue("--nodes=2", "--nodelist=ash[2-3]", "--time=10"))
 	due := time.Now().Add(10 * time.Minute)
-	// Just after one of backfill's passes, nothing says which nodes the next job needs: the bridge reads no constraint with a count.
+	// Just after one of backfill's passes, nothing says which nodes the next job needs: the bridge reads no constraint in brackets.
 	marker := s.queue("--nodes=3", "--time=1")
 	s.awaitPlan(marker)
-	higher := s.queue("--constraint=rare*1", "--time=30")
+	higher := s.queue("--constraint=[rare|rare]", "--time=30")
 	s.slurm(ash, "scancel", marker)
 	id := s.submit(s.workflow("true", "true")).Id
 	first, held := s.reservation(), time.Now()
@@ -85,24 +84,34 @@ func TestBridgeHoldGoesWithinACycleIfItDelaysAHigherJob(t *testing.T) {
 
 func TestBridgeWaitsForThePlanOfAHigherJobThatCameFirst(t *testing.T) {
 	s := newBridgedSite(t, true)
-	check(t, s.wrongBesideAnUnplannedJob(func(spec *tuttiv1.JobSpec) func() uint64 {
+	_, lateBy := s.promiseBesideAnUnplannedJob(func(spec *tuttiv1.JobSpec) func() uint64 {
 		return func() uint64 { return s.submit(spec).Id }
-	}))
+	})
+	if late := lateBy(); late > time.Minute {
+		t.Errorf("the higher job is planned %v late", late)
+	}
 }
 
-func TestBridgeIsKnownToDelayAHigherJobThatCameWhileAWorkflowWaited(t *testing.T) {
+func TestBridgeGivesWayToAHigherJobThatCameWhileAWorkflowWaited(t *testing.T) {
 	s := newBridgedSite(t, true)
-	knownbug.Expect(t, "order on a Slurm cluster", s.wrongBesideAnUnplannedJob(func(spec *tuttiv1.JobSpec) func() uint64 {
+	id, lateBy := s.promiseBesideAnUnplannedJob(func(spec *tuttiv1.JobSpec) func() uint64 {
 		revive, id := s.kill(birch, trace.AllReplicas), s.submit(spec).Id
 		return func() uint64 {
 			check(t, revive())
 			return id
 		}
-	}))
+	})
+	job := s.await(id, "a start, or a second attempt", func(job *tuttiv1.Job) bool {
+		return job.Attempt > 1 || job.Summary.State != tuttiv1.State_STATE_PROMISED
+	})
+	if job.Summary.State == tuttiv1.State_STATE_RUNNING {
+		t.Fatalf("it has started, and the higher job is planned %v late", lateBy())
+	}
+	s.eventually("the higher job to have its start back", func() bool { return lateBy() <= time.Minute })
 }
 
-// wrongBesideAnUnplannedJob says if a workflow delays a higher job. What prepare returns lets it be held, just after that job has come.
-func (s *bridgedSite) wrongBesideAnUnplannedJob(prepare func(*tuttiv1.JobSpec) func() uint64) error {
+// promiseBesideAnUnplannedJob returns a workflow, and how late a higher job is planned. What prepare returns lets it be held, just after that job has come.
+func (s *bridgedSite) promiseBesideAnUnplannedJob(prepare func(*tuttiv1.JobSpec) func() uint64) (id uint64, lateBy func() time.Duration) {
 	s.queue("--nodes=2", "--nodelist=ash[1-2]", "--time=2")
 	// It looks as if the two nodes that are soon free would do for this one,
 	// since the bridge reads no list that names only some of a job's nodes.
@@ -117,17 +126,19 @@ func (s *bridgedSite) wrongBesideAnUnplannedJob(prepare func(*tuttiv1.JobSpec) f
 	due := time.Now().Add(2 * time.Minute)
 	s.slurm(ash, "scontrol", "update", "JobId="+higher, "StartTime=now")
 	s.slurm(ash, "scancel", marker)
-	s.await(proceed(), "a promise", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING })
-	if at := s.awaitPlan(higher); at.After(due.Add(time.Minute)) {
-		return fmt.Errorf("the higher job is planned %v late", at.Sub(due))
-	}
-	return nil
+	id = proceed()
+	s.await(id, "a promise", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING })
+	return id, func() time.Duration { return s.awaitPlan(higher).Sub(due) }
 }
 
 // wrongBehind says if a workflow for ash's two idle nodes is not promised them, behind a job that waits for what one on ash1 has.
 func (s *bridgedSite) wrongBehind(scarce string) error {
 	s.awaitPlan(s.queue("--nodelist=ash1", "--time=600", scarce))
 	s.awaitPlan(s.queue("--time=240", scarce))
+	return s.wrongOnIdleNodes()
+}
+
+func (s *bridgedSite) wrongOnIdleNodes() error {
 	time.Sleep(3 * time.Second) // A quote may come from a scan of 2 s ago.
 	id := s.submit(s.workflow("sleep 600", "sleep 600")).Id
 	start := timeOf(s.await(id, "a promise", func(job *tuttiv1.Job) bool { return job.Summary.State != tuttiv1.State_STATE_WAITING }).Summary.Start)
@@ -145,6 +156,14 @@ func TestBridgeKeepsNoIdleNodeForAJobThatWaitsForAGenericResource(t *testing.T) 
 	s := newBridgedSite(t, true, "GresTypes=fpga", "SchedulerParameters=bf_interval=2")
 	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "Gres=fpga:1")
 	check(t, s.wrongBehind("--gres=fpga:1"))
+}
+
+func TestBridgeKeepsNoIdleNodeForAJobThatWaitsForACountOfAFeature(t *testing.T) {
+	s := newBridgedSite(t, true, "SchedulerParameters=bf_interval=2")
+	s.slurm(ash, "scontrol", "update", "NodeName=ash1", "AvailableFeatures=rare", "ActiveFeatures=rare")
+	s.awaitPlan(s.queue("--nodelist=ash1", "--time=600"))
+	s.queue("--constraint=rare*1", "--nodes=2", "--time=240") // Backfill never plans such a job.
+	check(t, s.wrongOnIdleNodes())
 }
 
 func TestBridgeKeepsAnAdminsReservationOffAHoldThatHasMoved(t *testing.T) {

@@ -54,7 +54,7 @@ func (b *book) answerTrouble(h *hold, t trouble) {
 	default:
 		b.timeLateness(h, t)
 		b.suspect(h, t.node)
-		b.bar(h, t.why)
+		b.bar(h, ban{reason: t.why})
 	}
 }
 

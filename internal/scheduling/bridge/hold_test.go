@@ -50,6 +50,11 @@ func TestHoldGoesIfItDelaysAHigherJob(t *testing.T) {
 	if q := r.quote(partOf(1000, 2)); q.Turn {
 		t.Error("it was offered another hold before Slurm had planned without the first")
 	}
+	back := &wire.Hold{Part: partOf(1000, 2), Attempt: 2, Revision: 1, Start: int64(at(1300)), Tasks: []*wire.Task{{}}, FallsBack: true}
+	r.say(&wire.ToChild{Body: &wire.ToChild_Hold{Hold: back}})
+	if last(r, (*wire.ToParent).GetHeld).GetOk() {
+		t.Error("it fell back on an earlier promise, in the same job's way")
+	}
 }
 
 func TestHoldGoesIfAHigherJobTurnsOutToNeedItsNodes(t *testing.T) {

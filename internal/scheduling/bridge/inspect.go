@@ -46,7 +46,7 @@ func (b *book) inspect(h *hold) {
 			b.giveUp(h, "its start has drifted with its home's clock, to when its nodes are taken")
 		}
 	} else if delayed := b.delayedBy(h, r); delayed != 0 {
-		b.bar(h, fmt.Sprintf("its hold delayed Slurm's job %d, which ranks higher", delayed))
+		b.giveWay(h, delayed)
 	} else if h.hasUnheard(r) && !h.atGate() && b.env.Now() >= core.Time(r.From).Add(-b.view.lead(h.row.Part)) {
 		// Such a node may yet come in time, so the hold stays if no other can be had.
 		b.moveNodes(h)
@@ -141,14 +141,23 @@ func (b *book) moveTo(h *hold, s span) (moved bool) {
 type ban struct {
 	until  core.Time
 	reason string
+	// outranked is set if that was for a higher job. It may then not fall back on an earlier promise either.
+	outranked bool
+}
+
+// giveWay gives a hold up for a job that it has delayed.
+func (b *book) giveWay(h *hold, delayed uint64) {
+	h.fallback = nil
+	b.bar(h, ban{reason: fmt.Sprintf("its hold delayed Slurm's job %d, which ranks higher", delayed), outranked: true})
 }
 
 // bar gives a hold up, and keeps its workflow from another until backfill has had a pass.
-func (b *book) bar(h *hold, reason string) {
+func (b *book) bar(h *hold, n ban) {
 	if b.view != nil {
-		b.barred[h.id.Job] = ban{b.env.Now().Add(b.view.Cycle + passTime), reason}
+		n.until = b.env.Now().Add(b.view.Cycle + passTime)
+		b.barred[h.id.Job] = n
 	}
-	b.giveUp(h, reason)
+	b.giveUp(h, n.reason)
 }
 
 // delayedBy returns a higher job that backfill's next pass has planned later because of a new

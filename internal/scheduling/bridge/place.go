@@ -60,6 +60,8 @@ func (b *book) reserve(m *wire.Hold) *reservation {
 	left, lead := start.Sub(b.env.Now()), b.view.lead(spec)
 	s := b.view.spanFor(spec, start)
 	switch {
+	case b.barred[spec.Job].outranked:
+		return nil
 	case m.FallsBack && left >= leastLeadTime:
 		return b.reserveOn(b.board(spec), spec, s)
 	case left < lead-core.TentativeLife:
