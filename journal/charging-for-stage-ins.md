@@ -12,4 +12,6 @@ The same entry names the node and the files of a stage-in that failed, so `tutti
 
 The explorer had allowed fair-share to exceed the history by the stage-ins. It now demands that they agree, and both judges expect the stage-ins in the history.
 
-**What is left.** A leader that dies has not charged for its last minute. On a Slurm cluster a stage-in is in Slurm's accounts, and not in Tutti's history.
+**What is left.** A leader that dies has not charged for its last minute.
+
+**On a Slurm cluster** a stage-in was at first only in Slurm's accounts. A bridge now sends the same report. It counts from its order to the pilot's last word before go, or before the pilot is dropped.

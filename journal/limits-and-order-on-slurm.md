@@ -48,3 +48,29 @@ Neither has a better default than today's.
 
 The bridge, the pilot and the guards each gave a silent node up at the node timeout, which failed a `no_requeue` piece that a pause would have left whole. All three take that time from one place, and for such a piece it is now its limit.
 Waiting for the fence was the other option, but Slurm already judges its nodes, and ends the job of a dead one after `SlurmdTimeout`. So a dead node keeps the others for 5 minutes by default, and not 2.
+
+## A higher job that came after the workflow
+
+We had argued that a part cannot wait for later arrivals, since there is always a newer one. But it need not wait to *hold*. It holds at once, and only its start waits for the plans of the higher jobs that came before the hold.
+Later ones have no claim on a promise. That wait ends within a cycle and 10 s, however busy the cluster is, and the hold can be taken back all that time. With the default cycle it costs a workflow on idle nodes up to 30 s, if a higher job has just come.
+
+The rule alone passed in the model, and left the real job 59 minutes late. Real Slurm showed two more causes:
+
+- The hold was chosen by a scan from just before the job came. Later scans now add the jobs that were eligible by then.
+- The hold did give way, but its start had been moved, so the parent fell back on the first T, and a fallback heeds no rank. A workflow that has given way now has no fallback.
+
+The expected failure looked at the job's first plan, which is made with the hold in place. `TestBridgeGivesWayToAHigherJobThatCameWhileAWorkflowWaited` demands that no piece starts, and that the job has its start back to within the same minute.
+
+**What cannot be kept.** Slurm shows which nodes a job needs only by planning it, and has no reservation that yields. Take two jobs for which `squeue` prints the same, of which a site's topology or plug-in lets only one use an idle node.
+Until backfill plans them, a bridge that takes the node delays the first, and one that leaves it idles it for the second. So a job can lose one cycle to a hold, and one that backfill never reaches is only guessed at. That one has no reserved start in Slurm either.
+
+## Idle nodes that a waiting job cannot use
+
+| The job | It was guessed | Now |
+| --- | --- | --- |
+| asks for a total of GPUs or of a feature, and has a plan | onto any nodes of the plan's kinds | onto as many of each kind as the plan has. Nodes of a kind are alike, so that is sure to do |
+| the same, with a start and no nodes | as soon as any nodes were free | no sooner than that start, as for a licence |
+| counts a feature, and has no plan | onto any nodes | by its counts. We had hoped not to read them, but 22.05 gave a job of two nodes with `rare*1` no plan in 300 s |
+| stands behind 64 others with no plan | to want its nodes from now | from when it would first fit. One that is no narrower or shorter than an earlier one takes that one's time, so 64 more searches serve a deep queue |
+
+The totals of GPUs were tried only on canned output. The test of a hold that gives way had misled the bridge with a count, and now does so with a constraint in brackets.

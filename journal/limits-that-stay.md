@@ -36,7 +36,7 @@ Their records were not kept, so no run can now show their causes. A run that pas
 
 A pending Slurm job that named a type was guessed onto every node with GPUs. That had no argument, and the type is now read. Counts still are not, which can only make a workflow wait.
 
-Counts for each node or task are now read too. A job's total is not, since it may be spread over more nodes than `squeue` shows.
+Counts for each node or task are now read too. A job's total may be spread over more nodes than `squeue` shows, so it [goes by the plan](limits-and-order-on-slurm.md#idle-nodes-that-a-waiting-job-cannot-use).
 
 ## What outlives a Slurm
 

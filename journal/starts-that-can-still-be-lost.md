@@ -1,6 +1,6 @@
 # Four ways in which a start or an order can still be lost
 
-The first two cannot be fixed. The other two can, and are not.
+The first two cannot be fixed. The other two could, and have been since: see the end of each one's file.
 
 **[A lost order](bugs/bug-032-lost-order-and-later-starts.md).** When the later job is due, an order that is on its way looks the same as one that is lost. To keep the order of starts in the second case, the later job must wait in both.
 Its reserved start is now and it delays nobody, so promise 4 says that it starts. It is backfill, and the earlier job keeps its nodes and its rank.

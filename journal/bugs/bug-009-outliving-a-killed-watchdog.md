@@ -37,3 +37,7 @@ The process can still run beside its own job's next attempt elsewhere, as one th
 It is too small a mark to kill by, since all scripts share it. One that clears it on purpose escapes, as one that calls itself `agent` did before. A finite hard limit could not be shed at all, but would break `ulimit -x unlimited`.
 Test: `TestAStrangersDaemonLeavesAMachineFit`.
 The outside check's mixed seed 4 showed the fault: three nodes stayed drained, and one suspect was a `slurmd` that had been restarted. With the bit, none did.
+
+**Why nothing more can be done.** Take a job's daemon that has reset its limits, session and environment, and one that `cron` started for the same owner in the same second, with the same settings. Once the watchdog is dead,
+both are children of `init` in the agent's own control group or in none, and the kernel keeps no record of an earlier parent. One must be killed and the other spared. A second watcher only moves the question to its own death.
+Each mark that a process cannot shed needs a privilege, or takes something from every script, as the table and the hard limit show. An admin who can grant a privilege can delegate a control group.

@@ -10,3 +10,5 @@ The same message is given when [a silent agent's script keeps the nodes](bug-038
 
 **Run again,** still with no cause. `check run --plan mixed --seed 29` on one crowded machine made 73 faults and judged 1,547 promised starts, and none was given up with this message.
 Nor did 3,500 explorer seeds lose a start, under an audit that [no longer takes any failed node as an excuse](../specifying-the-plan.md#the-audit). The run on 126 machines was not repeated.
+
+**Later.** The same message came back on a site of the same kind, with its record kept. [That had a cause](bug-2401-three-alarms-on-silent-machines.md#a-start-is-lost-for-busy-nodes), which is fixed and tested.

@@ -14,3 +14,5 @@ Reading all of each job's constraints would mean writing Slurm's own node select
 **Test.** `TestHoldNeverDelaysAHigherJobThatHasNoPlanYet` is expected to fail.
 
 **Settled.** See [what a bridge can keep of limits and order](../limits-and-order-on-slurm.md).
+
+**Later.** A piece now waits for [every higher job that came before its hold](../limits-and-order-on-slurm.md#a-higher-job-that-came-after-the-workflow).

@@ -10,3 +10,6 @@
 bound of 5 s, and to start without agreeing would break "together or not at all". We did not look for further savings in a new leader's work.
 
 **Test.** `TestAStartOutlastsItsLeaderOnAStarvedMachine`, which is expected to fail.
+
+**Later.** No saving could close it. Go needs word from a leader of each cluster after its nodes are armed, and before T + 4 s. Whatever that costs, there is a share of a processor that does not pay for it, down to none at all.
+The parent then sees just what it would if the cluster had lost power, when starting the others would start them alone. Promise 1 lists this among the causes of a missed T.

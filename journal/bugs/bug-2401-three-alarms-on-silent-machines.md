@@ -61,3 +61,7 @@ One of those, `dies-under-step`, was 67 node-seconds over, and has not been look
 
 `machines` with seed 7 passed. `mixed` with seed 4 broke one rule, for one workflow: it was shown as `unknown` for half a second, 4.5 s after a piece had failed, and then rightly as `failed`.
 Its other piece was on a Slurm cluster whose controller was down from before that failure until after. Whether the bridge or the rule is at fault is not known.
+
+**Its cause** was the bridge's. The record has that piece's SIGTERM at 19510.98, and the verdict 5.08 s later. A piece that is stopped for a failed partner ends as `failed`, which may also be Slurm's doing, so the bridge waited 5 s for the controller.
+An end that is not told is `unknown` after 4.5 s. For a script that the bridge has stopped itself, it now waits 3.5 s: `TestAPieceWhosePartnerFailsIsNeverUnknownThoughTheControllerIsAway`.
+We did not drop the wait, since a preemption can kill a piece's tasks, and so its partner, before its pilot hears of it. A script that fails by itself keeps the whole 5 s, in which its pilot may yet have Slurm's signal. `unknown` is then the true answer.

@@ -19,3 +19,5 @@ That is a known issue, which `TestKnownAJobThatWaitsForALicenceKeepsIdleNodes` s
 **Tests.** `TestScanSaysWhichNodesAPendingJobCanUse`, `TestArrayKeepsOnlyTheNodesThatItCanUse`, `TestJobThatIsPlannedPartlyOutsideIsNotGuessedSooner`.
 
 **Settled.** See [what a bridge can keep of limits and order](../limits-and-order-on-slurm.md).
+
+**Later.** [Totals and counts](../limits-and-order-on-slurm.md#idle-nodes-that-a-waiting-job-cannot-use) are now allowed for.

@@ -9,3 +9,5 @@
 **Test.** `TestArrayThatCannotStartKeepsNoIdleNode`.
 
 **What is left.** An array that stands behind 64 other jobs with no plan gets no guess at all, and claims its nodes from now. `TestKnownAnArrayDeepInTheQueueKeepsNodesThatItCannotUse` is expected to fail.
+
+**Later.** It now claims them [from when it would fit](../limits-and-order-on-slurm.md#idle-nodes-that-a-waiting-job-cannot-use).
