@@ -57,6 +57,7 @@ func TestSrunAndSallocMakeJobsOfTheirOwn(t *testing.T) {
 		want          string
 	}{
 		{"srun -p ash -t 1 -N2 -n4 -l sh -c", "echo $SLURM_NTASKS $MINE $SLURM_JOB_NAME", 0, `^(\d: 4 kept sh\n){4}$`},
+		{"srun -p ash -t 1 -c2 -x ash[1-3] sh -c", "echo $SLURM_CPUS_PER_TASK $SLURMD_NODENAME", 0, "^2 ash4\n$"},
 		{"srun -p ash -t 1 --mem=1G sh -c", "exit 7", 7, ""},
 		{"srun -p ash -t 1 -n1 : -p birch -n2 sh -c", "echo $TUTTI_CLUSTER", 0, `(?s)birch.*birch`},
 		{"salloc -p birch -t 1 -N3 sh -c", "srun echo $SLURM_JOB_NODELIST $PWD; exit 3", 3, `Granted job allocation \d+\n(birch\[1-3\] ` + s.work + `\n){3}$`},
@@ -69,6 +70,7 @@ func TestSrunAndSallocMakeJobsOfTheirOwn(t *testing.T) {
 			t.Errorf("%s left %v", c.line, job)
 		}
 	}
+	sh.shows(s.says(0, "squeue", "-t", "all", "-o", "%x"), `ash\[1-3\]`)
 	before := s.lastJob().Id
 	sh.shows(s.says(1, "srun", "-p", "ash", "-t", "1", "--multi-prog", "x"), "multi-prog")
 	sh.shows(s.says(1, "salloc", "-p", "ash", "-t", "1", "--array=1-3"), "array")

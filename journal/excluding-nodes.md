@@ -25,3 +25,8 @@ The padding is counted again every 10 s, and is not saved: a new leader learns i
 A waiting job may keep its excluded nodes idle, hence the limit of 128. Its expected start can slip when another of them comes free.
 
 That slip is why a hold cannot be padded late. It would need the whole padding from its first quote, in its spares and swaps too. That is not built, so whatever gets a hold is refused.
+
+## How it is judged
+
+Traces take `exclude`, and bit 57 of the explorer's seeds draws it. The audit lets a job be planned as wider by no more than its excluded nodes, and judges delays and idleness for that width.
+Planted bugs show that it catches a launch or a prolog on an excluded node, and a job that is never padded. In 480 seeds and six busy traces of 600 jobs it found nothing. By hand, `squeue -o %x` was found empty.

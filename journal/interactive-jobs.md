@@ -35,6 +35,7 @@ A model that had not written the code typed the same lines into Tutti and a real
 - SIGUSR1 was dropped, `-D sub` led to `sub/sub`, and `--pty` lost `--export`.
 - `--immediate` took a prolog for busy nodes, and `salloc` lacked it.
 
-One difference stays: Slurm sends the tasks SIGINT at the second Ctrl-C, and shows what they then write. Tutti stops them as at any other end.
+Slurm sends the tasks SIGINT at the second Ctrl-C, and shows what they then write. Tutti at first closed the visit, and an `srun` typed in a job's shell stopped at the first.
+Both now count by one type. Slurm kills the tasks straight afterwards, where Tutti gives its usual SIGTERM and grace. In a script, with no terminal, one SIGINT is still enough, as scripts of the last release expect.
 
 Letting `srun` run in the background wrapped its input, after which it no longer looked like a terminal, and each resize sent 80 by 24. `TestAShellInAJobHasAWindowAndHeedsControlC` caught that. Only the copy that is read is wrapped now.

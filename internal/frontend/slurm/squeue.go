@@ -151,6 +151,7 @@ func queueFields(exact bool) fields[row] {
 		word("Z WorkDir", "WORK_DIR", needsPaths|free, func(r *row) string { return cmp.Or(r.paths().GetDir(), null) }),
 		word("StdOut", "STDOUT", needsPaths|free, func(r *row) string { return cmp.Or(r.outputFile(), null) }),
 		word("StdErr", "STDERR", needsPaths|free, func(r *row) string { return cmp.Or(r.errorFile(), null) }),
+		word("x ExcNodes", "EXC_NODES", needsPiece|free, func(r *row) string { return r.request().GetExclude() }),
 		word("f Feature", "FEATURES", needsPiece|free, func(r *row) string { return cmp.Or(strings.Join(r.request().GetFeatures(), "&"), null) }),
 		word("b tres-per-node Gres", "TRES_PER_NODE", needsPiece, (*row).gpus),
 		word("tres-alloc tres", "TRES_ALLOC", needsPiece|needsCPUs, func(r *row) string { return r.trackable(r.allocated(), unit) }),
@@ -166,7 +167,7 @@ func unsetQueueFields() fields[row] {
 	return fields[row]{
 		fixed[row]("h OverSubscribe", "OVER_SUBSCRIBE", "NO"), fixed[row]("H Sockets", "SOCKETS_PER_NODE", "*"),
 		fixed[row]("I Cores", "CORES_PER_SOCKET", "*"), fixed[row]("J Threads", "THREADS_PER_CORE", "*"), fixed[row]("z SCT", "S:C:T", "*:*:*"),
-		fixed[row]("n ReqNodes", "REQ_NODES", ""), fixed[row]("x ExcNodes", "EXC_NODES", ""), fixed[row]("Y SchedNodes", "SCHEDNODES", null),
+		fixed[row]("n ReqNodes", "REQ_NODES", ""), fixed[row]("Y SchedNodes", "SCHEDNODES", null),
 		fixed[row]("o Command", "COMMAND", null), fixed[row]("O Contiguous", "CONTIGUOUS", "0"), fixed[row]("q QOS", "QOS", null),
 		word("v Reservation", "RESERVATION", free, func(r *row) string { return cmp.Or(r.Reservation, null) }),
 		fixed[row]("w WCKey", "WCKEY", null), fixed[row]("W Licenses", "LICENSES", null),
