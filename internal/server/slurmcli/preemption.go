@@ -127,10 +127,13 @@ func (p *preemption) victimFields() []string {
 	return []string{"QOS", "HetJobID"}
 }
 
+// victimStates are all that Slurm counts as running. The notice of preemption itself makes a job SIGNALING for a moment.
+var victimStates = []string{"RUNNING", "SIGNALING", "STOPPED", "RESIZING"}
+
 // markVictim says from when a job may be preempted, if ever. A hetjob is left out, since any one component can exempt it.
 func (c *config) markVictim(j *bridge.Job, r record) {
 	grace, yields := c.graces[r[c.by]]
-	if !yields || r["State"] != "RUNNING" || r.number("HetJobID") != 0 || j.Priority > c.mostPriority {
+	if !yields || !slices.Contains(victimStates, r["State"]) || r.number("HetJobID") != 0 || j.Priority > c.mostPriority {
 		return
 	}
 	exempt, order := c.exempt, []string{r["QOS"], c.partitionQOS[r["Partition"]]}

@@ -23,6 +23,7 @@ PartitionName=safe PriorityTier=1 PreemptMode=OFF GraceTime=0
 		{"partition_prio", "Partition=low QOS=old", "1h0m0s 1m40s"},
 		{"partition_prio", "Partition=low HetJobID=7", ""},
 		{"partition_prio", "Partition=low State=SUSPENDED", ""},
+		{"partition_prio", "Partition=low State=SIGNALING", "5m0s 1m40s"},
 		{"partition_prio", "Partition=low Priority=901", ""},
 		{"partition_prio", "Partition=peer", ""},
 		{"partition_prio", "Partition=naps", ""},
