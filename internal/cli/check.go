@@ -111,6 +111,7 @@ func (v *userVerb) printChecked(spec *tuttiv1.JobSpec) error {
 	sheet.addIf(job.Deadline != 0, "Deadline", showTime(job.Deadline))
 	sheet.addIf(job.Urgent, "Urgent", "yes")
 	sheet.addIf(job.Preemptible, "Preemptible", "yes")
+	sheet.addIf(spec.Grace != nil, "Grace", showDuration(spec.GetGrace()))
 	sheet.addIf(job.Held, "Held", "yes")
 	sheet.addIf(job.NoRequeue, "Requeue", "no")
 	sheet.addPieces(&tuttiv1.Job{Spec: spec})
