@@ -9,9 +9,8 @@ import (
 	"tutti/internal/lab/trace"
 )
 
-// Both bookings hold nodes with GPUs, since the others are busy. A drain leaves one of those, and then a1 and a2 come free.
-// The booking that gives its GPU up could have either, and the job can use only one.
-func TestAHoldThatMakesWayForABookingLeavesAWaitingJobItsNode(t *testing.T) {
+// besideTwoPlainKinds has two nodes with GPUs free, while a job has a1 and a2. Only a1 has the feature x.
+func besideTwoPlainKinds(t *testing.T) *stage {
 	t.Parallel()
 	text := "name = 'stage'\n[[account]]\nname = 'beam'\nusers = ['bea']\nbooking_node_hours = 40\n"
 	nodes := func(names, more string) string {
@@ -25,6 +24,24 @@ func TestAHoldThatMakesWayForABookingLeavesAWaitingJobItsNode(t *testing.T) {
 	}
 	s := stageOf(t, config, sim.Options{})
 	s.send(2, job("busy", "zed", 20*hour, trace.Piece{Cluster: "a", Nodes: 2, Features: []string{"plain"}}))
+	return s
+}
+
+func TestAHoldThatUpkeepMovesLeavesAWaitingJobItsNode(t *testing.T) {
+	s := besideTwoPlainKinds(t)
+	s.send(3, booking("any", "bea", 600, 10*hour, on("a", 1)))
+	s.send(5, from(700, job("picky", "ann", 600, trace.Piece{Cluster: "a", Nodes: 1, Features: []string{"x"}})))
+	s.send(10, &trace.Line{Cancel: "busy"})
+	s.send(20, draining("a[3-4]"))
+	r := s.finish(11 * hour)
+	r.wantUndisturbed("any")
+	r.wantStart("picky", 700, 710)
+}
+
+// Both bookings hold nodes with GPUs, since the others are busy. A drain leaves one of those, and then a1 and a2 come free.
+// The booking that gives its GPU up could have either, and the job can use only one.
+func TestAHoldThatMakesWayForABookingLeavesAWaitingJobItsNode(t *testing.T) {
+	s := besideTwoPlainKinds(t)
 	s.send(3, booking("any", "bea", 600, 10*hour, on("a", 1)))
 	s.send(4, booking("gpu", "bea", 600, 10*hour, trace.Piece{Cluster: "a", Nodes: 1, GPUs: 1}))
 	s.send(5, from(700, job("picky", "ann", 600, trace.Piece{Cluster: "a", Nodes: 1, Features: []string{"x"}})))

@@ -17,3 +17,6 @@
 **Since then.** That cost a job ten hours, though another kind of node was free. A moved hold now takes the kinds that leave the longest head of the queue as it would be without that hold:
 see `TestAHoldThatMakesWayForABookingLeavesAWaitingJobItsNode`. That plans up to 512 entries for each hold, so it is done for 8 in a pass. Where every kind is reserved, some job must lose, since the booking outranks it.
 By reading, a hold that a drain or a window moves still chooses without regard to the queue.
+
+**Settled.** A scenario showed that too, as ten hours. Such holds now choose again in the next pass, by the same rule and within the same 8: see `TestAHoldThatUpkeepMovesLeavesAWaitingJobItsNode`.
+One that evicts, is in a reservation or keeps a fallback stays where the drain put it, since other room is laid around its nodes.

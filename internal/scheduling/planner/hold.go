@@ -62,6 +62,8 @@ type holds struct {
 	rousing   rousing
 	deep      deepMoves
 	reruns    []*rerun
+	// ousted has the first of those that upkeep has given other lots since the last pass.
+	ousted []*Hold
 	// relaid is set from when room has been made, until the spares have followed.
 	relaid bool
 	// scratch is memory that coverShortfalls reuses.

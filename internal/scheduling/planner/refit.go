@@ -30,7 +30,12 @@ func (p *Planner) Rebook(heirs plan.Lots, inService []int32, changed, lost func(
 	ownNodes := func(h *Hold, b *Claim) []plan.Need { return heirs.Needs(sameNodes(h, b)) }
 	touched := slices.DeleteFunc(slices.Clone(holds), func(h *Hold) bool { return p.refit(h, down, changed, ownNodes) })
 	var left []*Hold
-	shifts := mostShifts
+	shifts, save := mostShifts, changed
+	changed = func(h *Hold) {
+		if save(h); len(p.holds.ousted) < mostReconsidered {
+			p.holds.ousted = append(p.holds.ousted, h)
+		}
+	}
 	for _, h := range touched {
 		if !p.refit(h, down, changed, p.anyNodes) && !p.shiftFor(h, holds, down, changed, &shifts) {
 			left = append(left, h)

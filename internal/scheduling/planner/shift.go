@@ -11,9 +11,13 @@ import (
 const mostReconsidered = 8
 
 // shiftForBookings moves holds to other kinds of node, where that gives an accepted booking its start back.
+// Those, and the ones that upkeep has moved, then choose again with regard to the queue.
 func (p *Planner) shiftForBookings(now core.Time) {
 	var kept []Span
-	var moved []*Hold
+	moved := slices.DeleteFunc(p.holds.ousted, func(h *Hold) bool {
+		return h.part == nil || h.part.isTenant() || h.Row.Part.Evicts || h.Row.Fallback != nil
+	})
+	p.holds.ousted = nil
 	note := func(h *Hold) {
 		p.host.SaveHold(h)
 		moved = append(moved, h)
