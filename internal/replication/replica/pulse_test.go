@@ -51,3 +51,14 @@ func TestALeaderThatFallsIdleIsWaitedForAgain(t *testing.T) {
 		t.Errorf("the term went from %d to %d", term, g.status().Term)
 	}
 }
+
+// Its sessions and its clock wake it about 115 times, and beats would add 100.
+func TestAnIdleGroupOfOneDoesNotWakeForBeats(t *testing.T) {
+	g := running(t, 1)
+	g.run(5 * time.Second)
+	before := g.leader().batches
+	g.run(10 * time.Second)
+	if woke := g.leader().batches - before; woke > 150 {
+		t.Errorf("it woke %d times in 10 s", woke)
+	}
+}

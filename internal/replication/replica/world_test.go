@@ -95,6 +95,7 @@ type machine struct {
 type process struct {
 	// busyUntil is what its clock shows in a batch that has taken time.
 	busyUntil core.Time
+	batches   int
 
 	machine *machine
 	core    core.Process
@@ -305,6 +306,7 @@ func (p *process) advance() {
 		g.events.Set(&p.timer, m.pausedUntil, p.advance)
 		return
 	}
+	p.batches++
 	due, err := p.core.Advance()
 	if err != nil {
 		if m.failure = err; !m.broken.Load() {

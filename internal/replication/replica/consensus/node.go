@@ -21,6 +21,8 @@ import (
 const (
 	// beat is the time between a leader's heartbeats.
 	beat = 100 * time.Millisecond
+	// A group of one has nobody to send those to. It sleeps for up to loneRest, unless it has a write to watch.
+	loneRest = time.Second
 	// messageBytes is roughly the most that one message carries.
 	messageBytes = 512 << 10
 )
@@ -297,10 +299,13 @@ func (n *Node) Advance() core.Time {
 	}
 	due = min(due, n.retryDownload())
 	n.drain()
-	if n.leadership != nil {
-		return min(due, n.leadership.nextBeat, n.sendPulses())
+	switch {
+	case n.leadership == nil:
+		return min(due, n.election.due)
+	case len(n.peers) == 0 && !n.disk.writing:
+		return min(due, n.now().Add(loneRest))
 	}
-	return min(due, n.election.due)
+	return min(due, n.leadership.nextBeat, n.sendPulses())
 }
 
 // before reports whether a log that ends at a is older than one that ends at b.
