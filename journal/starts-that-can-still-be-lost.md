@@ -2,7 +2,7 @@
 
 The first two cannot be fixed. The other two could, and have been since: see the end of each one's file.
 
-**[A lost order](bugs/bug-032-lost-order-and-later-starts.md).** When the later job is due, an order that is on its way looks the same as one that is lost. To keep the order of starts in the second case, the later job must wait in both.
+**[A lost order](bugs/bug-032-overtaken-after-a-lost-order.md).** When the later job is due, an order that is on its way looks the same as one that is lost. To keep the order of starts in the second case, the later job must wait in both.
 Its reserved start is now and it delays nobody, so promise 4 says that it starts. It is backfill, and the earlier job keeps its nodes and its rank.
 
 **[An outage at a booked start](bugs/bug-039-promises-that-could-be-kept.md).** To the parent, a cluster whose schedulers are all away looks the same whether its nodes are sound or have lost power with them.
