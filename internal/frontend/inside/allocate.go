@@ -18,6 +18,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
+	"tutti/internal/contract/tether"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
@@ -104,7 +105,7 @@ func (a *Allocation) attendSpec(pipe string) error {
 		if piece.Service {
 			continue
 		}
-		text := strings.Replace(attendedScript, "PIPE", pipe, 1)
+		text := strings.NewReplacer("PIPE", pipe, "PATIENCE", fmt.Sprint(tether.Patience.Seconds())).Replace(attendedScript)
 		if i != a.Piece && !piece.Script.Hetjob {
 			text, piece.Service = idleScript, true
 		}
