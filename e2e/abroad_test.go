@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"os/user"
 	"path/filepath"
 	"strings"
@@ -29,6 +30,11 @@ type facility struct {
 }
 
 func newFacility(t *testing.T, name, cluster string, ahead time.Duration, keys ...string) *facility {
+	return facilityOf(t, "", name, cluster, ahead, keys...)
+}
+
+// facilityOf takes its program too, as in launch.Options.
+func facilityOf(t *testing.T, binary, name, cluster string, ahead time.Duration, keys ...string) *facility {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	text := fmt.Sprintf("name = %q\n[[account]]\nname = \"guests\"\n[[cluster]]\nname = %q\n%[3]s\n[[cluster.nodes]]\nnames = \"%[2]s[1-4]\"\ncpus = 4\nmemory = \"8G\"\n", name, cluster, strings.Join(keys, "\n"))
@@ -36,7 +42,7 @@ func newFacility(t *testing.T, name, cluster string, ahead time.Duration, keys .
 	s := &site{T: t, ctx: ctx, work: must(os.MkdirTemp("", "tutti-guest-"))(t)} //nolint:usetesting // as above
 	t.Cleanup(func() { check(t, os.RemoveAll(s.work)) })
 	check(t, os.Chmod(s.work, 0o777))
-	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Test: true, WallOffset: ahead}))(t)
+	s.Site = must(launch.Up(ctx, launch.Options{Dir: t.TempDir(), SiteFile: writeFile(t, "site.toml", text), Binary: binary, Test: true, WallOffset: ahead}))(t)
 	f := &facility{site: s, name: name, ahead: ahead}
 	t.Cleanup(func() {
 		crashes := s.Crashes()
@@ -48,6 +54,15 @@ func newFacility(t *testing.T, name, cluster string, ahead time.Duration, keys .
 	s.client = s.open(s.Folder.Credential())
 	f.sh = newShell(t)
 	return f
+}
+
+// openFolder returns a folder that everyone may use, with this program in it as tutti.
+func openFolder(t *testing.T) string {
+	dir := must(os.MkdirTemp("", "tutti-test-"))(t) //nolint:usetesting // The test's own folders are private.
+	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
+	check(t, os.Chmod(dir, 0o777))
+	check(t, exec.Command("install", "--mode=755", must(os.Executable())(t), filepath.Join(dir, "tutti")).Run())
+	return dir
 }
 
 func (f *facility) run(code int, args ...string) string {

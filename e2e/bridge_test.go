@@ -5,7 +5,6 @@ package e2e
 import (
 	"context"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
@@ -33,15 +32,6 @@ func startSlurm(t *testing.T, name string, settings ...string) *slurmlocal.Clust
 	c := must(slurmlocal.Start(t.Context(), name, 3, settings...))(t)
 	t.Cleanup(func() { check(t, c.Stop()) })
 	return c
-}
-
-// openFolder returns a folder that everyone may use, with this program in it as tutti.
-func openFolder(t *testing.T) string {
-	dir := must(os.MkdirTemp("", "tutti-test-"))(t) //nolint:usetesting // The test's own folders are private.
-	t.Cleanup(func() { check(t, os.RemoveAll(dir)) })
-	check(t, os.Chmod(dir, 0o777))
-	check(t, exec.Command("install", "--mode=755", must(os.Executable())(t), filepath.Join(dir, "tutti")).Run())
-	return dir
 }
 
 // emptyBridgedSite has nothing running yet.

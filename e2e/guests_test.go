@@ -152,3 +152,25 @@ func TestAPartnerRefusesAReplicaThatItsSiteHasRevoked(t *testing.T) {
 		t.Error("the new leader has forgotten")
 	}
 }
+
+func TestAGuestRunsStepsOnAllItsNodes(t *testing.T) {
+	t.Parallel()
+	// As on a deployed node, every account may run the program and enter the site's folder.
+	program := filepath.Join(openFolder(t), "tutti")
+	home, coast := newFacility(t, "home", "ash", 0), facilityOf(t, program, "coast", "petrel", 4*time.Minute, "nodes_per_agent = 1")
+	for _, dir := range []string{string(coast.Folder), filepath.Dir(string(coast.Folder))} {
+		check(t, os.Chmod(dir, 0o711))
+	}
+	join(home, coast, 17*time.Millisecond)
+	coast.offer(home)
+	spec := home.across(coast, "true", `set -e
+srun sh -c 'echo $SLURMD_NODENAME $(id -un) $HOME $DATA $PWD' > unsorted
+sort unsorted > tasks
+srun -N1 -n1 sh -c 'exit 3' || echo $? > code`)
+	spec.Pieces[1].Nodes, spec.Pieces[1].Script.Dir, spec.Pieces[1].Script.Env = 3, "$WORK", []string{"WORK=" + coast.work, "DATA=~/data"}
+	home.finish(home.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+	guest := guestAccount(t)
+	seen := fmt.Sprintf(" %s %s %[2]s/data %s", guest.Username, guest.HomeDir, coast.work)
+	home.sh.shows(coast.read("tasks"), "^petrel1"+seen+"\npetrel2"+seen+"\npetrel3"+seen+"$")
+	home.sh.shows(coast.read("code"), "^3$")
+}

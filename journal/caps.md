@@ -8,5 +8,20 @@
 | Admit in the cluster's queue | Chosen. It sees jobs and parts together, and passes skip the rest by kind. |
 
 The line is strictly by priority and age, which all clusters share, so two workflows cannot each pass on one cluster. The price is that an admitted
-job which waits for nodes keeps its owner's later, smaller ones out. Two sites share no such order, so their caps can keep two workflows waiting for each other.
-That was found by reading, and not run.
+job which waits for nodes keeps its owner's later, smaller ones out.
+
+## Two deadlocks
+
+The order was not shared in two cases, and the simulator showed two workflows waiting for ever in each.
+
+- A new priority did not move a part in its line, until a change of leader did so on one cluster alone. It now does.
+- Each site dated a guest by its own first sight of it. Two homes that submitted within a crossing of each other each came first at home.
+
+| Cure for the second | Verdict |
+| --- | --- |
+| A part with no joint start gives up its seat | Both give way, both then have a start, and both come back |
+| Convert the home's time | Each pair of sites has its own error, so near times still swap |
+| Put all that span sites first, or last | It starves one kind |
+| **Use the home's time unconverted, and the least priority that its hosts grant** | Chosen. Every cluster compares the same numbers |
+
+A home's clock error, or its lie, therefore moves its guests in the line of their own cap, and nowhere else. By reading, the lines can still differ if a host lowers its grant while prioritised workflows wait.

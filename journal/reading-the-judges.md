@@ -76,5 +76,6 @@ The plain seeds of a restore ask for no status, and have no preemption or reserv
 | 10274 | One that had missed its last slot since the backup came back held | Its failure before the loss |
 | 10115 | A reservation that the backup lacked was gone | Others may have its nodes, from the loss on |
 
-Seed 7890095440920939 still fails. An urgent job's only node dies, and its cluster's scheduler is then down for 105 s. The node's fence, which a replacement must await, falls at 601 s, past the job's limit at 538 s.
-The job is requeued and completes. `endsAttempt` reckons the fence with no regard to an outage, so the judge is probably wrong. We did not check that the fence had to be so late, and left the rule alone.
+Seed 7890095440920939 failed too. An urgent job's only node dies, and its cluster's scheduler is then down for 105 s. The node's fence, which a replacement must await, falls at 601 s, past the job's limit at 538 s.
+The job is requeued and completes. `endsAttempt` reckoned the fence with no regard to an outage. But all three replicas had been killed, so no monotonic clock spanned it,
+and the fence's 205 s rightly count from their return at 396 s. The audit now does the same, for a kill of a whole scheduler alone.

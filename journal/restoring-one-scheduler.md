@@ -32,8 +32,31 @@ and would "correct" the healthy parent's archive. The parent takes each forgotte
 
 The explorer's first 60 seeds found that such a piece ran on alone after its partners had been stopped. A restored cluster now kills it on sight.
 
-## What stays
+## Recovering the rest
 
-A workflow that was submitted after the backup and was only waiting, or had finished before the loss, is gone with its charge. So are all later keys, and the count of signals that a piece on a Slurm cluster has had.
+At first a workflow that was pieced together had only its owner, sizes and limit. An urgent one gave its account's right back, and a preemptible one failed for good when it was preempted.
+
+| What | Where it comes from now |
+| --- | --- |
+| Urgency, priority, booking, reservation, begin time and deadline | The part. Only the deadline is new there |
+| Scripts, and consent to preemption | The tasks. A cluster keeps them until it forgets the attempt, and no longer only until that ends |
+| Whether a partner's piece is a service, and what it needs | A home's own tasks list those pieces. Without that, a service abroad was never stopped |
+| How many signals a piece has had | Every report. It used to be in an answer that only Tutti's own clusters gave |
+
+A whole one is then held before any next attempt, like those of the backup, since its cancel may have been lost.
+
+## What no cluster has
+
+We went through every row that a child or a bridge writes.
+
+| Lost | What the clusters have of it |
+| --- | --- |
+| A finished workflow, and its bill | One decaying sum for each user, so fair-share stays right. No id, time or share of that sum can be told from it |
+| A waiting or promised one | Its sizes at most. A hold and its scripts go 25 s after the parent does |
+| Keys, unchosen alternatives, an array's other tasks, a partner's scripts | Nothing |
+| A reservation | Its next few slots, and not its end |
+
+Each could be had only by keeping the parent's data a second time, on the clusters. That is what its three replicas and a backup are for. A stub of each finished workflow would add a write on each of its clusters,
+and a second history to sweep. So such an id is answered as lost, in the way that an expired one is, and is never used again. Nothing says which ids were given out, so that goes for every unknown one below the last.
 
 A hold from before format 6 has no count of pieces. Its workflow was archived with too few, and a later report of another piece crashed the parent. A model found that by reading. Such a workflow is now released, and gone like the others.

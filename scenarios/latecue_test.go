@@ -23,6 +23,9 @@ func TestATimeoutIsALossOnlyIfAnOutageKeptAPieceWaiting(t *testing.T) {
 		"the outage is after it":               {"b", 110, 300, 150, tuttiv1.State_STATE_TIMEOUT, 1},
 	} {
 		for where, more := range map[string]string{" at home": "", " at a partner": twoSites} {
+			if more != "" && test.group != parent && test.from != 20 {
+				continue // One of each outcome shows that times are converted.
+			}
 			t.Run(name+where, func(t *testing.T) {
 				t.Parallel()
 				s, w := stageAnd(t, more), job("w", "ann", test.work, on("a", 1), on("b", 2))

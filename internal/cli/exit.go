@@ -26,7 +26,7 @@ const (
 
 const exitCodeHelp = `Exit codes:
   0  success                       6  no answer; the request may have taken effect
-  1  any other failure             7  the job has expired, and is no longer kept
+  1  any other failure             7  the job has expired, or a restore has lost it
   2  bad input                    10  the awaited job failed
   3  not permitted                11  the awaited job reached its time limit
   4  no such job                  12  the awaited job was cancelled
