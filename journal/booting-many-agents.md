@@ -66,3 +66,16 @@ A spare connection is probed after 30 s, and ends if that one probe is lost, sin
 
 **The test.** It keeps the failed run's layout and its packets of 1,500 bytes. The largest cluster has three machines, the other 39 share six, and the parent has one. Forty more have 6,250 agents each, since
 about 1,000 to a core had starved them before. All have 8 cores. Every process starts at once, three times over. We expect about 60 s: a first try, and then one round of 30 s or two.
+
+**The answer** is yes. At 25fb4c8e, `tutti clusters` was asked every two seconds or so:
+
+| Boot | Down after 30 s or so | Under 250 down | None down, and no warning |
+| --- | --- | --- | --- |
+| of a new site | 43,671 | 44 s | 58 s |
+| after every process was killed | 49,082 | 45 s | 63 s |
+| the same again | 42,537 | 43 s | 66 s |
+
+About 6,000 agents a second came up until few were left. The last 15 s were for under 20 agents, which fits a second stretched round. For the first 10 s, some schedulers did not answer within 3 s.
+After the third boot, a workflow of 99,000 and 22,000 nodes started in its first attempt, about 3 s after it was submitted.
+
+The old code was not run beside it, and these machines' speeds vary by up to a factor of two. So the fix is shown to be enough, but not how much of the gain is its own. The test took 34 core-hours.

@@ -7,7 +7,7 @@ that, and was full of tries that timed out.
 
 **Fix.** The round goes by all the agents that dial the busiest of the cluster's replicas' machines, as told by the hosts in their addresses.
 
-**Not shown.** That benchmark needs many machines, and was not run again. By the figures of a single cluster of 100,000, a round there would be about 38 s.
+**Shown** by [three boots](../booting-many-agents.md#the-federation-again) of 58 to 66 s.
 
 **Test.** `TestClustersThatShareAMachineShareItsRound` checks the rate that a machine is offered.
 
