@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -16,10 +17,13 @@ func (c *command) complete(ctx context.Context, rows []*row, needs trait) error 
 	defer term.Gather()()
 	all, ctx := errgroup.WithContext(ctx)
 	all.Go(func() error { return c.addDetails(ctx, rows, needs) })
-	if needs&needsCPUs != 0 && len(rows) > 0 {
-		all.Go(func() error { return c.countResources(ctx, rows) })
+	if needs&needsCPUs == 0 || len(rows) == 0 {
+		return all.Wait()
 	}
-	return all.Wait()
+	nodes, err := c.nodesToCount(ctx, rows)
+	err = cmp.Or(all.Wait(), err)
+	countResources(rows, nodes) // It reads the details too.
+	return err
 }
 
 func (c *command) addDetails(ctx context.Context, rows []*row, needs trait) error {

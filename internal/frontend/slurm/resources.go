@@ -20,15 +20,19 @@ type resources struct{ cpus, gpus int }
 // saved reports whether the row is of a run that is over, whose nodes may have changed since.
 func (r *row) saved() bool { return r.finished() && r.started() != 0 }
 
-// countResources counts those of a job's nodes, which it has whole. Until they are named, it counts on the cluster's smallest.
-func (c *command) countResources(ctx context.Context, rows []*row) error {
+// nodesToCount fetches the nodes of the clusters whose rows saved no counts.
+func (c *command) nodesToCount(ctx context.Context, rows []*row) ([]node, error) {
 	var clusters []string
 	for _, r := range rows {
 		if !r.saved() && !slices.Contains(clusters, r.cluster) {
 			clusters = append(clusters, r.cluster)
 		}
 	}
-	nodes, err := c.nodes(ctx, clusters)
+	return c.nodes(ctx, clusters)
+}
+
+// countResources counts those of a job's nodes, which it has whole. Until they are named, it counts on the cluster's smallest.
+func countResources(rows []*row, nodes []node) {
 	byName, least := make(map[string]resources, len(nodes)), map[string]int{}
 	kinds, seen := map[string]*site.Cluster{}, map[*tuttiv1.NodeSet]bool{}
 	for _, n := range nodes {
@@ -54,7 +58,6 @@ func (c *command) countResources(ctx context.Context, rows []*row) error {
 			}
 		}
 	}
-	return err
 }
 
 // fewestCPUs returns those of the smallest node that a piece may get, if the cluster has slices.
