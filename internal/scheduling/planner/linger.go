@@ -35,7 +35,7 @@ func (p *Planner) lingers(pt *part) bool {
 
 // freedFor returns the free nodes that a part needs beside those that linger, until it could start without those.
 func (p *pass) freedFor(pt *part) Span {
-	if !p.planner.lingers(pt) {
+	if !p.planner.lingers(pt) || !p.planner.has(pt) { // A detached pass meets parts that have gone, and their holds have no spans.
 		return Span{}
 	}
 	freed := Span{Job: pt.ID, From: p.now, Until: p.now + pt.Length}
