@@ -11,7 +11,7 @@ has committed, the parent should gain no state, and a site with no urgent jobs s
 | Shorten the victims' spans when the hold is placed | Other jobs would be promised the rest of a victim's nodes, before anyone had been told. |
 | **Lay the hold over the runs, and choose victims only when they are told** | Chosen. The plan is overbooked meanwhile, so nothing new starts there, and a node that comes free spares a victim. |
 
-The order to evict is the commit, sent again with a flag once every child has reported its own. Nobody saves it: a new session repeats it. Clearing is looked
+The order to evict is the commit, sent again with a flag once every child has reported its own. The child saves it, and a new session repeats it. Clearing is looked
 at again every half second until the hold has its nodes, so a failed node only costs one more victim. With `URGENT`, the model has 6.7 million states and no violation.
 
 Other choices:
@@ -19,8 +19,11 @@ Other choices:
 - **An urgent job takes no hold's room,** even a preemptible workflow's. Promised starts stand, and so a wide promise can make it wait.
 - **Every urgent job is the parent's,** so an account's right is counted in one place. A cancel after an eviction leaves a lien, which is the parent's one new kind of row.
 - **A victim is safe once it has lost its limit's worth of runs.** A count alone would let a long job lose ten times its length. Each run counts as a tenth at least.
-- **Any exit in the grace is a requeue.** Scripts that save their state commonly exit with 0. One that had really finished runs again.
-- **The lower rate and the charge for lost work touch only fair-share.** The history keeps true node-seconds. A victim workflow's parts on other clusters are charged to nobody urgent.
+- **Any exit in the grace is a requeue.** Scripts that save their state commonly exit with 0. One that had really finished runs again. To believe the exit would call unfinished work
+  completed and start its dependents, and to hold the job would need a person for most preemptions. Slurm 22.05 takes any exit in the grace as final, so its users must sleep until they are killed.
+- **`no_requeue` is refused.** Such a job could only fail when it is preempted, as Slurm's does, and a preemptible job is promised that it will finish.
+- **The lower rate and the charge for lost work touch only fair-share.** The history keeps true node-seconds. The parent names the payer in its order to stop a victim's other parts.
+  To charge for them all on the first cluster would count a victim twice if two clusters chose it, and would trust a partner's count of nodes.
 
 ## Numbers
 
@@ -54,7 +57,11 @@ On real processes, 90 s of Harrowgate with `--compress 60` had 16 urgent workflo
 | 84% on time with prologs | The move to now waited for the prologs of spares that had joined late. |
 | 4 to 8% started after 8 s, although their victims had left at once | A cluster that needed no victims put off its next pass by up to 4 s, and so offered to move too late. It now plans when it may evict. |
 | After a cut of 10 s, a workflow sat for a minute on empty nodes | Clearing reset the part's state, which dropped an ask that had come in the same batch. The explorer had not noticed, since the workflow did start. |
-| The audit found an appointment broken by a cut of 10 s, well before T | Victims are told only after every commit, and have their whole grace, so a delayed order delays T. [The promises](../docs/promises.md#appointments) now say so, and the audit excuses it. |
+| The audit found an appointment broken by a cut of 10 s, well before T | Victims are told only after every commit, and have their whole grace, so a delayed order delays T. [The promises](../docs/promises.md#appointments) now say so. The audit first excused any fault that ended just before a victim was told. It now wants an outage that lasted from when the order was due, and no mere failover. |
+| A start was missed after a cluster lost its leader while a partner was cut off | Nobody saved the order to evict, and the parent repeats it only while all are in touch. |
+| Urgent jobs waited out the grace of victims that had left at once | A wider one's hold overbooked the plan, and one that has had its victims lifts no others. It now overlooks such holds, as far as victims cover them. |
+| A job of two nodes was promised a start in 23 minutes, with 267 preemptible nodes running | A wider one that was short of victims counted on nearly all of them, and its spares had the rest. Those now give way to another urgent job. |
+| The audit failed long runs with prologs, or with a victim in its grace at the stop | It did not know that spares of another kind are kept for a whole limit, and knew a victim only by its outcome. |
 
-The explorer missed three planted bugs in 1,000 seeds each, so they are not in its list. Scenarios catch a child that evicts on its own commit, and a job that is preempted without end.
-Only the model catches a parent that orders eviction once the start is promised, before it has heard of every commit.
+The explorer first missed three planted bugs in 1,000 seeds each: a child that evicts on its own commit, a parent that waits for only one, and a job that is preempted without end.
+Its faults seldom fell between a saved hold and its commit, and no seed had over five urgent jobs. Seeds that aim at both now catch each within ten.

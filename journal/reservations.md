@@ -20,7 +20,11 @@ Four simulated hours of two full clusters, with a quarter reserved. Six workflow
 In a profile of the last row, 28% goes to lifting the lent room at each borrower's visit, and 26% to laying the idle room again after preemptible starts and ends.
 A tenant's hold counts the others again, which takes 0.4 ms with up to 2,048 running.
 
-Left open: preemptible workflows do not borrow. Beyond the listed slots
+Preemptible workflows do not borrow. A workflow starts by a promise, and one on lent nodes would either be broken by a tenant or make the tenant wait.
+That costs little where ordinary jobs are preemptible too. On Harrowgate, a quarter of two clusters was reserved and never used (`gen --preemptible 0.4 --duration 6h --seed 76`, at 76540f32).
+They were 98.6% and 98.1% busy. With only the workflows left preemptible, they were 76.7% and 74.9%.
+
+Left open: beyond the listed slots
 the nodes count as taken at all times, which refuses far bookings that would fit between slots.
 
 The explorer found that a job with admin priority displaced a tenant's hold (seed 3377699720528087). Those now never yield.

@@ -34,8 +34,22 @@ On Slurm 22.05 beside a full Tutti cluster, with one victim that ignores SIGTERM
 The second row failed at first, though the short test and 300 seeds of the model had passed. Backfill clears the times of a job that is being requeued, even while it is still leaving its nodes.
 With no end it passed for one that had been stuck for ever, and the start was given up. It is now dated from the scan that first saw it so. The model cancels its victims, and could not show this.
 
-In the first row, 9 s pass before the victims hear: 6 s for Slurm to save the reservation, and up to 3 s of `batch_sched_delay`. Another 8 s follow the pilot's start, for Slurm
-to save that and for the gate. So a start within the grace and 5 s, as on Tutti's own clusters, cannot be had here.
+These are the first row's seconds, from the controller's log and the scripts' own clocks. Each column is one run, by partition, with two victims. Four more like the first took 35.8 to 36.1 s.
+
+| until | what sets it | victims ignore SIGTERM | and `MessageTimeout=3` | victims exit at once |
+| --- | --- | --- | --- | --- |
+| the pilot is submitted | the bridge's wait for Slurm to save the reservation | 6.1 | 6.2 | 6.3 |
+| the notice | `batch_sched_delay`, of up to 3 s | 1.6 | 1.5 | 0.8 |
+| Slurm ends the victims | `KillWait` + `MessageTimeout`, and not the grace of 5 s | 12.9 | 6.0 | |
+| the pilot has its nodes | Slurm's killing them, and its next pass | 7.6 | 7.7 | 2.9 |
+| the start | 6 s for Slurm to save the pilot, and 2 s to arm | 8.6 | 8.7 | 8.6 |
+| | in all | 36.9 | 30.0 | 18.6 |
+
+So 22 s are Slurm's. The bridge's two waits are 12 s, and without them a crash of the controller would lose a committed hold or a running piece.
+A start within the grace and 5 s, as on Tutti's own clusters, cannot be had here.
+
+With the bridge's and the parent's leaders killed at the notice, the start took 35.8 s. With the controller killed then, Slurm gave notice again, and it took 48.0 s.
+These runs also found [that the notice itself could cost the start](bugs/bug-4301-a-signalled-victim-took-its-node.md).
 
 An urgent part has no spares, since each would cost a victim. Victims are ranked by one sort, on grace and then on lost work for each useful node. That is not the least
 loss in every case: a piece of 5 nodes may take a job of 4, and then one of 100.
