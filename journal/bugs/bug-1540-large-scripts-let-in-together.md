@@ -29,3 +29,5 @@ The agent keeps scripts by a digest and lists them in its inventory, so a new le
 
 The expected failure gave each link 50 s of scripts and 29 s to carry them, so only compressing its padding could have passed it. Its replacement gives each 10 or 20 s.
 Without earmarks 16 to 20 of 20 workflows miss their start, and with them none does, even if the leader is killed 1 s before T.
+
+With 5 s of scripts for each link, we killed, cut off or paused a leader, a group or an agent for 2.5 s, at four moments. All starts were kept in 35 of those 36 runs. An agent that restarted 3.5 s before T had lost its scripts, and 2 of its 5 workflows missed T.
