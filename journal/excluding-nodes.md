@@ -29,4 +29,4 @@ That slip is why a hold cannot be padded late. It would need the whole padding f
 ## How it is judged
 
 Traces take `exclude`, and bit 57 of the explorer's seeds draws it. The audit lets a job be planned as wider by no more than its excluded nodes, and judges delays and idleness for that width.
-Planted bugs show that it catches a launch or a prolog on an excluded node, and a job that is never padded. In 480 seeds and six busy traces of 600 jobs it found nothing. By hand, `squeue -o %x` was found empty.
+Planted bugs show that it catches a launch or a prolog on an excluded node, and a job that is never padded. In 480 seeds and six busy traces of 600 jobs it found nothing. By hand, `squeue -o %x` was found empty. By reading, a padded job that a restore's fence held back ended every pass, so nothing lower started for 12 minutes.
