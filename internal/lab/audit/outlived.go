@@ -186,6 +186,11 @@ func (h *history) endsAttempt(j *job, a *attempt, run *record.Run, lost, end flo
 		if end = h.closed; i < len(j.attempts) {
 			end = j.attempts[i].firstStart
 		}
+		for _, o := range h.faults.on(run) {
+			if o.harm&nodeLost != 0 && o.from <= stopped+blur {
+				stopped = max(stopped, min(o.back, end))
+			}
+		}
 	}
 	atLimit := stopped >= a.firstStart+j.shortest(nil)-lag
 	switch onLoss := j.onNodeLoss(run); {

@@ -29,3 +29,9 @@ func wantPreemptions(t *testing.T, first, seeds uint64) {
 		t.Errorf("only %d runs were preempted", preempted)
 	}
 }
+
+func TestAVictimWhoseOnlyNodeIsDownUntilItsLimitIsRequeued(t *testing.T) {
+	if err := Run(16897294699855880, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
