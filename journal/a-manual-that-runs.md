@@ -20,6 +20,11 @@ Pages that need Redis, PyTorch or jq are followed under build tags, so that `go 
 
 What failed: the partners' page hung as root. A guest is never root, and `nobody` could not write to the test's own `TMPDIR`. The workflow was held after five tries, with that reason in `tutti show`.
 
+Each page gets a new site, so the test cannot see what one page does to the next. Three pages exported `TUTTI_DIR`, which would have sent a reader's later commands to the wrong site. They now use `--dir`.
+
+Seven mistakes were planted in the pages, and each failed: a wrong result, a wrong flag, a wrong exit code, a block with no language, a failure before a block's last line, and a false verb and flag in prose.
+The test took 56 s as `nobody` on two cores of a crowded machine.
+
 ## Paying for the words
 
 Whole examples, an index and two new pages cost about 1,950 words, and the manual was to grow no longer. The pages had little left to tighten, so the room came from what only someone who changes
