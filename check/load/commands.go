@@ -132,6 +132,8 @@ func (p *player) viaSlurm(who *person, call *record.Call) {
 		default:
 			if slices.Contains(fields, "nodenotresponding") {
 				fields[1] = record.Unsure
+			} else if fields[1] == "deadline" && strings.HasPrefix(fields[len(fields)-1], datedPrefix) {
+				fields[1] = record.Failed
 			}
 			call.Jobs = append(call.Jobs, record.Seen{ID: id, State: fields[1], Name: fields[len(fields)-1]})
 		}

@@ -65,11 +65,13 @@ func lentPieces() []record.Piece {
 	return []record.Piece{{Cluster: record.Lender, Nodes: record.LentNodes, GPUs: 1, Act: act}, {Cluster: "b", Nodes: 1, Act: act}}
 }
 
+const datedPrefix = "dated"
+
 // deadlines submits jobs that await another, which ends at about their last start.
 func (p *player) deadlines(dice *rand.Rand) {
 	p.every(dice, 3, func(dice *rand.Rand, n int) {
 		first := &record.Ask{Name: fmt.Sprint("awaited", n), Limit: 8, Pieces: []record.Piece{narrowPiece(dice, 5)}}
-		ask := &record.Ask{Name: fmt.Sprint("due", n), Limit: 8, After: first.Name, AfterID: p.submit(p.me, record.Go, first), AfterKind: "any"}
+		ask := &record.Ask{Name: fmt.Sprint(datedPrefix, n), Limit: 8, After: first.Name, AfterID: p.submit(p.me, record.Go, first), AfterKind: "any"}
 		for range 1 + dice.IntN(2) {
 			ask.Pieces = append(ask.Pieces, narrowPiece(dice, 1))
 		}
