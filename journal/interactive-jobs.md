@@ -12,7 +12,7 @@ Only the last was built. The rest is argument.
 | --- | --- |
 | The client renews a lease at the scheduler | A new timer in the child, the parent, the bridge and a host, each of which must start afresh after a failover. It alone would also drop a job whose user vanished while it waited |
 | The watchdog ends a job that has no visitor | A field in every layer and across sites, and a new state in the watchdog |
-| **The script waits on a named pipe, which a visit keeps open** | No scheduler or node knows of it, so it works wherever `exec` does. A job whose user vanished while it waited idles its nodes for 60 s, at that user's cost |
+| **The script waits on a named pipe, which a visit keeps open** | No scheduler or node knows of it, so it works wherever `exec` does. A job whose user vanished while it waited idles its nodes for 30 s, at that user's cost |
 
 The command is a second visit. One visit could have done both through a wrapping shell, but that shell would share the terminal's Ctrl-C and Ctrl-Z.
 
