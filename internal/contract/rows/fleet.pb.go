@@ -152,6 +152,8 @@ type FleetRun struct {
 	Vacancies []*FleetVacancy `protobuf:"bytes,220,rep,name=vacancies,proto3" json:"vacancies,omitempty"`
 	// RestartBy is set until a script that must start again has, and says when the run stops waiting for that.
 	RestartBy int64 `protobuf:"varint,221,opt,name=restart_by,json=restartBy,proto3" json:"restart_by,omitempty"`
+	// Restored is set from a restore until its script is heard to be running. It may have finished since the backup.
+	Restored bool `protobuf:"varint,740,opt,name=restored,proto3" json:"restored,omitempty"`
 	// LeadNode is where that script last ran, and script_restarts counts the orders to start it again.
 	LeadNode       int32  `protobuf:"varint,222,opt,name=lead_node,json=leadNode,proto3" json:"lead_node,omitempty"`
 	ScriptRestarts uint32 `protobuf:"varint,223,opt,name=script_restarts,json=scriptRestarts,proto3" json:"script_restarts,omitempty"`
@@ -493,6 +495,13 @@ func (x *FleetRun) GetRestartBy() int64 {
 		return x.RestartBy
 	}
 	return 0
+}
+
+func (x *FleetRun) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 func (x *FleetRun) GetLeadNode() int32 {
@@ -1429,7 +1438,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xb1\f\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xce\f\n" +
 	"\bFleetRun\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
@@ -1479,7 +1488,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\rout_of_memory\x18\x8c\x01 \x01(\tR\voutOfMemory\x127\n" +
 	"\tvacancies\x18\xdc\x01 \x03(\v2\x18.tutti.rows.FleetVacancyR\tvacancies\x12\x1e\n" +
 	"\n" +
-	"restart_by\x18\xdd\x01 \x01(\x03R\trestartBy\x12\x1c\n" +
+	"restart_by\x18\xdd\x01 \x01(\x03R\trestartBy\x12\x1b\n" +
+	"\brestored\x18\xe4\x05 \x01(\bR\brestored\x12\x1c\n" +
 	"\tlead_node\x18\xde\x01 \x01(\x05R\bleadNode\x12(\n" +
 	"\x0fscript_restarts\x18\xdf\x01 \x01(\rR\x0escriptRestarts\x12\"\n" +
 	"\fscript_began\x18\xe4\x01 \x01(\x03R\vscriptBegan\x12\x15\n" +

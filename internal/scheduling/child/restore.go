@@ -52,8 +52,10 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 	case lobby.Owns(key):
 		return lobby.Restore(key, value)
 	case fleet.Owns(key):
-		job, err := fleet.JobOf(key, value)
-		return value, job == 0 || core.GroupOf(job) != core.ParentGroup, err
+		if job, err := fleet.JobOf(key, value); err != nil || job != 0 && core.GroupOf(job) == core.ParentGroup {
+			return value, false, err
+		}
+		value, err = fleet.Restore(key, value)
 	}
 	return value, true, err
 }

@@ -16,6 +16,7 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	r := s.run
 	f.hearShed(s, state)
 	f.hearRecruit(s, state)
+	f.hearRestored(s, state)
 	if state.Ran && !s.started {
 		f.noteRan(s, state)
 		r.unstarted--

@@ -143,6 +143,7 @@ func (f *Fleet) mend(r *Run) core.Time {
 	if !r.changed() {
 		return core.Never
 	}
+	f.refuseRestart(r)
 	f.dropDrainedRecruits(r)
 	next := f.dropSilentRecruits(r)
 	if due := r.mendBy(); f.env.Now() >= due {
