@@ -125,7 +125,7 @@ func (s *setback) lacks(submit record.Submit) bool {
 func (s *setback) judge(played *record.Record, submit record.Submit, job *tuttiv1.Job) string {
 	var completed []uint32
 	var used float64
-	var outlasted bool
+	var outlasted, cutShort bool
 	pieces := map[[2]int]bool{}
 	for _, run := range played.Runs {
 		if run.ID != submit.ID {
@@ -134,8 +134,10 @@ func (s *setback) judge(played *record.Record, submit record.Submit, job *tuttiv
 			return "is still running"
 		}
 		used, outlasted = used+float64(len(expand(run.Nodes)))*(*run.End-run.Start), outlasted || *run.End > s.lost
-		if key := [2]int{int(run.Attempt), *run.Piece}; run.Outcome == record.Completed && !pieces[key] {
+		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
 			pieces[key], completed = true, append(completed, run.Attempt)
+			// To cancel the last work that runs is to cancel the job.
+			cutShort = cutShort || run.Outcome != record.Completed && !submit.Pieces[*run.Piece].Service
 		}
 	}
 	completions := wholeAttempts(completed, len(submit.Pieces))
@@ -151,12 +153,28 @@ func (s *setback) judge(played *record.Record, submit record.Submit, job *tuttiv
 		return "has neither finished nor been held"
 	case summary.State == tuttiv1.State_STATE_COMPLETED && completions == 0:
 		return "is said to have completed"
-	case known && s.group == core.ParentGroup && completions == 1 && summary.State != tuttiv1.State_STATE_COMPLETED:
+	case known && s.group == core.ParentGroup && completions == 1 && summary.State != tuttiv1.State_STATE_COMPLETED &&
+		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort):
 		return "completed, as its clusters knew"
 	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < used-1 || summary.NodeSeconds > used+1):
 		return fmt.Sprintf("used %.1f node-seconds", used)
 	}
 	return ""
+}
+
+// didItsPart reports whether a run completed, or was cancelled by itself, or was a service's and lasted until all the work had ended.
+// For the last two some work of its attempt must have completed.
+func didItsPart(played *record.Record, submit record.Submit, run record.Run) bool {
+	worked, outlived := false, submit.Pieces[*run.Piece].Service
+	for _, other := range played.Runs {
+		if other.ID == run.ID && other.Attempt == run.Attempt && other.End != nil && !submit.Pieces[*other.Piece].Service {
+			worked, outlived = worked || other.Outcome == record.Completed, outlived && *other.End <= *run.End
+		}
+	}
+	cancelled := slices.ContainsFunc(played.Cancels, func(c record.Cancel) bool {
+		return c.ID == run.ID && c.Piece != nil && *c.Piece == *run.Piece && c.Answer != record.Refused && run.Start <= c.Replied
+	})
+	return run.Outcome == record.Completed || worked && (outlived || cancelled)
 }
 
 // wholeAttempts counts those that are listed once for each piece.
