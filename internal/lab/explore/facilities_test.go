@@ -27,3 +27,9 @@ func TestFixedSeedsWithFacilitiesKeepEveryPromise(t *testing.T) {
 		t.Errorf("only %d runs were guests'", abroad)
 	}
 }
+
+func TestAGuestThatCompletesBesideADeadMachineIsChargedAtItsHost(t *testing.T) {
+	if err := Run(10995116278831, nil).Err; err != nil {
+		t.Error(err)
+	}
+}

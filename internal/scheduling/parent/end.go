@@ -240,7 +240,7 @@ func (r *runner) finishAt(w *workflow, ended core.Time, state tuttiv1.State, rea
 		r.leaveAttempt(w, outcomeFor(state), until)
 	}
 	smooth := state == tuttiv1.State_STATE_COMPLETED && w.row.Stage != rows.ParentProgress_STAGE_STOPPING && !r.task(w, 0).Script.GetHetjob() &&
-		!w.anyRun(func(run *wire.RunStatus) bool { return run.Outcome != wire.Outcome_OUTCOME_COMPLETED })
+		!w.anyRun(func(run *wire.RunStatus) bool { return run.Outcome != wire.Outcome_OUTCOME_COMPLETED || unheard(run) })
 	for _, pt := range w.parts {
 		// A child that has lost an attempt, or ended a hetjob's, queues the part again. One that had a Release does not.
 		if !w.decided() || pt.ended() && !smooth {
