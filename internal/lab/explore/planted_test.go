@@ -48,7 +48,7 @@ var bugs = []bug{
 	{"exclusions: a job is never padded", "scheduling/child/exclude.go", "padding := c.fleet.InTheWay(j.spec.Pieces[0])", "padding := int32(0)"},
 	{"slices: each is charged as a machine", "scheduling/fleet/names.go", "status.Portion = f.portion(nodes)", ""},
 	{"slices: fair-share counts a running one as a machine", "scheduling/child/occupancy.go", "fairshare.Cost(o.machines(), limit)", "fairshare.Cost(o.nodes, limit)"},
-	{"services: an outage may use up the limit", "scheduling/parent/latecue.go", "if late > longestCue+", "if false && late > longestCue+"},
+	{"bridged services: an outage may use up the limit", "scheduling/parent/latecue.go", "if late > longestCue+", "if false && late > longestCue+"},
 	{"restores: a lost id is missing", "scheduling/lobby/alone.go", "&& l.mayHaveLostJobs(); i++", "&& false; i++"},
 	{"restores: ids do not jump", "scheduling/parent/restore.go", "counter.Last+r.Skip", "counter.Last"},
 	{"restores: later workflows are not looked for", "scheduling/parent/search.go", "later = p.lacks(report.Job) ||", "later ="},
@@ -203,6 +203,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			}
 			if strings.HasPrefix(b.name, "services: ") {
 				first, seeds = serviceSeeds, 1000
+			}
+			if strings.HasPrefix(b.name, "bridged services: ") {
+				first, seeds = BridgedSeeds|serviceSeeds, 1000
 			}
 			if strings.HasPrefix(b.name, "prologs: ") {
 				first, seeds = prologSeeds, 500
