@@ -370,3 +370,13 @@ func TestTheAuditKnowsAVictimThatIsInItsGraceAtTheStop(t *testing.T) {
 	s.send(120, other)
 	s.finish(130).wantCompleted("other")
 }
+
+func TestTheAuditKnowsAVictimThatRunsAgainAtOnce(t *testing.T) {
+	s := onShift(t, sim.Options{})
+	u := hurried("u", on("a", 8))
+	u.Runtime = new(0.5)
+	s.send(0, preemptible("p", 5, on("a", 4)))
+	s.send(45, u)
+	s.send(54.7, job("other", "ann", 1, on("a", 1)))
+	s.finish(1020).wantCompleted("other")
+}

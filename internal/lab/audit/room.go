@@ -63,7 +63,7 @@ func (r *roll) roomOf(j *job) (least, most float64) {
 			spares += nodes * (r.margins[want.cluster] + window)
 		}
 	}
-	for _, a := range j.attempts {
+	for _, a := range slices.Backward(j.attempts) {
 		waitsAgain := j.workflow && a.lastEnd <= r.now && (a.preemptedAt() != never || j.recalledBy(a, r.now))
 		if a.firstStart <= r.now+lag && a.lastEnd >= r.now-lag && !waitsAgain {
 			if a.lastStart < r.now && a.firstEnd > r.now+lag {
