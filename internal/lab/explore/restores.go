@@ -207,7 +207,8 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Pending))
 		}
 	}
-	played.Faults[0].Backup = &s.taken
+	loss := slices.IndexFunc(played.Faults, func(f record.Fault) bool { return f.Fault == trace.Kill && f.Who == trace.AllReplicas })
+	played.Faults[loss].Backup = &s.taken
 	for i, hold := range played.Holds {
 		if s.group != core.ParentGroup && hold.Cluster == played.Site.Clusters[s.group-1].Name && hold.Placed <= s.lost && hold.Released == nil {
 			played.Holds[i].Released = &s.back
