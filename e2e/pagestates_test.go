@@ -95,6 +95,7 @@ func TestPageShowsPhasesNeedsAndSickNodes(t *testing.T) {
 	p.choose(id, "db · 1 node", "service", "needs db")
 	s.touch("prepared")
 	p.awaitText("#job dl", "its script waits for db")
+	p.awaitText("#rows", "waits for db")
 	s.touch("sick.ash4")
 	p.awaitText("#schedulers", "ash4: its health check failed: no scratch")
 	p.awaitText("#lane-names", "1 drained")
