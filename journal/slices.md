@@ -53,7 +53,7 @@ A small job takes a larger node if that is free sooner, as between any classes. 
 
 A run has a *portion*: the mean part of a machine that its first nodes are. Its charge and its cost in fair-share are multiplied by that. A queued job counts by the kind that it takes first.
 Costs also measure the work ahead, so the horizon and the forecasts convert by the cluster's mean portion. Counting a slice as a whole node would have put a user of three GPUs behind one of four.
-Rights to bookings and urgent starts, and partners' quotas, still count nodes. They are checked before anything says which kind a job will get.
+Caps, rights to bookings and urgent starts, and partners' quotas still count nodes. They are checked before anything says which kind a job will get.
 
 ## Names
 

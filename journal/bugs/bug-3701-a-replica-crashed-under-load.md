@@ -7,4 +7,19 @@ The site was Harrowgate with `slices = 4` on every kind and `horizon = "5s"`. Th
 The machine was short of CPU. That run alone of the three lost a promised start to a priority, which points to the planner's obstacles. Nothing shows whether slices matter, or only the size.
 
 One suspect has been guarded: a quote for a move that comes back from the background read its hold's first span, and a hold that has been lifted meanwhile has none.
-One more run on real processes and three in the simulator, all without the guard, did not crash. A test of the planner now retires a hold while its quote is in the background. Without the guard it panics with the same words. With the stack lost, that makes this the likely cause, and not a proven one.
+One more run on real processes and three in the simulator, all without the guard, did not crash. A test of the planner now retires a hold while its quote is in the background. Without the guard it panics with the same words.
+
+## A likelier cause
+
+A second reader went through the planner's uses of a hold's first span, and found another. A long pass goes on from a copy of the queue, in which a part may have started since. If that start was then
+lost, or was in doubt, while it still had nodes, `freedFor` read the retired hold's first span. `TestALongPassMeetsAHoldThatHasStartedAndBeenLostSince` panicked with the same words, and that is fixed.
+It needs a long queue, and no slices.
+
+The same load was then run on three or four busy cores, with both places counted.
+
+| Place | Runs | Times that it met a retired hold |
+| --- | --- | --- |
+| the quote from the background | 10 | 0 |
+| the long pass | 3 | 2, 1 and 2 |
+
+None of those five had also lost its start, so the crash itself has not been seen again.
