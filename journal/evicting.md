@@ -27,28 +27,50 @@ Other choices:
 
 ## Numbers
 
-The simulator at 32d65646, on Harrowgate with one account that has the right, from `tutti gen --preemptible 0.4` and these flags. No seed had been used before.
-In the last two rows each urgent workflow ran for a minute, under a limit of five, and a leader was killed within a minute of each.
+The simulator on Harrowgate, with one account that has the right. Each trace is from `tutti gen --preemptible 0.4` and these flags, on a seed that had not been used.
+The last row is at 862d0aa4, and the others at 76540f32. In the rows with 80 an hour, each urgent workflow was cut to a minute, under a limit of five.
 
-| Flags | Seed | On time | Emptied for each node asked | Busy |
+| Flags | Seeds | On time | Emptied for each node asked | Busy, by cluster |
 | --- | --- | --- | --- | --- |
-| `--duration 12h --urgent-starts 6/h` | 41 | 62 of 62 | 0.95 | 97.9–98.9% |
-| and `--prolog 10,140` | 44 | 66 of 66 | 1.02 | 95.0–95.8% |
-| `--duration 45m --urgent-starts 80/h --urgent-kills` | 42 | **47 of 49** | 0.74 | 97.9–98.7% |
-| and `--prolog 10,140` | 43 | 65 of 65 | 0.81 | **85.4**–94.7% |
+| `--duration 24h --urgent-starts 6/h` | 73 | 130 of 130 | 0.93 | 97.4–98.0% |
+| and `--prolog 10,140` | 74 | 147 of 147 | 0.92 | 94.3–95.8% |
+| `--duration 45m --urgent-starts 80/h --urgent-kills` | 71, 72 | **111 of 123** | 0.59, 0.70 | 97.7–99.5% |
+| the same traces, with 90% preemptible | | **121 of 123** | 1.07, 0.97 | 98.2–99.5% |
+| `--duration 3h --urgent-starts 45/h` | 75 | **141 of 154** | 0.68 | 98.2–99.3% |
+| the same trace, with 90% preemptible | | **151 of 155** | 0.86 | 98.4–99.1% |
+| `--duration 3h --urgent-starts 80/h --prolog 10,140` | 81 | **227 of 237** | 0.78 | 90.7–94.5% |
 
-"On time" allows only the grace that victims really used. One late workflow had no victims, and was promised a start 10.9 s away, which it kept. The other, of 576 nodes, was first
-promised a start in 277 s, and started after 25 s. The last row's 45 minutes begin with a prolog on every node.
+"On time" allows only the grace that victims really used. The jobs that were made preemptible afterwards have a grace of 30 s.
 
-With 30 an hour at their drawn lengths (seeds 32 and 33, an hour each, with kills, on an earlier build), 50 of 55 were on time. Four of the five late ones had 576 nodes,
-and all five were first promised starts 6 to 20 minutes away.
+**Why some were late.** A build for the purpose printed, at each first quote, the earliest start with all victims lifted, then also without the ordinary holds, and then without any.
 
-The first row's load on seed 51, at 97bc99d3, had 70 of 70 on time.
+| Cause | kills | and 90% | 45 an hour | and 90% | 80, prologs |
+| --- | --- | --- | --- | --- | --- |
+| Too little preemptible work: no room within 62 s, even with no hold in the plan | 10 | | 9 | 4 | 7 |
+| Earlier urgent workflows had been promised what there was | | | 2 | | 2 |
+| An ordinary workflow's promised start stood in its way | | | 1 | | |
+| It stopped nobody, since nodes came free in 6 to 12 s, sooner than any grace would allow | 2 | 1 | 1 | | 1 |
+| It started in 8 s, and its victim had used none of its 5 s | | 1 | | | |
+
+So a lost leader was never the cause. With 90% preemptible, all 27 workflows that lost one on their way were on time. The first guess had been the kills: at 35e1c0b5, seed 42's one late workflow
+had a leader killed as it came. With the kills taken out it waited 24.7 s in place of 25.3 s. It asked for 512 nodes of a cluster that had 409 preemptible.
+That is 7% of the cluster, though 40% of jobs agree to be stopped.
+
+Earlier builds did no better. On seeds 63 and 64, at 45 an hour, 79% and 82% were on time. Of the late ones on those and seed 65, 57 lacked preemptible work, and about 15 met the two faults of overbooking below.
+
+**Why prologs cost so much.** A node in its prolog is not busy. At 35e1c0b5, seed 43 (the third row's flags, with prologs) left the site 88.6% busy. Prologs had another 8.6%, and so 2.8% was idle.
+Those 45 minutes begin with a prolog on every node: without the first five it was 91.1%, and without the urgent workflows and kills 93.1%. The last row has 92.5%, with 5.5% in prologs, and 95.9% with no urgent work.
+Seed 68, which asked for 1.7 times as many urgent nodes in each hour, left two clusters at 89.0% and 89.8%.
 
 A site with no urgent jobs pays nothing that can be measured. `sim --no-compare` of `gen --duration 3h --seed 77` took 42.6 s (37.9–42.8) at 2a98bdbc, and 41.6 s (37.3–44.9) with eviction,
 at 96576684. Those are three runs each, in turn, on an idle machine, with the same counts of starts and promises.
 
 On real processes, 90 s of Harrowgate with `--compress 60` had 16 urgent workflows. All were on time, and they emptied 1.10 nodes for each.
+
+A second reader, also a model, ran seven sites of 32 nodes on real processes, with prologs, slices, a lent reservation, deadlines and `on_node_loss`. Scripts logged each step, and saved their state on SIGTERM.
+It killed or paused 74 leaders, lost 19 machines and made 5 restores, under 490 jobs of which 166 could evict. Scripts were told to stop 131 times. None that was spared by faults lost its grace,
+no node had two jobs, and every sum was right. Those runs found [an idle site](bugs/bug-4300-spares-kept-two-holds-from-moving.md) and [a script that ran again unasked](bugs/bug-4303-a-restored-script-outlived-its-end.md).
+On clusters so small, an urgent workflow waited up to 22 s with no fault, for preemptible ones to have their promised starts. One was stopped 40 ms after it began.
 
 ## What failed
 
