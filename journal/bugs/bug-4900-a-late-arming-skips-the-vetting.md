@@ -11,3 +11,6 @@ That condition dated from when a vetting gave up after 1 s. CI kept no logs of t
 | **Vet every share, and count the patience from its own arming** | A start in the last 30 ms of its window is missed. Nothing has run, so the job is tried again. |
 
 **Test.** `slow leader` in `TestNoFaultDuringAVettingStrandsARun` lost the job in five of its eight timings before the fix.
+
+**Later.** A second reader, which is a model, found that the old condition had also ended the search for spares. Where every rehearsal took 1.5 s, as with a cold automount, a piece now went through six spares and missed its start.
+A piece's share that is armed over 1 s after T is still vetted, but stays for its answer. See `TestAPieceThatRunsOnlyOnceStartsThoughEverySpareIsSlowToo`.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 )
@@ -32,6 +33,9 @@ func (f *Fleet) vet(s *share) {
 		}
 	}
 	f.askToRehearse(s, asked, nil)
+	if r.leased() && f.env.Now() >= core.Time(r.row.Start).Add(vettingPatience) {
+		return // A spare may be as slow, and would have less of the window.
+	}
 	f.timers.Set(&s.inquiry.timer, f.env.Now().Add(vettingPatience), func() {
 		// With nowhere else to go, the run waits for the answers, and would rather miss its start than begin without them.
 		if f.shun(s) {
