@@ -87,7 +87,7 @@ func noteHigher(r *reservation, higher []waiter, now core.Time) {
 // noteUnseen adds the higher jobs that came before a reservation was chosen, too late for the scan that it was chosen by.
 func (b *book) noteUnseen(h *hold, r *reservation) {
 	v, chosen, had := b.view, core.Time(r.Chosen), len(r.Higher)
-	if v.at > chosen.Add(v.Cycle+passTime) {
+	if h.row.Part.Evicts || v.at > chosen.Add(v.Cycle+passTime) {
 		return
 	}
 	probe, due := b.line.probeJob(h.row.Part), dueBeside(r)

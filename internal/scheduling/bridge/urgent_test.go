@@ -27,3 +27,13 @@ func TestAnUrgentPilotWaitsForLeaveAndItsRoomOutlastsALostStart(t *testing.T) {
 		t.Errorf("it had %d reservations after 10 s, and %v after 20 s", kept, r.slurm.state.Reservations)
 	}
 }
+
+func TestAnUrgentPieceWaitsAtItsGateForNoQueuedJobsPlan(t *testing.T) {
+	f, part := &flown{rig: newRig(t, pending(1, 4, 600, 0))}, partOf(1000, 2)
+	f.cluster.Slurm.UrgentQOS, part.Evicts, f.slurm.job(1).Eligible = "now", true, at(0)
+	f.commit(part, 87)
+	f.say(&wire.ToChild{Body: &wire.ToChild_Commit{Commit: &wire.Commit{Job: 1000, Attempt: 1, Revision: 1, Evict: true}}})
+	f.reachGate()
+	f.pass(15)
+	f.wantQuote(part, true, 17)
+}

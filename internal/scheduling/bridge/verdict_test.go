@@ -26,11 +26,15 @@ type flown struct {
 func atGate(t *testing.T, others ...Job) *flown {
 	f := &flown{rig: newRig(t, others...)}
 	f.commit(partOf(1000, 2), 75)
+	f.reachGate()
+	return f
+}
+
+func (f *flown) reachGate() {
 	p := f.book.standing[1000].pieces[0]
 	f.pilot, f.call = p.job().ID, &wire.PilotCall{Token: p.row.Token, Incarnation: 1, Ready: true, Alerted: true}
 	j := f.slurm.job(f.pilot)
 	j.State, j.Nodes, j.First, j.End, j.Limit = Running, []int32{0, 1}, "n0", at(1000), 17*time.Minute
-	return f
 }
 
 // started returns one whose script has run for 10 s.
