@@ -163,9 +163,14 @@ func (c *Client) Wait(ctx context.Context, id uint64) (*tuttiv1.Job, error) {
 
 // WaitUntil is like Wait, but also returns once the job is in one of the states.
 func (c *Client) WaitUntil(ctx context.Context, id uint64, states ...tuttiv1.State) (*tuttiv1.Job, error) {
+	return c.WaitFunc(ctx, id, func(job *tuttiv1.Summary) bool { return slices.Contains(states, job.GetState()) })
+}
+
+// WaitFunc is like Wait, but also returns once enough is true. It calls that after each look at the unfinished job.
+func (c *Client) WaitFunc(ctx context.Context, id uint64, enough func(*tuttiv1.Summary) bool) (*tuttiv1.Job, error) {
 	for began := time.Now(); ; {
 		job, err := c.Peek(ctx, id)
-		if state := job.GetSummary().GetState(); err != nil || jobspec.Finished(state) || slices.Contains(states, state) {
+		if err != nil || jobspec.Finished(job.GetSummary().GetState()) || enough(job.GetSummary()) {
 			return job, err
 		}
 		sleep(ctx, min(10*time.Millisecond+time.Since(began)/16, 2*time.Second))

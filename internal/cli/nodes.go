@@ -55,6 +55,7 @@ and the exit code is 5.`,
 			return errors.Join(err, v.printJSON(orEmpty(rows)))
 		}
 		table := term.NewTable(6, len(rows)+1)
+		table.Widest = 120 // Descriptions and reasons are often long.
 		table.Add("CLUSTER", "STATE", "COUNT", "EACH NODE", "REASON", "NODES")
 		for _, r := range rows {
 			table.Add(r.Cluster, r.State, fmt.Sprint(r.Count), r.Description, cmp.Or(r.Reason, r.Window, "-"), r.Names)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log"
 	"slices"
 	"strings"
 	"time"
@@ -63,8 +64,9 @@ code is then 0 unless one of them ended without starting.`,
 		if err != nil {
 			return err
 		}
+		notices := log.New(v.stderr, "", 0)
 		jobs, err := forEachJob(ids, func(id uint64) (*tuttiv1.Job, error) {
-			job, err := v.waitFor(ctx, id, m)
+			job, err := v.waitFor(ctx, id, m, notices)
 			if errors.Is(err, context.DeadlineExceeded) {
 				err = exitError{fmt.Errorf("not known to have %s: %w", m.done, context.Cause(ctx)), exitUnavailable}
 			}
@@ -85,8 +87,8 @@ code is then 0 unless one of them ended without starting.`,
 	})
 }
 
-// waitFor returns a job once it has passed a milestone. An array passes one with its first task.
-func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone) (*tuttiv1.Job, error) {
+// waitFor returns a job once it has passed a milestone. An array passes one with its first task. It says once if the job is held.
+func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone, notices *log.Logger) (*tuttiv1.Job, error) {
 	promised := func(job *tuttiv1.Summary) bool { return job.State == tuttiv1.State_STATE_PROMISED }
 	// An ensemble's own state shows its tasks' starts, and not their promises.
 	for began := time.Now(); slices.Contains(m.states, tuttiv1.State_STATE_PROMISED); {
@@ -106,7 +108,15 @@ func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone) (*tuttiv
 		case <-time.After(min(20*time.Millisecond+time.Since(began)/16, 2*time.Second) + 4*time.Since(asked)):
 		}
 	}
-	return v.WaitUntil(ctx, id, m.states...)
+	told := false
+	return v.WaitFunc(ctx, id, func(job *tuttiv1.Summary) bool {
+		passed := slices.Contains(m.states, job.State)
+		if !passed && !told && jobspec.Held(job.Cause) {
+			told = true
+			notices.Printf("%s. The wait goes on.", describeJob(job))
+		}
+		return passed
+	})
 }
 
 // finishedAsJSON drops the job's environments, since a wait's output often goes to a log.

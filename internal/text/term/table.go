@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"unicode/utf8"
 )
@@ -11,16 +12,15 @@ import (
 // A Table lines up escaped cells in columns. Unlike text/tabwriter, it lets the
 // parts of a long listing be filled side by side.
 type Table struct {
+	// Widest keeps one long cell from widening every row.
+	Widest int
 	widths []int
 	cells  []string
 }
 
-// maxWidth keeps one long cell from widening every row.
-const maxWidth = 40
-
 // NewTable returns a table with room for a number of rows.
 func NewTable(columns, rows int) *Table {
-	return &Table{widths: make([]int, columns), cells: make([]string, 0, columns*rows)}
+	return &Table{Widest: 40, widths: make([]int, columns), cells: make([]string, 0, columns*rows)}
 }
 
 // Add appends a row, which must have a cell for each column.
@@ -29,7 +29,7 @@ func (t *Table) Add(cells ...string) {
 		cell := Escape(cells[i])
 		t.cells = append(t.cells, cell)
 		if len(cell) > t.widths[i] {
-			t.widths[i] = max(t.widths[i], min(utf8.RuneCountInString(cell), maxWidth))
+			t.widths[i] = max(t.widths[i], min(utf8.RuneCountInString(cell), t.Widest))
 		}
 	}
 }
@@ -58,16 +58,15 @@ func (t *Table) render(widths []int) []byte {
 	for _, w := range widths {
 		width += w + 2
 	}
-	text := make([]byte, 0, width*len(t.cells)/len(widths))
+	text, spaces := make([]byte, 0, width*len(t.cells)/len(widths)), strings.Repeat(" ", width)
 	for row := range slices.Chunk(t.cells, len(widths)) {
-		text = appendRow(text, row, widths)
+		text = appendRow(text, row, widths, spaces)
 	}
 	return text
 }
 
 // appendRow leaves no spaces at the end of the line.
-func appendRow(line []byte, row []string, widths []int) []byte {
-	const spaces = "                                          " // maxWidth, and a gap of two
+func appendRow(line []byte, row []string, widths []int, spaces string) []byte {
 	end := len(line)
 	for i, cell := range row {
 		if cell != "" {
