@@ -52,3 +52,18 @@ func TestAPieceThatGoesOnDoesNotKeepTheNodesOfOneThatHasEnded(t *testing.T) {
 	s.send(3, job("low", "cy", hour, on("a", 2)))
 	s.wantAt(22, "low", running)
 }
+
+// The second piece ends at 23, after its limit and its grace. The first has its grace until 25.
+func TestTheNodesOfAPieceWaitForOneThatIsBeingStopped(t *testing.T) {
+	s := machines(t)
+	brief := on("a", 2)
+	brief.Limit = 20
+	first := job("first", "ann", 2*hour, on("a", 2), brief)
+	first.Grace = new(3.0)
+	s.send(0, first)
+	s.send(2, ranked(5, job("wide", "bob", hour, on("a", 4))))
+	s.send(3, job("low", "cy", hour, on("a", 2)))
+	s.send(22, &trace.Line{Cancel: "first"})
+	s.wantAt(24.5, "wide", pending)
+	s.wantAt(26, "wide", running)
+}

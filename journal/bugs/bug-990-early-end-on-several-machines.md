@@ -27,6 +27,7 @@ Each piece is a run of its own, so two pieces of one workflow on one cluster sti
 | **Its nodes are [undecided room](../undecided-room.md)** | Chosen. It saves nothing and changes no report, so at worst it idles them |
 
 They wait for 1 s, or for 6 s while another piece is being stopped, and not for a silent machine. A new leader does not take the wait over, and nor does a piece whose nodes were kept for a hetjob's script.
-The first test above now has such a pair, and `TestAPieceThatGoesOnDoesNotKeepTheNodesOfOneThatHasEnded` has the bound.
+The first test above now has such a pair. `TestAPieceThatGoesOnDoesNotKeepTheNodesOfOneThatHasEnded` and `TestTheNodesOfAPieceWaitForOneThatIsBeingStopped` have the two waits.
+On real processes, with a second script that ignores SIGTERM, the narrow job started before the fix and the wide one after it.
 
 Ends that are further apart are those of any two jobs. Up to the second, the cluster sees just what it would if that job ran to its limit, and then the gap is real. Only a scheduler with no backfill could leave it empty in both cases.
