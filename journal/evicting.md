@@ -50,7 +50,7 @@ The last row is at 862d0aa4, and the others at 76540f32. In the rows with 80 an 
 | Earlier urgent workflows had been promised what there was | | | 2 | | 2 |
 | An ordinary workflow's promised start stood in its way | | | 1 | | |
 | It stopped nobody, since nodes came free in 6 to 12 s, sooner than any grace would allow | 2 | 1 | 1 | | 1 |
-| It started in 8 s, and its victim had used none of its 5 s | | 1 | | | |
+| It started in 8 s. Its victim used none of its 5 s, and its other node was in another's grace | | 1 | | | |
 
 So a lost leader was never the cause. With 90% preemptible, all 27 workflows that lost one on their way were on time. The first guess had been the kills: at 35e1c0b5, seed 42's one late workflow
 had a leader killed as it came. With the kills taken out it waited 24.7 s in place of 25.3 s. It asked for 512 nodes of a cluster that had 409 preemptible.
@@ -70,7 +70,7 @@ On real processes, 90 s of Harrowgate with `--compress 60` had 16 urgent workflo
 A second reader, also a model, ran seven sites of 32 nodes on real processes, with prologs, slices, a lent reservation, deadlines and `on_node_loss`. Scripts logged each step, and saved their state on SIGTERM.
 It killed or paused 74 leaders, lost 19 machines and made 5 restores, under 490 jobs of which 166 could evict. Scripts were told to stop 131 times. None that was spared by faults lost its grace,
 no node had two jobs, and every sum was right. Those runs found [an idle site](bugs/bug-4300-spares-kept-two-holds-from-moving.md) and [a script that ran again unasked](bugs/bug-4303-a-restored-script-outlived-its-end.md).
-On clusters so small, an urgent workflow waited up to 22 s with no fault, for preemptible ones to have their promised starts. One was stopped 40 ms after it began.
+In an earlier run with no fault, on the same small clusters, an urgent workflow waited 22 s for preemptible ones to have their promised starts. One was stopped 40 ms after it began.
 
 ## What failed
 
@@ -86,4 +86,4 @@ On clusters so small, an urgent workflow waited up to 22 s with no fault, for pr
 | The audit failed long runs with prologs, or with a victim in its grace at the stop | It did not know that spares of another kind are kept for a whole limit, and knew a victim only by its outcome. |
 
 The explorer first missed three planted bugs in 1,000 seeds each: a child that evicts on its own commit, a parent that waits for only one, and a job that is preempted without end.
-Its faults seldom fell between a saved hold and its commit, and no seed had over five urgent jobs. Seeds that aim at both now catch each within ten.
+Its faults seldom fell between a saved hold and its commit, and no seed had over five urgent jobs. Seeds that aim at both now catch each within 25.

@@ -34,7 +34,7 @@ On Slurm 22.05 beside a full Tutti cluster, with one victim that ignores SIGTERM
 The second row failed at first, though the short test and 300 seeds of the model had passed. Backfill clears the times of a job that is being requeued, even while it is still leaving its nodes.
 With no end it passed for one that had been stuck for ever, and the start was given up. It is now dated from the scan that first saw it so. The model cancels its victims, and could not show this.
 
-These are the first row's seconds, from the controller's log and the scripts' own clocks. Each column is one run, by partition, with two victims. Four more like the first took 35.8 to 36.1 s.
+These are the first row's seconds, from the controller's log and the scripts' own clocks. Each column is one run, by partition, with two victims. Four more like the first, two of them with a fault, took 35.8 to 36.1 s.
 
 | until | what sets it | victims ignore SIGTERM | and `MessageTimeout=3` | victims exit at once |
 | --- | --- | --- | --- | --- |
