@@ -762,8 +762,10 @@ type ParentDying struct {
 	Started int64   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
 	Ended   int64   `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
 	// State is unspecified in formats 1 to 3, where it was always CANCELLED.
-	State         tuttiv1.State `protobuf:"varint,40,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
-	ExitCode      int32         `protobuf:"varint,41,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	State    tuttiv1.State `protobuf:"varint,40,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
+	ExitCode int32         `protobuf:"varint,41,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	// Forgetful are the children whose restore could hide a script of it. It is dying while one's ParentFence covers it.
+	Forgetful     []int32 `protobuf:"varint,701,rep,packed,name=forgetful,proto3" json:"forgetful,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +861,13 @@ func (x *ParentDying) GetExitCode() int32 {
 		return x.ExitCode
 	}
 	return 0
+}
+
+func (x *ParentDying) GetForgetful() []int32 {
+	if x != nil {
+		return x.Forgetful
+	}
+	return nil
 }
 
 // ParentLoss is a requeued attempt. It is kept while word from nodes that were given up on may
@@ -1377,7 +1386,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x04 \x01(\x01R\vnodeSeconds\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06groups\x18\a \x03(\x05R\x06groups\"\x85\x02\n" +
+	"\x06groups\x18\a \x03(\x05R\x06groups\"\xa4\x02\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -1387,7 +1396,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
-	"\texit_code\x18) \x01(\x05R\bexitCode\"\xc0\x02\n" +
+	"\texit_code\x18) \x01(\x05R\bexitCode\x12\x1d\n" +
+	"\tforgetful\x18\xbd\x05 \x03(\x05R\tforgetful\"\xc0\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +

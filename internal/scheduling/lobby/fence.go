@@ -86,15 +86,14 @@ func (l *Lobby) BehindFence(id uint64) string {
 	if l.fence.row == nil || id/core.MaxGroups > l.fence.row.Last {
 		return ""
 	}
-	if job, _ := l.host.Live(id); job.Begun || !l.Scripted(id) {
+	if job, _ := l.host.Live(id); job.Begun || !l.Scripted(job) {
 		return ""
 	}
 	return FencedReason
 }
 
-// Scripted reports whether a live job has a script, or its array has.
-func (l *Lobby) Scripted(id uint64) bool {
-	job, _ := l.host.Live(id)
+// Scripted reports whether a job has a script, or its array has.
+func (l *Lobby) Scripted(job Job) bool {
 	if a := l.arrays[job.Ticket.GetArray()]; a != nil {
 		return HasScript(l.specOf(a))
 	}

@@ -15,18 +15,19 @@ import (
 )
 
 // leaveLobby follows finish. A workflow that was cancelled after go, or has a fence, is dying
-// until each child has said that nothing of it is left. Until then its dependents wait, and it
+// until each child has said that nothing of it is left, and knows that. Until then its dependents wait, and it
 // counts against its array's throttle.
 func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	job := w.forLobby()
 	job.Ended, job.ExitCode = ended, exitCode
 	attempt, groups := r.remains(w)
-	if groups == nil {
+	forgetful := r.forgetfulOf(w, groups)
+	if groups == nil && !r.fencedOn(w.id, forgetful) {
 		r.lobby.Ended(w.id, job)
 		return
 	}
 	r.dying[w.id] = &rows.ParentDying{
-		Job: w.id, Attempt: attempt, Groups: groups, State: job.State, ExitCode: exitCode,
+		Job: w.id, Attempt: attempt, Groups: groups, Forgetful: forgetful, State: job.State, ExitCode: exitCode,
 		User: job.User, Ticket: job.Ticket, Started: int64(job.Started), Ended: int64(job.Ended),
 	}
 	r.env.Put(core.NumberKey(dyingTable, w.id), r.dying[w.id])
@@ -74,13 +75,20 @@ func (r *runner) gone(l *link, job uint64, attempt uint32) {
 		return
 	}
 	d.Groups = slices.DeleteFunc(d.Groups, func(group int32) bool { return int(group) == l.cluster.Group })
-	if len(d.Groups) > 0 {
+	if !r.endIfGone(d) {
 		r.env.Put(core.NumberKey(dyingTable, job), d)
-		return
 	}
-	delete(r.dying, job)
-	r.env.Delete(core.NumberKey(dyingTable, job))
-	r.lobby.Ended(job, dyingForLobby(d))
+}
+
+// endIfGone reports whether nothing of it can be left anywhere.
+func (r *runner) endIfGone(d *rows.ParentDying) bool {
+	if len(d.Groups) > 0 || r.fencedOn(d.Job, d.Forgetful) {
+		return false
+	}
+	delete(r.dying, d.Job)
+	r.env.Delete(core.NumberKey(dyingTable, d.Job))
+	r.lobby.Ended(d.Job, dyingForLobby(d))
+	return true
 }
 
 // reconcileDying takes an attempt that a child no longer knows to be gone from it.

@@ -78,7 +78,7 @@ func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []
 func (p host) Live(id uint64) (lobby.Job, bool) {
 	if w := p.live[id]; w != nil {
 		job := w.forLobby()
-		job.Fenced, job.Scripted = p.fencedLoss(id) != nil, lobby.HasScript(w.asked)
+		job.Fenced = p.fencedLoss(id) != nil
 		return job, true
 	}
 	if d := p.running.dying[id]; d != nil {
@@ -91,6 +91,7 @@ func (w *workflow) forLobby() lobby.Job {
 	job := lobby.Job{
 		User: w.spec.User, Account: w.spec.Account, Priority: w.spec.Priority, Ticket: w.row.Ticket, State: w.row.State, Attempt: w.row.Attempt, NoRequeue: w.spec.NoRequeue,
 		Begun: w.begun(), Deaf: w.begun() && w.row.Signals == nil, Placed: w.decided(), Urgent: w.spec.Urgent, Limit: w.row.Limit,
+		Scripted: lobby.HasScript(w.asked),
 	}
 	if w.menu == nil && !slices.ContainsFunc(w.spec.Pieces, func(piece *tuttiv1.Piece) bool { return jobspec.LimitOf(w.spec, piece) != w.spec.Limit }) {
 		job.Limit = w.spec.Limit

@@ -1,6 +1,7 @@
 package parent
 
 import (
+	"maps"
 	"slices"
 
 	"tutti/internal/contract/rows"
@@ -30,16 +31,43 @@ func (p *Parent) setFence(l *link, stands bool) {
 		p.counter.Fences = append(p.counter.Fences, &rows.ParentFence{Group: l.number(), Last: p.lastID()})
 	} else {
 		host{p}.Resume()
+		for _, id := range slices.Sorted(maps.Keys(p.running.dying)) {
+			p.running.endIfGone(p.running.dying[id])
+		}
 	}
 	p.env.Put(CounterKey, &p.counter)
 }
 
 // behindAClustersFence reports whether w's script may still be running where a restored cluster cannot see it.
 func (g *registry) behindAClustersFence(w *workflow) bool {
-	covers := func(f *rows.ParentFence) bool {
-		return w.id <= f.Last && slices.ContainsFunc(w.ways(), func(pt *part) bool { return pt.link.number() == f.Group })
+	return len(g.counter.Fences) > 0 && w.ranBefore() && g.fencedOn(w.id, w.groups()) && g.lobby.Scripted(w.forLobby())
+}
+
+// fencedOn reports whether the fence of one of some clusters covers a job.
+func (g *registry) fencedOn(job uint64, groups []int32) bool {
+	return slices.ContainsFunc(g.counter.Fences, func(f *rows.ParentFence) bool { return job <= f.Last && slices.Contains(groups, f.Group) })
+}
+
+// forgetfulOf returns a ParentDying's, for a workflow that has just finished and remains on some groups.
+func (r *runner) forgetfulOf(w *workflow, remains []int32) []int32 {
+	unseen := w.ranBefore()
+	if w.begun() {
+		unseen = slices.ContainsFunc(w.runs(), func(run *wire.RunStatus) bool { return run == nil || run.Untold })
 	}
-	return slices.ContainsFunc(g.counter.Fences, covers) && jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 && g.lobby.Scripted(w.id)
+	if !unseen && remains == nil || !r.lobby.Scripted(w.forLobby()) {
+		return nil
+	}
+	return w.groups()
+}
+
+func (w *workflow) ranBefore() bool { return jobspec.Restarts(w.row.Attempt, w.row.FalseStarts) > 0 }
+
+// groups returns those of all the clusters that w may use.
+func (w *workflow) groups() (groups []int32) {
+	for _, pt := range w.ways() {
+		groups = append(groups, pt.link.number())
+	}
+	return groups
 }
 
 // RestoredAlone implements lobby.Seeker.
