@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
@@ -37,4 +38,44 @@ func TestANewPriorityCountsUnderACapOnEveryCluster(t *testing.T) {
 	s.At(10, func() { s.Inject(fault(trace.Kill, "b", trace.Leader, 2)) })
 	s.RunUntil(30)
 	s.wantFate("raised", tuttiv1.State_STATE_RUNNING, "")
+}
+
+// The second has a priority, and goes first only if its host grants that in the end.
+func TestTwoSitesCapsFollowAChangeOfThePriorityThatIsGranted(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, after int32
+		killed        []string
+		want          string
+	}{
+		"lowered":                      {9, 0, nil, "first"},
+		"lowered, and a leader is new": {9, 0, []string{"north"}, "first"},
+		"raised":                       {0, 9, nil, "second"},
+		"raised, and leaders are new":  {0, 9, []string{"north", "a"}, "second"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := stageAnd(t, twoSites+"[policy.users.ann]\nmax_nodes = 2\n")
+			grant := func(priority int32) {
+				offer := &tuttiv1.Offer{Clusters: []string{"b"}, Users: []*tuttiv1.Offer_User{{Theirs: "ann", Ours: "ann"}}, NodeHours: 100, Priority: priority}
+				if _, err := sim.Ask[*tuttiv1.PartnersResponse](s.Sim, south, &tuttiv1.PartnersRequest{Name: "north", Change: &tuttiv1.PartnersRequest_Offer{Offer: offer}}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			s.RunUntil(0)
+			grant(test.before)
+			for i, id := range []string{"running", "first", "second"} {
+				s.send(float64(i+1), job(id, "ann", 20, on("a", 2), on("b", 2)))
+			}
+			s.RunUntil(5)
+			ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: s.Number("second"), Priority: new(int32(5))})
+			s.RunUntil(7)
+			grant(test.after)
+			s.RunUntil(9)
+			for _, group := range test.killed {
+				s.Inject(fault(trace.Kill, group, trace.Leader, 2))
+			}
+			s.RunUntil(30)
+			s.wantFate(test.want, tuttiv1.State_STATE_RUNNING, "")
+		})
+	}
 }

@@ -44,6 +44,8 @@ type home struct {
 	lapse    timers.Timer
 	toldTime core.Time
 	inbox    inbox
+	// mostPriority is what the offer granted when it was last followed.
+	mostPriority int32
 }
 
 func (h *Host) home(number int) *home {
@@ -83,7 +85,11 @@ func (h *Host) Follow(row *rows.Partnership) {
 			}
 			g.demote()
 		}
+		if l.state == open && o.mostPriority != row.Offer.GetPriority() && row.Offer != nil {
+			l.reopen() // The home then puts its workflows in their new order.
+		}
 	}
+	o.mostPriority = row.Offer.GetPriority()
 	o.forgetIfEnded()
 }
 

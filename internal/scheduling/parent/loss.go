@@ -124,10 +124,7 @@ func (r *runner) applyFence(w *workflow) (changed bool) {
 func (r *runner) followFence(w *workflow) {
 	r.show(w, 0, w.row.Reason)
 	if r.applyFence(w) && w.eligible() {
-		for _, pt := range w.parts {
-			pt.openings, pt.aim = openings{}, aim{}
-			r.sendWatch(pt)
-		}
+		r.watchAfresh(w)
 	}
 	w.hasten()
 	r.wake(w)

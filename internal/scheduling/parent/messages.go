@@ -13,6 +13,14 @@ func (g *registry) sendWatch(pt *part) {
 	g.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: pt.known()}}})
 }
 
+// watchAfresh sends parts that have so changed that the children replace them, and forget their joint start.
+func (g *registry) watchAfresh(w *workflow) {
+	for _, pt := range w.parts {
+		pt.openings, pt.aim = openings{}, aim{}
+		g.sendWatch(pt)
+	}
+}
+
 func (g *registry) sendWithdraw(w *workflow, pt *part) { g.withdraw(pt.link, w.id) }
 
 func (g *registry) withdraw(l *link, job uint64) {

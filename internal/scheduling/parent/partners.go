@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect/v2"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -135,6 +136,27 @@ func (g *registry) guestsIn(ls *listing, ids []uint64) []*tuttiv1.Summary {
 		_, named := slices.BinarySearch(ids, id)
 		return (named || len(ls.request.Ids) == 0) && ls.admits(user)
 	})
+}
+
+// followGrants has all of a workflow's clusters place it afresh, if its hosts now grant another priority. A host reopens its links for that. w may be nil.
+func (p *Parent) followGrants(w *workflow) {
+	if w == nil || w.parts[0].wire.Order == nil {
+		return
+	}
+	order := p.partners.OrderOf(w.id, w.asked, w.submitted)
+	if order.MostPriority == w.parts[0].wire.Order.MostPriority {
+		return
+	}
+	for _, pt := range w.ways() {
+		pt.wire = proto.CloneOf(pt.wire)
+		pt.wire.Order.MostPriority = order.MostPriority
+	}
+	if w.eligible() && !w.decided() {
+		p.agreeing.dropRound(w)
+		p.watchAfresh(w)
+		w.hasten()
+		p.wake(w)
+	}
 }
 
 // forgottenRuns stands for the pieces of an attempt that had go, and that a partner, or a cluster that was restored alone, no longer

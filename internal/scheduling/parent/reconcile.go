@@ -53,6 +53,7 @@ func (p *Parent) reconcile(l *link, inventory *wire.Inventory) {
 
 // reconcileWorkflow applies the link's inventory to a workflow, unless that has been done.
 func (p *Parent) reconcileWorkflow(l *link, id uint64, report *wire.Report) {
+	p.followGrants(p.live[id])
 	stale := l.reconcileWays(id)
 	if w, pt := p.find(l, id); w != nil && !pt.reconciled() {
 		pt.session, stale = l.session, true
