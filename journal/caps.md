@@ -24,4 +24,15 @@ The order was not shared in two cases, and the simulator showed two workflows wa
 | Put all that span sites first, or last | It starves one kind |
 | **Use the home's time unconverted, and the least priority that its hosts grant** | Chosen. Every cluster compares the same numbers |
 
-A home's clock error, or its lie, therefore moves its guests in the line of their own cap, and nowhere else. By reading, the lines can still differ if a host lowers its grant while prioritised workflows wait.
+A home's clock error, or its lie, therefore moves its guests in the line of their own cap, and nowhere else.
+
+## A third: a change of the grant
+
+That least priority was worked out once, at submission. A host that then lowered its grant demoted its own part alone, and in the simulator two workflows again waited for each other.
+A raised grant never reached the workflows that were waiting.
+
+| Cure | Verdict |
+| --- | --- |
+| No workflow that spans sites has a priority under a cap | One line. It takes a power from admins, and joint starts are ordered by the same stale number |
+| Walk the workflows when new terms arrive | A new leader, which loaded them under older terms, would need a second walk |
+| **The host reopens its links, and the home works the order out again at each inventory** | Chosen. That walk exists, is sliced, and serves a new leader too |

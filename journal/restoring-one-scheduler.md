@@ -32,6 +32,9 @@ and would "correct" the healthy parent's archive. The parent takes each forgotte
 
 The explorer's first 60 seeds found that such a piece ran on alone after its partners had been stopped. A restored cluster now kills it on sight.
 
+If its machine is cut off, it is not seen. A cancel or a settle then let the workflow's dependents start within 2 s, beside the script, in all six cases that we tried. A finished workflow now stays dying while the fence of any
+cluster that it could use covers it, unless every piece was seen to end. That may make a dependent wait for up to 12 minutes with no need. To give the forgotten piece a fence of its own would be exact, but the parent is not told when a restore's ends.
+
 ## Recovering the rest
 
 At first a workflow that was pieced together had only its owner, sizes and limit. An urgent one gave its account's right back, and a preemptible one failed for good when it was preempted.

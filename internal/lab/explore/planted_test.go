@@ -68,7 +68,7 @@ var bugs = []bug{
 	{"holds ignore a new window", "scheduling/planner/refit.go", "free[lot] += n", "free[lot] += n + 100"},
 	{"site time is the wall clock", "replication/clock/clock.go", "return now.Add(c.offset.at(now))", "return now - now + c.World.Wall()"},
 	{"a new leader forgets the throttle", "scheduling/lobby/lobby.go", "a.inside += l.census.inside[id]", "a.inside += 0"},
-	{"dependents do not wait for the dying", "scheduling/parent/dying.go", "if groups == nil {", "if true {"},
+	{"dependents do not wait for the dying", "scheduling/parent/dying.go", "if groups == nil &&", "if true &&"},
 	{"chains: a singleton waits only for the latest", "scheduling/lobby/settle.go", "rest = append(rest, l.nextNamesake(id)...)", ""},
 	{"chains: a task follows the wrong counterpart", "scheduling/lobby/depend.go", "jobspec.TaskID(d.Job, place)", "jobspec.TaskID(d.Job, place/2)"},
 	{"chains: a job that keeps waiting is let in", "scheduling/lobby/settle.go", "rest = append(rest, &tuttiv1.Dependency{Kind: d.Kind, Job: d.Job, Failed: true})", ""},
