@@ -136,8 +136,7 @@ func (s *setback) judge(played *record.Record, submit record.Submit, job *tuttiv
 		used, outlasted = used+float64(len(expand(run.Nodes)))*(*run.End-run.Start), outlasted || *run.End > s.lost
 		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
 			pieces[key], completed = true, append(completed, run.Attempt)
-			// To cancel the last work that runs is to cancel the job.
-			cutShort = cutShort || run.Outcome != record.Completed && !submit.Pieces[*run.Piece].Service
+			cutShort = cutShort || wasLastWork(played, submit, run)
 		}
 	}
 	completions := wholeAttempts(completed, len(submit.Pieces))
@@ -171,10 +170,29 @@ func didItsPart(played *record.Record, submit record.Submit, run record.Run) boo
 			worked, outlived = worked || other.Outcome == record.Completed, outlived && *other.End <= *run.End
 		}
 	}
-	cancelled := slices.ContainsFunc(played.Cancels, func(c record.Cancel) bool {
-		return c.ID == run.ID && c.Piece != nil && *c.Piece == *run.Piece && c.Answer != record.Refused && run.Start <= c.Replied
+	return run.Outcome == record.Completed || worked && (outlived || cancelOf(played, run) != nil)
+}
+
+// cancelOf returns a cancel of a run's piece that may have been taken in its attempt, or nil.
+func cancelOf(played *record.Record, run record.Run) *record.Cancel {
+	for _, c := range played.Cancels {
+		later := func(other record.Run) bool {
+			return other.ID == run.ID && other.Attempt > run.Attempt && other.Start < c.Due
+		}
+		if c.ID == run.ID && c.Piece != nil && *c.Piece == *run.Piece && c.Answer != record.Refused && run.Start <= c.Replied && !slices.ContainsFunc(played.Runs, later) {
+			return &c
+		}
+	}
+	return nil
+}
+
+// wasLastWork reports whether a run was cancelled when no other work went on. That cancels its job.
+func wasLastWork(played *record.Record, submit record.Submit, run record.Run) bool {
+	c := cancelOf(played, run)
+	return c != nil && run.Outcome != record.Completed && !submit.Pieces[*run.Piece].Service && !slices.ContainsFunc(played.Runs, func(other record.Run) bool {
+		return other.ID == run.ID && other.Attempt == run.Attempt && other.Outcome == record.Completed && *other.End > c.Replied &&
+			!submit.Pieces[*other.Piece].Service && cancelOf(played, other) == nil
 	})
-	return run.Outcome == record.Completed || worked && (outlived || cancelled)
 }
 
 // wholeAttempts counts those that are listed once for each piece.
@@ -193,12 +211,18 @@ func (s *setback) laterSays(id, state string) func(record.Query) bool {
 	return func(q record.Query) bool { return q.ID == id && q.State == state && q.Replied > s.back }
 }
 
+// failedAsLost reports whether a reason is one that a workflow which the backup lacks may fail for. Only with alternatives is it denied another start.
+func failedAsLost(submit record.Submit, reason string) bool {
+	hadChoice := slices.ContainsFunc(submit.Pieces, func(p trace.Piece) bool { return len(p.Or) > 0 })
+	return strings.HasPrefix(reason, "its submission was lost") || hadChoice && strings.Contains(reason, "it cannot run again, since its submission was lost")
+}
+
 // explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget, or fail as lost.
 // It held others, of which it says that it does not know whether they have run. A cluster's holds went with its disks.
 func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 	for i, submit := range played.Submits {
 		job, final := jobs[submit.ID], slices.IndexFunc(played.Finals, func(f record.Final) bool { return f.ID == submit.ID })
-		if s.lacks(submit) && (job == nil || strings.HasPrefix(job.Summary.Reason, "its submission was lost")) {
+		if s.lacks(submit) && (job == nil || failedAsLost(submit, job.Summary.Reason)) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
