@@ -166,6 +166,15 @@ func (t *tenant) latestEnd(now float64) float64 {
 	return max(t.Start+t.longest, min(endOf(t.Run), now)) + t.frozenFor()
 }
 
+// plannedUntil returns until when a plan that is made now must count the run. A preemptible one that has been told to stop has only its grace.
+func (t *tenant) plannedUntil(now float64) float64 {
+	until := t.Start + t.shortest
+	if told := or(t.Told, never); told <= now && t.job.isPreemptible() {
+		return min(until, told+or(t.job.submit.Grace, grace))
+	}
+	return until
+}
+
 func (t *tenant) frozenFor() (seconds float64) {
 	for _, freeze := range t.Frozen {
 		seconds += or(freeze.Until, endOf(t.Run)) - freeze.From
@@ -236,7 +245,7 @@ func (h *history) crowdsOut(line *timeline, high *job, low *tenant, at float64) 
 	n := needs[slices.IndexFunc(needs, func(n need) bool { return n.cluster == line.cluster })]
 	free := n.total
 	for _, s := range line.runs.at(low.Start) {
-		if t := s.item; t.order <= low.order && endOf(t.Run) >= low.Start && t.Start+t.shortest > at {
+		if t := s.item; t.order <= low.order && endOf(t.Run) >= low.Start && t.plannedUntil(low.Start) > at {
 			free -= h.takenBy(t, n)
 		}
 	}

@@ -75,6 +75,23 @@ func TestOnlyADelayThatIsCertainIsBlamed(t *testing.T) {
 	}
 }
 
+// "high" fits beside either "long" or "low", once "first" has ended.
+func TestAPreemptibleRunThatIsStoppingIsInTheWayOnlyForItsGrace(t *testing.T) {
+	for _, c := range []struct {
+		told                float64
+		preemptible, blamed bool
+	}{{990, true, false}, {990, false, true}, {1001, true, true}} {
+		d := overtaken()
+		d.addJob("long", "dan", 0, record.Running, trace.Piece{Cluster: "a", Nodes: 1})
+		d.submit("long").Limit, d.submit("long").Grace, d.submit("high").Pieces[0].Nodes = 86400, new(20.0), 7
+		d.submit("long").Preemptible = c.preemptible
+		d.Runs = append(d.Runs, record.Run{ID: "long", Attempt: 1, Cluster: "a", Nodes: "a3", Told: &c.told, Outcome: record.Running})
+		if err := Check(d.Record).Err(); (err != nil && strings.Contains(err.Error(), "ranks higher, needed by")) != c.blamed {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
 func TestAJointStartMayBeNoLaterThanItNeedBe(t *testing.T) {
 	for joint, blamed := range map[int64]bool{1125: false, 1200: true} {
 		d := overtaken()
