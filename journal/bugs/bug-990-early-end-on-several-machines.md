@@ -30,4 +30,7 @@ They wait for 1 s, or for 6 s while another piece is being stopped, and not for 
 The first test above now has such a pair. `TestAPieceThatGoesOnDoesNotKeepTheNodesOfOneThatHasEnded` and `TestTheNodesOfAPieceWaitForOneThatIsBeingStopped` have the two waits.
 On real processes, with a second script that ignores SIGTERM, the narrow job started before the fix and the wide one after it.
 
+A second reader, a model, found what this cost. An urgent job that was quoted in that second saw the first piece's nodes as taken until their limit, and with no victim on them. With a fixed start it then waited an hour.
+Its quotes now overlook that room: `TestAnUrgentJobIsNotQuotedBehindAPieceThatHasJustEnded`.
+
 Ends that are further apart are those of any two jobs. Up to the second, the cluster sees just what it would if that job ran to its limit, and then the gap is real. Only a scheduler with no backfill could leave it empty in both cases.

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -53,4 +55,12 @@ func (p *Planner) PiecesLeft(job uint64, left, stopping bool) {
 	default:
 		free()
 	}
+}
+
+// endedRoom returns what the endings keep after a time.
+func (p *Planner) endedRoom(now int64) (spans []Span) {
+	for _, job := range slices.Sorted(maps.Keys(p.endings)) {
+		spans = append(spans, p.endings[job].spans...)
+	}
+	return slices.DeleteFunc(spans, func(s Span) bool { return s.Until <= now })
 }

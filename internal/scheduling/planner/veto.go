@@ -120,13 +120,9 @@ func (p *pass) keepFromAll() {
 	for _, pt := range p.planner.parts.pinned {
 		keep(pt.pin...)
 	}
-	for _, e := range p.planner.endings { //nolint:gocritic // a sum
-		for _, s := range e.spans {
-			if s.Until > p.now {
-				keep(s)
-				p.passAgainAt(s.Until)
-			}
-		}
+	for _, s := range p.planner.endedRoom(p.now) {
+		keep(s)
+		p.passAgainAt(s.Until)
 	}
 	for lot := range int32(len(p.capacity)) {
 		least := int32(math.MaxInt32)

@@ -93,11 +93,14 @@ func (p *Planner) awaitingVictims(h *Hold) []Span {
 	return p.less(others, p.less(others, p.evictable(now), now), now)
 }
 
-// evictableFor is yieldingTo for a part that evicts. It also overlooks what lower ones keep, and have not been promised.
+// evictableFor is yieldingTo for a part that evicts. It also overlooks endings, and what lower ones keep and have not been promised.
 func (p *pass) evictableFor(pt *part) (spans []Span) {
 	state := p.stateOf(pt)
 	if looks := state == asked || pt.claimsRoom(p.now) || pt.hold == nil && state.inLine(); !looks {
 		return nil
+	}
+	if p.quotes {
+		spans = p.planner.endedRoom(p.now)
 	}
 	for _, other := range p.planner.parts.pinned {
 		if p.quotes && other.Priority < pt.Priority && !other.spec.Booked {
