@@ -224,15 +224,15 @@ func (h *history) lostInPreparing(j *job, p *record.Promise) bool {
 			return s.At >= 0 && s.At <= c.Start && s.Takes[1] > 0 && h.slowerThanEarlier(c, j.firstMade(p).At)
 		}) || h.prologsFrom(c.Cluster) >= j.firstMade(p).At && or(c.End, never) > p.Start
 		nodes, groups := &record.Run{Cluster: c.Cluster, Nodes: c.Nodes}, []string{c.Cluster}
-		harm := silent
+		from, harm := max(c.Start, p.Start-cleanUp), silent
 		if h.stagesIn(&use{id: j.id, cluster: c.Cluster}) {
-			harm |= nodeLost // Spares have staged nothing.
+			from, harm = c.Start, silent|nodeLost // Spares have staged nothing.
 		}
-		if changed || h.faults.on(nodes).during(c.Start-lag, p.Start+window, harm, groups) {
+		if changed || h.faults.on(nodes).during(from-lag, p.Start+window, harm, groups) {
 			return true
 		}
 		for _, node := range expand(c.Nodes) {
-			if nodes.Nodes = node; h.faults.on(nodes).during(c.Start-lag, p.Start+window, nodeLost, groups) {
+			if nodes.Nodes = node; h.faults.on(nodes).during(c.Start-lag, p.Start+window, silent|nodeLost, groups) {
 				failed[c.Cluster]++
 			}
 		}

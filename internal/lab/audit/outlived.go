@@ -218,8 +218,9 @@ func (h *history) fenceOf(j *job, run *record.Run, lost float64) float64 {
 // awaitsNodes reports whether an attempt may have been waiting at some time for the replacement of all that it had.
 func (h *history) awaitsNodes(j *job, a *attempt, at float64) bool {
 	return slices.ContainsFunc(a.runs, func(run *record.Run) bool {
-		lost := h.lostAt(run)
-		return j.onNodeLoss(run) == trace.Replace && lost != never && at <= h.faults.deadline(lost+h.nodeTimeout, a.patience(lost), down|cut, j.groups())
+		lost, left := h.lostAt(run), func(other *record.Run) bool { return samePiece(run, other) && h.lostAt(other) == never }
+		return j.onNodeLoss(run) == trace.Replace && lost != never && !slices.ContainsFunc(a.runs, left) &&
+			at <= h.faults.deadline(lost+h.nodeTimeout, a.patience(lost), down|cut, j.groups())
 	})
 }
 
@@ -262,14 +263,14 @@ func (h *history) dropped(j *job, run *record.Run, at float64) bool {
 }
 
 // shortFor bounds for how long an attempt that may outlive its nodes had some frozen or missing, which costs nothing.
-func (j *job) shortFor(a *attempt) (seconds float64) {
+func (h *history) shortFor(j *job, a *attempt) (seconds float64) {
 	for _, run := range a.runs {
 		if j.onNodeLoss(run) != "" {
 			seconds = max(seconds, (&tenant{Run: run}).frozenFor())
 		}
 	}
 	for _, lost := range a.outlived {
-		seconds = max(seconds, a.lastEnd-lost.Start)
+		seconds = max(seconds, a.lastEnd-max(lost.Start, h.lostAt(lost)-lag))
 	}
 	return seconds
 }

@@ -18,7 +18,11 @@ func TestWhatAReplacementMustKeepTo(t *testing.T) {
 		"it was not asked for":     {"did not ask", func(d draft) { d.submit("w").Pieces[0].OnNodeLoss = trace.Continue }},
 		"the old node still runs":  {"had not stopped", func(d draft) { d.Runs[0].End, d.Faults[0].How = new(520.0), trace.Isolate }},
 		"it replaces another node": {"had not stopped", func(d draft) { d.Runs[2].Replaces = "a3" }},
-		"the partner is stopped":   {"should have outlived", func(d draft) { *d.Record = *askingToOutlive().Record }},
+		"it is said to run after its end": {"had ended", func(d draft) {
+			d.Runs[1].End, d.Runs[2].End = new(600.0), new(600.0)
+			d.ask("w", 700, record.Running)
+		}},
+		"the partner is stopped": {"should have outlived", func(d draft) { *d.Record = *askingToOutlive().Record }},
 	} {
 		d := askingToOutlive()
 		d.Promises, d.Runs = d.Promises[:1], d.Runs[:2]

@@ -174,7 +174,7 @@ func (r *roll) charge(users map[string]usage, j *job) {
 		case a.firstEnd > r.now+lag && !j.uncoupled:
 			u.least += ran * math.Ceil(shortest)
 		case a.completed() && !r.resultLost(j, a):
-			u.least += r.leastRate(j) * ran * max(0, min(r.chargedUntil(j, a)-a.lastStart, shortest)-lag-j.shortFor(a)) * r.decay(r.now-a.firstEnd+2*decayStep)
+			u.least += r.leastRate(j) * ran * max(0, min(r.chargedUntil(j, a)-a.lastStart, shortest)-lag-r.shortFor(j, a)) * r.decay(r.now-a.firstEnd+2*decayStep)
 		}
 	}
 	for _, c := range j.stages {

@@ -156,7 +156,7 @@ func TestFixedSeedsThatOutlastAFenceKeepEveryPromise(t *testing.T) {
 }
 
 func TestFixedSeedsWithPrologsKeepEveryPromise(t *testing.T) {
-	for first, count := range map[uint64]uint64{1: 40, gatedSeeds: 10, upkeepSeeds: 10, upkeepSeeds + 28: 10, choiceSeeds: 16, sickSeeds: 20, bookingSeeds + 8: 12} {
+	for first, count := range map[uint64]uint64{1: 40, gatedSeeds: 10, upkeepSeeds: 10, upkeepSeeds + 28: 10, choiceSeeds: 16, sickSeeds: 20, bookingSeeds: 20} {
 		Many(t.Context(), prologSeeds+first, count, runtime.GOMAXPROCS(0), func(result Result) {
 			if result.Err != nil {
 				t.Errorf("tutti explore --seed %d: %v", result.Seed, result.Err)
