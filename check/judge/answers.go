@@ -116,6 +116,7 @@ func (t *trial) judgeAnswer(call *record.Call) {
 			t.check(staysOver, seen.State == j.end.State, "%v was %s at %.2f, and ended as %s", j, seen.State, call.Sent, j.end.State)
 		}
 		if j.survivor() {
+			t.judgeSurvivorsState(j, call, seen.State)
 			continue
 		}
 		if j.small() && seen.State != record.Unsure {

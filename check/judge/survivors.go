@@ -32,3 +32,23 @@ func (t *trial) judgeSurvivor(j *job) {
 	t.check(outlives, j.end.State == record.Completed && j.end.Attempts == attempts, "%v is %s after %d attempts: %v", j, j.end.State, j.end.Attempts, j.end.History)
 	t.check(toldLoss, told("lost ") && told("replaced ") == (j.Pieces[0].OnNodeLoss == record.Replace), "%v has the history %v", j, j.end.History)
 }
+
+// judgeSurvivorsState holds an answer against the job's history, by which each run lasts until a requeue or the end.
+func (t *trial) judgeSurvivorsState(j *job, call *record.Call, state string) {
+	var runs spans
+	for _, event := range j.end.History {
+		if strings.HasPrefix(event.Text, "started on") {
+			runs = append(runs, span{event.At, j.end.Ended})
+		} else if strings.HasPrefix(event.Text, "requeued") && runs != nil {
+			runs[len(runs)-1].to = min(runs[len(runs)-1].to, event.At)
+		}
+	}
+	switch state {
+	case record.Completed:
+		t.check(notEarly, j.end.Ended-slack <= call.Back, "%v was completed at %.2f", j, call.Back)
+	case record.Running:
+		t.check(reallyRuns, runs.touch(call.Sent-window, call.Back+slack), "%v was running at %.2f, by %s", j, call.Sent, call.Op)
+	case record.Pending:
+		t.check(reallyQueued, !runs.cover(call.Sent-slack, call.Back+slack), "%v was pending at %.2f, by %s", j, call.Sent, call.Op)
+	}
+}
