@@ -1,6 +1,6 @@
 # Order that cannot be kept
 
-Six [known issues](../docs/known-issues.md#bugs) of order and appointments stay. For each, this says what any fix would have to give up, and how far it could still be narrowed. A model made the arguments.
+Seven [known issues](../docs/known-issues.md#bugs) of order and appointments stay. For each, this says what any fix would have to give up, and how far it could still be narrowed. A model made the arguments.
 Their tests stay as expected failures.
 
 ## A promise that another layout would keep
@@ -62,3 +62,17 @@ That rules out a complete fix at a fair price, and not a narrower bug. The work 
 
 Until the cancel, the requests are those of an honest wide job, so promise 4 makes the nodes idle. After it, the owner has run nothing, so by the stated usage their other job ranks first.
 [Only another definition of usage](bugs/bug-051-decoy.md) would charge for that, and it would charge everyone who changes their mind.
+
+## Moves are not in order
+
+A hold moves only when all its clusters have room at once. One whose partners could not follow gives up its claim for a while, and a lower hold may move meanwhile.
+To keep the order it must go on claiming room that it cannot use yet. We tried that in two lines: `claimsRoom` stayed true while a hold rests or awaits its partners, and no rest lasted over 2 s. The known test then passed.
+
+| | as it is | claims are kept |
+| --- | --- | --- |
+| node time used by short workflows, where the goal is 96% | 96.5% | 88.7% |
+| busy, in two days of Harrowgate at a tenth, seeds 4211 to 4213 | 96.63, 96.85, 96.95% | 96.26, 96.17, 96.01% |
+| workflows' mean wait there, in minutes | 172, 98, 163 | 190, 110, 185 |
+| new jobs', in hours | 7.4, 6.7, 9.3 | 8.5, 7.2, 10.2 |
+
+So everyone would wait about a tenth longer. That measures one fix, and is no proof. A rule for only the like workflows of one owner might cost less, and would leave the rest.
