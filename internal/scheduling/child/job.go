@@ -188,7 +188,7 @@ func (c *Child) requeue(j *job, status *wire.RunStatus) {
 	c.lobby.Forfeit(j.ID, j.spec, status)
 	row := j.row
 	if status.Started != 0 {
-		row.History = append(row.History, eventsOf(status)...)
+		row.History = withAttempt(row.History, status)
 		c.lobby.Ran(row.Ticket, core.Time(status.Started))
 	}
 	if lobby.Recalled(row.Ticket, row.Attempt) {

@@ -139,7 +139,7 @@ func (c *Child) details(row *rows.ChildJob, call *core.Call) *tuttiv1.Job {
 		job.Runs = []*tuttiv1.PieceRun{jobspec.PieceRun(spec.Pieces[0].Nodes, row.Run)}
 	}
 	if run := c.runOf(c.jobs.get(row.Id)); row.Run.GetStarted() != 0 && (run == nil || launched(run)) {
-		job.History = append(job.History, eventsOf(row.Run)...)
+		job.History = append(job.History[:1], withAttempt(row.History, row.Run)...)
 	}
 	if jobspec.Finished(row.State) {
 		job.History = append(job.History, &tuttiv1.Event{At: job.Ended, Text: jobspec.Word(row.State)})
