@@ -112,9 +112,8 @@ func Play(argument string) (int, error) {
 		progress.Asking = true
 		log.Add(progress)
 		progress.Asked = exec.Command(part.Tutti, "requeue").Run() == nil
-		progress.Last = record.Now()
 	}
-	progress.Exit = &part.Exit
+	progress.Last, progress.Exit = record.Now(), &part.Exit
 	log.Add(progress)
 	return part.Exit, log.Close()
 }

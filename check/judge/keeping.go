@@ -3,6 +3,7 @@ package judge
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"tutti/check/record"
 )
@@ -61,7 +62,7 @@ func (t *trial) judgeRestore(after *record.Record) {
 			id := call.Jobs[0].ID
 			t.check(freshIDs, id > highest || spared(id) && id > highestOf[id%1000], "%s is job %d", call.Name, id)
 		} else if s := sequels[call.ID]; s != nil {
-			s.expired = s.expired || call.Code == record.Expired
+			s.expired = s.expired || call.Code == record.Expired && !strings.Contains(call.Error, "is lost") // Both have one code.
 			if s.asked[call.Op] = call.Sent; call.Op == record.Final && call.Outcome == record.OK {
 				s.end = &call.Jobs[0]
 			}

@@ -21,16 +21,18 @@ func (t *trial) judgeSurvivor(j *job) {
 	told := func(word string) bool {
 		return slices.ContainsFunc(j.end.History, func(e record.Event) bool { return strings.HasPrefix(e.Text, word) })
 	}
-	attempts := 1
+	attempts, overtaken := 1, false
 	for _, event := range j.end.History {
 		if j.Preemptible && strings.HasPrefix(event.Text, "requeued") && strings.Contains(event.Text, "preempted") &&
 			slices.ContainsFunc(t.jobs, func(u *job) bool { return u.mayPreempt(j, event.At) }) {
 			attempts++
+			// It may have been preempted before its machine was back, and could be replaced.
+			overtaken = overtaken || t.during(out, t.GPUAgents(j.Group())...).touch(event.At, event.At)
 		}
 	}
 	t.judgeAttempts(j)
 	t.check(outlives, j.end.State == record.Completed && j.end.Attempts == attempts, "%v is %s after %d attempts: %v", j, j.end.State, j.end.Attempts, j.end.History)
-	t.check(toldLoss, told("lost ") && told("replaced ") == (j.Pieces[0].OnNodeLoss == record.Replace), "%v has the history %v", j, j.end.History)
+	t.check(toldLoss, told("lost ") && (told("replaced ") || overtaken) == (j.Pieces[0].OnNodeLoss == record.Replace), "%v has the history %v", j, j.end.History)
 }
 
 // judgeSurvivorsState holds an answer against the job's history, by which each run lasts until a requeue or the end.

@@ -17,6 +17,11 @@ var survivorForgeries = []forgery{
 	{reallyRuns, func(f *forge) { f.survive(record.Replace); f.see(90, plain, record.Running) }},
 	{reallyQueued, func(f *forge) { f.survive(record.Replace).Ended = 120; f.see(110, plain, record.Pending) }},
 	{notEarly, func(f *forge) { f.survive(record.Replace).Ended = 120; f.see(110, plain, record.Completed) }},
+	{toldLoss, func(f *forge) {
+		f.ask("plain").Preemptible, f.ask("flow").Urgent = true, true
+		f.survive(record.Replace).History[2] = record.Event{At: 101, Text: "requeued: it was preempted"}
+		f.fault(record.Die, 90, 97, "a-agent-7")
+	}},
 	{outlives, func(f *forge) {
 		end := f.survive(record.Replace)
 		f.ask("plain").Preemptible, end.Attempts, end.History = true, 2, append(end.History, record.Event{At: 101, Text: "requeued: it was preempted"})
