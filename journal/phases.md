@@ -89,3 +89,17 @@ Each kind of node learns that for itself.
 | none | 1.05 | 189 | 1.00 | 190 |
 
 No row meets both goals on both traces. We kept the one with the shortest waits, and a first T that is too late.
+
+## Two misses, with a cause taken away
+
+These are single runs of `benchmarks/coupling one-site`, at 7a4ff5a1, on two traces that had missed a goal.
+
+| Trace | Build | Late | Ratio | Cost on the site; on its worst cluster | Notice, s | Error, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5101 | as it is | 1 of 3,570 | .99 | 0.7; 1.2 | 171 | **365** |
+| 5101 | no reach beyond 10 minutes | 0 of 3,588 | 1.02 | 0.6; 1.8 | 118 | 203 |
+| 5102 | an earlier one | 0 of 3,548 | .98 | **1.3**; 1.9 | 141 | 253 |
+| 5102 | as it is | 0 of 3,425 | 1.00 | 0.3; 0.9 | 138 | 269 |
+| 5102 | no spares | 1 of 3,859 | .94 | 0.9; 1.4 | 217 | 298 |
+
+So the reach is why the first T is late. We had blamed the cost on spares, but it was no lower without them. One run of six hours cannot tell it to within a point.

@@ -67,6 +67,6 @@ No run can now show the cause of these.
 | --- | --- |
 | [A piece that started once more than its partner](bugs/bug-015-one-start-of-two-on-slurm.md) | The full disk of that run gives just that count, within promise 1. It did not recur with room |
 | [A start that moved](bugs/bug-029-start-moved-for-busy-nodes.md) | It recurred with a record, and that cause is fixed |
-| [An array that did not finish](bugs/bug-031-slow-throttled-ensemble.md) | No cause. Its seed has not shown it since |
+| [An array that did not finish](bugs/bug-031-slow-throttled-ensemble.md) | No cause. Seven later runs of its seed have not shown it |
 
 [A killed `slurmstepd`](bugs/bug-1610-guard-outlives-its-daemon.md) was no fault: the first look had stopped before the node timeout.

@@ -11,3 +11,7 @@ busy machine where the check needs eight, which we take to be why, and did not p
 **Fix and test.** None of its own.
 
 **Run again,** after [whole changes](../whole-changes.md), on three cores. All 2,150 jobs finished, and the throttle held in 324 checks. The cause stays unknown.
+
+**Five more runs** of that seed finished all their 9,651 jobs, and the throttle held in 1,247 checks. That makes seven in a row, which a fault of one run in three would allow 6 times in 100.
+None of the five passed as a whole. They had four cores of an overloaded machine, where the check needs eight idle ones. All had slow or missing answers, two showed a job as `unknown` with no fault, and in one a task outlived its script by 10 s.
+We put those down to the lack of CPU, and have not shown that.
