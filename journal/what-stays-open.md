@@ -52,6 +52,7 @@ None of these loses work or gives a wrong answer. For them there is a price, and
 | What stays | The price of a fix |
 | --- | --- |
 | A lost order lets a later job start first | [One start at a time](order-that-cannot-be-kept.md#a-lost-order) |
+| Moves are not in order | [Waits that are a tenth longer](order-that-cannot-be-kept.md#moves-are-not-in-order) |
 | A deep gap stays empty while the queue changes | [Answers that wait for a whole plan](order-that-cannot-be-kept.md#a-deep-gap) |
 | Scripts that their links cannot carry in 30 s miss their start | [Nodes chosen still sooner](bugs/bug-1540-large-scripts-let-in-together.md). No lead is enough for every link |
 | A job whose machine is declared dead waits for backfill | [Idle nodes for every silence](bugs/bug-030-late-rerun-after-dead.md) |
