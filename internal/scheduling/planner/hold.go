@@ -287,7 +287,8 @@ func (p *Planner) hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 // or if a booking or a higher priority now needs them, or before its span if anything else may.
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
-	if h.Uncleared() || p.robsAnother(h, int64(now)) {
+	early := int64(now) < held.From
+	if h.Uncleared() || p.robsAnother(h, int64(now)) || early && h.part.isTenant() && !p.hasRoomBefore(h, int64(now)) {
 		return nil
 	}
 	defer p.AsTenant(h.part.ID)()
@@ -295,7 +296,7 @@ func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	if h.Row.Committed.ClearBy != 0 || h.part.isTenant() {
 		line = p.base // It keeps those nodes itself.
 	}
-	if early := int64(now) < held.From; early && !within(held.Take, line.Free(int64(now), held.From, nil)) {
+	if early && !within(held.Take, line.Free(int64(now), held.From, nil)) {
 		return nil
 	}
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {

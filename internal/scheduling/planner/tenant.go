@@ -91,6 +91,13 @@ func (p *Planner) roomIn(index int, victims, own []Span) *plan.Timeline {
 	return line
 }
 
+// hasRoomBefore reports whether a tenant's reservation has its hold's nodes to spare until its span begins.
+func (p *Planner) hasRoomBefore(h *Hold, now int64) bool {
+	p.layReservations()
+	held, i := h.Committed(), p.reservations.named(h.Row.Part.Reservation)
+	return i >= 0 && within(held.Take, p.roomIn(i, nil, nil).Free(now, held.From, nil))
+}
+
 // A letting is one review of a reservation's tenants.
 type letting struct {
 	*Planner
