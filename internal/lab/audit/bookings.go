@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
 
 func (j *job) isBooking() bool { return j.submit != nil && j.submit.Book && j.submit.Begin != nil }
@@ -79,8 +80,8 @@ func (h *history) checkBooking(v *Verdict, j *job) {
 			v.blame(j, "was booked for %v, but promised %v", moment(start), moment(p.Start))
 		}
 	}
-	started := j.startedBy(-never, start+cleanUp)
-	if h.granted(j) && !started && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
+	started, void := j.startedBy(-never, start+cleanUp), h.voidedByRestore(j.sent(), start, []string{trace.Parent})
+	if h.granted(j) && !started && !void && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
 		v.blame(j, "was booked for %v, and did not start then", moment(start))
 	}
 }

@@ -48,13 +48,7 @@ func (h *history) mayBeLate(j *job) float64 {
 	if j.isReserved() {
 		last = min(last, h.reservedUntil(j, math.Min)-j.longest()-max(0, or(j.submit.Grace, 0)-grace))
 	}
-	// A restore of its own scheduler brings back, held, one that failed after the backup.
-	own := j.groups()
-	if j.workflow {
-		own = j.parents()[:1]
-	}
-	revived := j.final == record.Unknown && h.voidedByRestore(last-clockSlack, never, own)
-	if last == never || j.final != "" && j.final != record.Failed && !revived {
+	if last == never || j.final != "" && j.final != record.Failed && !h.revived(j, last-clockSlack) {
 		return never
 	}
 	last -= clockSlack

@@ -37,6 +37,15 @@ func (h *history) voidedByRestore(from, until float64, groups []string) bool {
 	})
 }
 
+// revived reports whether a restore of a job's own scheduler, after some time, has brought it back held. It may have ended since the backup.
+func (h *history) revived(j *job, after float64) bool {
+	own := j.groups()
+	if j.workflow {
+		own = j.parents()[:1]
+	}
+	return j.final == record.Unknown && h.voidedByRestore(after, never, own)
+}
+
 // forgot reports whether a cluster has, by some time, been restored from a backup that lacks the end of an earlier attempt.
 func (h *history) forgot(cluster string, a *attempt, by float64) bool {
 	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {

@@ -70,7 +70,7 @@ func (h *history) unmet(w wait, start float64) string {
 		before := h.standsFor(id)
 		for _, other := range before {
 			n := len(other.attempts)
-			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() {
+			if other.mayEnd() > start+blur || n > 0 && other.attempts[n-1].lastEnd > start+blur || start < from && other.final != "" && other.unfinished() && !h.revived(other, start) {
 				return "before " + strconv.Quote(other.id) + " had ended"
 			}
 		}

@@ -41,13 +41,14 @@ func (r *run) playRestore(seed uint64, log io.Writer) (*record.Record, error) {
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.Heal()
 	r.healedAt = r.sim.Now()
+	r.awaitLateJobs()
 	played, finishErr := r.sim.Finish() // This finds the numbers of the jobs whose submissions had no answer.
-	jobs, err := r.readFates()
+	jobs, err := r.readFates(played)
 	if err := errors.Join(err, finishErr); err != nil {
 		return nil, err
 	}
 	for _, submit := range played.Submits {
-		if problem := s.judge(played, submit, jobs[submit.ID]); problem != "" {
+		if problem := s.judge(played, submit, jobs); problem != "" {
 			err = errors.Join(err, fmt.Errorf("%s %s, after %+v: %v", submit.ID, problem, *s, jobs[submit.ID].GetSummary()))
 		}
 	}
@@ -76,6 +77,17 @@ func (r *run) drawAroundALoss() *trace.Trace {
 	return inOrder(lines, 900)
 }
 
+// awaitLateJobs lets those end that other features have drawn for near the stop.
+func (r *run) awaitLateJobs() {
+	for group, deadline := 0, r.sim.Now()+timeInTurn(r.trace.Lines); group < r.site.Groups() && r.sim.Now() < deadline && r.sim.Err() == nil; group++ {
+		// Finish reports a scheduler that does not answer.
+		if status, _ := sim.Ask[*tuttiv1.StatusResponse](r.sim, group, &tuttiv1.StatusRequest{}); status.GetRunning() > 0 {
+			r.sim.RunUntil(r.sim.Now() + overtime)
+			group = -1
+		}
+	}
+}
+
 // planSetback also takes leaders and links away while the restored scheduler finds its feet.
 func (r *run) planSetback() *setback {
 	s := &setback{group: pick(r.dice, core.ParentGroup, core.ParentGroup, 1), taken: r.seconds(1, 60)}
@@ -98,22 +110,48 @@ func (r *run) planSetback() *setback {
 }
 
 // readFates returns the jobs that are known, by their ids in the trace. It fails if two have one number.
-func (r *run) readFates() (map[string]*tuttiv1.Job, error) {
+func (r *run) readFates(played *record.Record) (map[string]*tuttiv1.Job, error) {
 	jobs, owners := map[string]*tuttiv1.Job{}, map[uint64]string{}
-	for _, line := range r.trace.Lines {
-		number := r.sim.Number(line.ID)
+	var ids []string
+	for _, submit := range played.Submits {
+		ids = append(ids, submit.ID, submit.Array)
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		number := r.sim.Number(id)
 		if number == 0 {
 			continue
 		} else if other, taken := owners[number]; taken {
-			return nil, fmt.Errorf("%s and %s were both given the id %d", other, line.ID, number)
+			return nil, fmt.Errorf("%s and %s were both given the id %d", other, id, number)
 		}
 		response, err := sim.Ask[*tuttiv1.GetResponse](r.sim, core.GroupOf(number), &tuttiv1.GetRequest{Id: number})
-		if err != nil && jobspec.ExpiredIn(err).GetState() != tuttiv1.State_STATE_UNKNOWN {
-			return nil, fmt.Errorf("%s: %w", line.ID, err)
+		jobs[id], owners[number] = response.GetJob(), id
+		if gone := jobspec.ExpiredIn(err); err != nil && gone == nil {
+			return nil, fmt.Errorf("%s: %w", id, err)
+		} else if err != nil && gone.State != tuttiv1.State_STATE_UNKNOWN {
+			jobs[id] = asExpired(played, id, gone.State)
 		}
-		jobs[line.ID], owners[number] = response.GetJob(), line.ID
 	}
 	return jobs, nil
+}
+
+// expired stands for the reason of a job that is no longer kept.
+const expired = "expired"
+
+// asExpired returns what the record has of such a job.
+func asExpired(played *record.Record, id string, state tuttiv1.State) *tuttiv1.Job {
+	job := &tuttiv1.Job{Summary: &tuttiv1.Summary{State: state, Reason: expired}}
+	for _, e := range played.Expiries {
+		if e.ID == id {
+			job.Summary.NodeSeconds = e.NodeSeconds
+		}
+	}
+	for _, run := range played.Runs {
+		if run.ID == id {
+			job.Attempt = max(job.Attempt, run.Attempt)
+		}
+	}
+	return job
 }
 
 // lacks reports whether the backup may lack a job.
@@ -121,10 +159,11 @@ func (s *setback) lacks(submit record.Submit) bool {
 	return core.GroupOf(submit.Job) == s.group && submit.Replied >= s.taken && submit.Due <= s.lost
 }
 
-// judge says what is wrong with a job's fate, if anything. The job is nil if it is not known.
-func (s *setback) judge(played *record.Record, submit record.Submit, job *tuttiv1.Job) string {
+// judge says what is wrong with a job's fate, if anything.
+func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[string]*tuttiv1.Job) string {
+	job := jobs[submit.ID]
 	var completed []uint32
-	var used float64
+	least, most := staged(played, submit)
 	var outlasted, cutShort bool
 	pieces := map[[2]int]bool{}
 	for _, run := range played.Runs {
@@ -133,32 +172,56 @@ func (s *setback) judge(played *record.Record, submit record.Submit, job *tuttiv
 		} else if run.End == nil {
 			return "is still running"
 		}
-		used, outlasted = used+float64(len(expand(run.Nodes)))*(*run.End-run.Start), outlasted || *run.End > s.lost
+		used := float64(len(expand(run.Nodes))) * (*run.End - run.Start)
+		smallest, largest := portions(played, run, submit)
+		least, most, outlasted = least+used*smallest, most+used*largest, outlasted || *run.End > s.lost
 		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
 			pieces[key], completed = true, append(completed, run.Attempt)
 			cutShort = cutShort || wasLastWork(played, submit, run)
 		}
 	}
-	completions := wholeAttempts(completed, len(submit.Pieces))
+	completions, requeues := wholeAttempts(completed, len(submit.Pieces)), int(requeuesOf(played, submit.ID))
 	// A run that outlasts the parent's loss is known to its cluster.
 	known := submit.Job != 0 && (core.GroupOf(submit.Job) != s.group || s.group == core.ParentGroup && outlasted)
 	switch summary := job.GetSummary(); {
-	case completions > 1:
+	case completions > 1+requeues:
 		return "completed twice"
 	case job == nil && submit.Job != 0 && (known || !s.lacks(submit)):
 		return "is lost"
-	case job == nil:
-	case !jobspec.Finished(summary.State) && !jobspec.Held(summary.Cause):
+	case job == nil, submit.Book && *submit.Begin > played.Stop.At && summary.State == tuttiv1.State_STATE_PROMISED:
+	case !jobspec.Finished(summary.State) && !jobspec.Held(summary.Cause) && !awaitsAdmin(played, submit, jobs):
 		return "has neither finished nor been held"
 	case summary.State == tuttiv1.State_STATE_COMPLETED && completions == 0:
 		return "is said to have completed"
-	case known && s.group == core.ParentGroup && completions == 1 && summary.State != tuttiv1.State_STATE_COMPLETED &&
+	case known && s.group == core.ParentGroup && completions > requeues && summary.State != tuttiv1.State_STATE_COMPLETED &&
 		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort):
 		return "completed, as its clusters knew"
-	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < used-1 || summary.NodeSeconds > used+1):
-		return fmt.Sprintf("used %.1f node-seconds", used)
+	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < least-1 || summary.NodeSeconds > most+1):
+		return fmt.Sprintf("used from %.1f to %.1f node-seconds", least, most)
 	}
 	return ""
+}
+
+// awaitsAdmin reports whether a job has asked to keep waiting in vain, or waits for one that is held, lost or waiting. That one is judged too.
+func awaitsAdmin(played *record.Record, submit record.Submit, jobs map[string]*tuttiv1.Job) bool {
+	cause := jobs[submit.ID].Summary.Cause
+	hopeless := func(id string) bool { return strings.Contains(jobs[id].GetSummary().GetReason(), jobspec.NeverMet) }
+	return submit.KeepWaiting && (hopeless(submit.ID) || hopeless(submit.Array)) || slices.ContainsFunc(played.Submits, func(other record.Submit) bool {
+		awaited := cause == tuttiv1.Cause_CAUSE_DEPENDENCY && mayAwait(played, submit, other) ||
+			cause == tuttiv1.Cause_CAUSE_THROTTLE && other.Array == submit.Array && jobspec.Held(jobs[other.ID].GetSummary().GetCause())
+		return awaited && !jobspec.Finished(jobs[other.ID].GetSummary().GetState())
+	})
+}
+
+// mayAwait reports whether a job ever depended on another, or on its array.
+func mayAwait(played *record.Record, submit, other record.Submit) bool {
+	after := submit.After()
+	for _, u := range played.Updates {
+		if u.After != nil && (u.ID == submit.ID || u.ID == submit.Array) {
+			after = append(after, u.After.After()...)
+		}
+	}
+	return slices.Contains(after, other.ID) || slices.Contains(after, other.Array) || other.Singleton == submit.Singleton && other.Singleton != "" && other.Due < submit.Due
 }
 
 // didItsPart reports whether a run completed, or was cancelled by itself, or was a service's and lasted until all the work had ended.
@@ -167,7 +230,7 @@ func didItsPart(played *record.Record, submit record.Submit, run record.Run) boo
 	worked, outlived := false, submit.Pieces[*run.Piece].Service
 	for _, other := range played.Runs {
 		if other.ID == run.ID && other.Attempt == run.Attempt && other.End != nil && !submit.Pieces[*other.Piece].Service {
-			worked, outlived = worked || other.Outcome == record.Completed, outlived && *other.End <= *run.End
+			worked, outlived = worked || other.Outcome == record.Completed, outlived && (*other.End <= *run.End || run.Outcome == record.NodeFailure && submit.Pieces[*run.Piece].OnNodeLoss != "")
 		}
 	}
 	return run.Outcome == record.Completed || worked && (outlived || cancelOf(played, run) != nil)
@@ -211,8 +274,12 @@ func (s *setback) laterSays(id, state string) func(record.Query) bool {
 	return func(q record.Query) bool { return q.ID == id && q.State == state && q.Replied > s.back }
 }
 
-// failedAsLost reports whether a reason is one that a workflow which the backup lacks may fail for. Only with alternatives is it denied another start.
-func failedAsLost(submit record.Submit, reason string) bool {
+// failedAsLost reports whether a workflow which the backup lacks has failed for that. Only with alternatives is it denied another start.
+func failedAsLost(submit record.Submit, job *tuttiv1.Summary) bool {
+	reason := job.Reason
+	if reason == expired {
+		return job.State == tuttiv1.State_STATE_FAILED
+	}
 	hadChoice := slices.ContainsFunc(submit.Pieces, func(p trace.Piece) bool { return len(p.Or) > 0 })
 	return strings.HasPrefix(reason, "its submission was lost") || hadChoice && strings.Contains(reason, "it cannot run again, since its submission was lost")
 }
@@ -222,7 +289,7 @@ func failedAsLost(submit record.Submit, reason string) bool {
 func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 	for i, submit := range played.Submits {
 		job, final := jobs[submit.ID], slices.IndexFunc(played.Finals, func(f record.Final) bool { return f.ID == submit.ID })
-		if s.lacks(submit) && (job == nil || failedAsLost(submit, job.Summary.Reason)) {
+		if s.lacks(submit) && (job == nil || failedAsLost(submit, job.Summary)) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {

@@ -22,3 +22,16 @@ func TestARestoreBesideUrgentJobsAndReservations(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreBesideOtherFeatures(t *testing.T) {
+	t.Parallel()
+	for what, seed := range map[string]uint64{
+		"arrays and chains": 162411061562688851, "jobs that expire": 69884959061570076, "a stage-in": 21466933807711852,
+		"a booking that is held": 54047662294750400, "a late booking": 171220348723828746, "a requeue": 206110120416811298,
+		"a lost array": 18295873487016521, "a dependency that is revived": 22814866276850792,
+	} {
+		if err := Run(seed, nil).Err; err != nil {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}

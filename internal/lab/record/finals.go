@@ -33,6 +33,10 @@ func (b *Builder) ReadFinals(ask Asker) error {
 			if j.User == "" {
 				b.nameless = append(b.nameless, j)
 			}
+			if task := b.orphan(j); task != nil {
+				b.Final(task.line.ID, j.State)
+				continue
+			}
 			b.Name(trace.IDOf(j), cmp.Or(j.ArrayId, j.Id))
 			if j.ArrayId == 0 {
 				b.Final(trace.IDOf(j), j.State)
@@ -51,6 +55,17 @@ func (b *Builder) ReadFinals(ask Asker) error {
 	jobs, err := ask.Get(slices.DeleteFunc(b.numbers(), func(number uint64) bool { return read[number] }))
 	note(jobs)
 	return err
+}
+
+// orphan returns the task that a job is, if a restore has rebuilt it and lost its array.
+func (b *Builder) orphan(j *tuttiv1.Summary) *job {
+	task := b.numbered[j.Id]
+	if task == nil || task.array == "" || j.ArrayId != 0 || j.User == "" || !slices.ContainsFunc(b.nameless, func(array *tuttiv1.Summary) bool {
+		return array.Id == b.jobs[task.array].number && array.State == tuttiv1.State_STATE_UNKNOWN
+	}) {
+		return nil
+	}
+	return task
 }
 
 // numbers returns every job number that may have been given out. A group gives
