@@ -18,7 +18,6 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/contract/tether"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
@@ -105,7 +104,7 @@ func (a *Allocation) attendSpec(pipe string) error {
 		if piece.Service {
 			continue
 		}
-		text := strings.NewReplacer("PIPE", pipe, "PATIENCE", fmt.Sprint(tether.Patience.Seconds())).Replace(attendedScript)
+		text := strings.Replace(attendedScript, "PIPE", pipe, 1)
 		if i != a.Piece && !piece.Script.Hetjob {
 			text, piece.Service = idleScript, true
 		}

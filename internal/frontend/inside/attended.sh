@@ -4,7 +4,7 @@ PATH=/usr/bin:/bin
 pipe=PIPE
 trap 'rm -f "$pipe"; exit 143' TERM
 mkfifo -m 600 "$pipe" || exit
-(sleep PATIENCE && echo 1 >"$pipe") &
+(sleep 30 && echo 1 >"$pipe") &
 exec <"$pipe"
 kill $!
 rm "$pipe"
