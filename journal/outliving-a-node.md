@@ -65,6 +65,30 @@ presumes that it overtook every older entry near the front that could not have h
 Three options were weighed only on paper. Spares inside each job cost as much for each job as the pool does for all. Stopping a lower job throws away another user's work.
 Taking a node from a hold breaks a promised start.
 
+### Nodes that fail together
+
+That miss rested on one run, so [`benchmarks/outliving`](../benchmarks/outliving) now plays those loads with many seeds. We chose the rule on seeds 1001 to 1008. These are 2001 to 2010, of ten days each.
+Every loss was outlived, and no work was thrown away. Each cell has the pool of one node, and then that of four.
+
+| Load | Replaced within 300 s | After 20 minutes | Slowest | Utilisation |
+| --- | --- | --- | --- | --- |
+| `packed` | all 119; all 119 | 0; 0 | 0 s; 0 s | 99.87%; 99.57% |
+| `wide` | all 101; all 102 | 0; 0 | 140 s; 140 s | 98.93%; 98.60% |
+| `wide-promises` | all 103; all 103 | 0; 0 | 139 s; 140 s | 98.28%; 98.00% |
+| `packed-bursts` | 265 of 305; all 306 | 0; 0 | 12 min; 0 s | 99.83%; 99.53% |
+| `wide-bursts` | 286 of 310; all 314 | 19; 0 | 85 min; 147 s | 98.83%; 98.55% |
+| `wide-promises-bursts` | 223 of 236; all 247 | 7; 0 | 112 min; 139 s | 98.26%; 97.95% |
+
+For each of the 77 that were late, we counted the idle nodes at three times in its wait. For 65 there were none, and no other job started: more had failed than were idle, and the next job had yet to end.
+The other 12 waited beside idle nodes, and all were in the load with promises, which a replacement may not break. Wide jobs make the wait long, since only two of them end in an hour.
+
+So the pool is now 1 + n/128 up to four nodes, or 1 + n/512 if that is more. Four is a guess at how many share a chassis, and it is also the most that this load fails at once. A lost rack still waits for jobs to end.
+
+It is no gain in node-hours. The three nodes cost 720 in each run, and spared the stalled pieces 90 to 160 with bursts, and none without. We took it since the goal is a bound on the wait, and a wait that runs out costs a whole attempt.
+
+Pieces of 64 and 32 nodes still have a pool of one, and **miss the 20 minutes** with bursts. In `narrow-wide-bursts`, 95 of 99 were replaced within 300 s, and two took 92 minutes. Each time four had failed and two were idle.
+Four idle nodes for them would be 4% of what they use, to save 10 node-hours in each run.
+
 ## A machine that only falls silent
 
 A replacement must not run beside the old node's tasks, so it waits for the fence. The usual fence of 12 minutes misses 300 s every time, and a fence is only as short as the

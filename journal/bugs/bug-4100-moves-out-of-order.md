@@ -4,13 +4,15 @@
 
 One user sent twelve like workflows to two simulated clusters of four nodes, among 24 jobs that ended early. Over 25 seeds, these many of the 275 pairs of neighbours started in the wrong order.
 
-| Longest rest after a failed move | By over 1 s | By over 5 s |
+| Change | By over 1 s | By over 5 s |
 | --- | --- | --- |
-| as built | 21 | 6 |
-| 0.25 s | 19 | 6 |
-| 0.02 s | 10 | 3 |
+| none | 21 | 6 |
+| a hold [rests](../rest-after-a-failed-move.md) for 0.25 s at most after a failed move | 19 | 6 |
+| for 0.02 s | 10 | 3 |
+| a hold that rests, or has nudged in vain, still claims earlier room | 3 | 1 |
+| a move must gain 0.5 s, and not 5 s or a tenth of the wait | 11 | 3 |
+| the last two together | 0 | 0 |
 
-So [resting](../rest-after-a-failed-move.md) explains about half. The rest is probably that a hold which has nudged in vain claims no room, which we did not test.
-Both rules keep nodes from idling for a move that partners cannot make, so a cure must be weighed against that. No promised start is late for it.
+So two rules explain all of it. The first keeps nodes from idling for a move that partners cannot make, and the second keeps a promise from changing for little gain. No promised start is late for either.
 
 **Test.** `TestKnownAPromisedWorkflowMovesAheadOfItsOwnersEarlierTwin`.

@@ -242,7 +242,7 @@ func (j *job) passed(run *record.Run) float64 {
 
 // standingBy bounds the nodes that a cluster keeps idle at some time, for running jobs that replace their lost ones.
 func (h *history) standingBy(line *timeline, now float64) int {
-	const among, from, each = 64, 8, 512
+	const among, from, each, neighbours, neighbourEach = 64, 8, 512, 3, 128
 	nodes, large := 0, 0
 	for _, kind := range h.kinds[line.cluster] {
 		if kind.Nodes >= among {
@@ -254,7 +254,7 @@ func (h *history) standingBy(line *timeline, now float64) int {
 			nodes += nodesOf(t.Run)
 		}
 	}
-	return min(nodes/from, large) + nodes/each
+	return min(nodes/from, large) + min(nodes/neighbourEach, neighbours*max(large-1, 0)+max(neighbours, nodes/each))
 }
 
 // dropped reports whether a run's piece may have gone on without it by some time.

@@ -17,11 +17,14 @@ import (
 )
 
 // A lot of at least standbyAmong nodes keeps one idle once runs that replace their lost nodes have standbyFrom
-// of it, and one more for each standbyEach. journal/outliving-a-node.md has what that gains and costs.
+// of it. It keeps one more for each standbyEach or, since a node's neighbours may fail with it, for each
+// neighbourEach up to that many. journal/outliving-a-node.md has what that gains and costs.
 const (
-	standbyAmong = 64
-	standbyFrom  = 8
-	standbyEach  = 512
+	standbyAmong  = 64
+	standbyFrom   = 8
+	standbyEach   = 512
+	neighbours    = 3
+	neighbourEach = 128
 )
 
 // recountPause is the least time between two counts of those runs.
@@ -108,7 +111,7 @@ func (m *mender) count(p *planner.Planner, now core.Time) {
 	}
 	for lot, n := range wanted {
 		if nodes[lot] >= standbyFrom && p.Capacity()[lot] >= standbyAmong {
-			n += 1 + nodes[lot]/standbyEach
+			n += 1 + max(nodes[lot]/standbyEach, min(nodes[lot]/neighbourEach, neighbours))
 		}
 		if n > 0 {
 			take := make([]int32, m.lots)
