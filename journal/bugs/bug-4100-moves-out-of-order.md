@@ -15,4 +15,7 @@ One user sent twelve like workflows to two simulated clusters of four nodes, amo
 
 So two rules explain all of it. The first keeps nodes from idling for a move that partners cannot make, and the second keeps a promise from changing for little gain. No promised start is late for either.
 
+Both stay. Without the first, a generated day on three clusters of 300 nodes used 96.70%, 96.67% and 96.92% of them with three seeds, and not 97.28%, 97.08% and 97.66%.
+`check run --plan partners` still demands this order of a home's like workflows, and so can fail for it.
+
 **Test.** `TestKnownAPromisedWorkflowMovesAheadOfItsOwnersEarlierTwin`.
