@@ -6,8 +6,8 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | topic | entries |
 | --- | --- |
 | Agreeing on a start | [agreeing without a chase](agreeing-without-a-chase.md), [agreeing in milliseconds](agreeing-in-milliseconds.md), [two round trips](two-round-trips.md), [gate on agents](gate-on-agents.md), [late appointments](late-appointments.md), [ending a workflow](ending-a-workflow.md), [partner sites](partner-sites.md), [guests](guests.md), [the tunnel](the-tunnel.md), [starts that can still be lost](starts-that-can-still-be-lost.md), [many starts at once](many-starts-at-once.md), [rest after a failed move](rest-after-a-failed-move.md), [the slow agreement](the-slow-agreement.md), [answering a nudge](answering-a-nudge.md) |
-| Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [reach](reach.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md), [specifying the plan](specifying-the-plan.md), [one order of workflows](one-order-of-workflows.md), [undecided room](undecided-room.md), [rank and usage to come](rank-and-usage-to-come.md), [whole changes](whole-changes.md), [evicting](evicting.md), [reservations](reservations.md), [deadlines](deadlines.md), [caps](caps.md), [excluding nodes](excluding-nodes.md), [slices](slices.md) |
-| The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md), [surveys that follow change](surveys-that-follow-change.md) |
+| Who starts when | [waiting for a turn](waiting-for-a-turn.md), [joint starts](joint-starts.md), [reach](reach.md), [choosing](choosing.md), [bookings](bookings.md), [waiting outside the queue](waiting-outside-the-queue.md), [maintenance windows](maintenance-windows.md), [nodes that lie together](nodes-that-lie-together.md), [forecasts](forecasts.md), [specifying the plan](specifying-the-plan.md), [one order of workflows](one-order-of-workflows.md), [undecided room](undecided-room.md), [rank and usage to come](rank-and-usage-to-come.md), [whole changes](whole-changes.md), [evicting](evicting.md), [reservations](reservations.md), [deadlines](deadlines.md), [caps](caps.md), [excluding nodes](excluding-nodes.md), [slices](slices.md), [order that cannot be kept](order-that-cannot-be-kept.md) |
+| The planner's speed | [planner timeline](planner-timeline.md), [lazy passes](lazy-passes.md), [planning many kinds](planning-many-kinds.md), [work on the loop](work-on-the-loop.md), [the longest batch](longest-batch.md), [surveys that follow change](surveys-that-follow-change.md), [why the plan misses its goals](why-the-plan-misses-its-goals.md) |
 | Replication, network and time | [replicating rows](replicating-rows.md), [lost and old disks](lost-and-old-disks.md), [sessions](sessions.md), [transport](transport.md), [detours](detours.md), [site clock](site-clock.md), [finding the leader](finding-the-leader.md), [data that has gone back](data-that-has-gone-back.md), [vouching for clocks](vouching-for-clocks.md) |
 | Scale and load | [relays](relays.md), [booting many agents](booting-many-agents.md), [an idle agent](an-idle-agent.md), [scaling to the federation](scaling-to-the-federation.md), [sixteen thousand a second](sixteen-thousand-a-second.md), [admission](admission.md), [limits and metrics](limits-and-metrics.md), [turnover](turnover.md), [memory](memory.md), [stowing scripts](stowing-scripts.md), [copying all the rows](copying-all-the-rows.md), [command line speed](command-line-speed.md) |
 | Nodes that fail | [silent machines](silent-machines.md), [failed launches](failed-launches.md), [counting restarts](counting-restarts.md), [two contracts](two-contracts.md), [nodes that cannot launch](nodes-that-cannot-launch.md), [a doubt about a limit](a-doubt-about-a-limit.md), [leaving a job that runs once alone](leaving-a-job-that-runs-once-alone.md), [limits that stay](limits-that-stay.md) |
@@ -18,10 +18,10 @@ figures of its day. The [manual](../README.md#documentation) says what holds now
 | Accounts, keys and history | [who may use an account](who-may-use-an-account.md), [charging](charging.md), [keys](keys.md), [history](history.md), [the live page](the-live-page.md), [keys in doubt](keys-in-doubt.md), [a ledger](a-ledger.md), [expiry](expiry.md), [charging for stage-ins](charging-for-stage-ins.md) |
 | Running a site | [ports](ports.md), [finding processes](finding-processes.md), [growing a site](growing-a-site.md), [upgrading](upgrading.md), [restoring](restoring.md), [restoring one scheduler](restoring-one-scheduler.md), [retiring a cluster](retiring-a-cluster.md), [revoking](revoking.md), [the release build](the-release-build.md), [holding after a restore](holding-after-a-restore.md), [renaming and readdressing](renaming-and-readdressing.md) |
 | Simulation and the audit | [simulator](simulator.md), [workload model](workload-model.md), [audit from outside](audit-from-outside.md), [rare seeds](rare-seeds.md), [strict judges](strict-judges.md), [reading the judges](reading-the-judges.md), [explorer seeds that ask too much](explorer-seeds-that-ask-too-much.md), [which mistakes the explorer catches](which-mistakes-the-explorer-catches.md) |
-| Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [partners from outside](partners-from-outside.md), [second reading](second-reading.md), [library assumptions](library-assumptions.md), [explaining alarms](explaining-alarms.md), [the check after the corrections](the-check-after-the-corrections.md), [three failures on crowded cores](three-failures-on-crowded-cores.md) |
+| Checks from outside | [independent check](independent-check.md), [keeping the check](keeping-the-check.md), [separate machines](separate-machines.md), [partners from outside](partners-from-outside.md), [second reading](second-reading.md), [library assumptions](library-assumptions.md), [explaining alarms](explaining-alarms.md), [the check after the corrections](the-check-after-the-corrections.md), [three failures on crowded cores](three-failures-on-crowded-cores.md), [what stays open](what-stays-open.md) |
 | Runs behind the figures | [figures at format 3](figures-at-format-3.md), [timing format 4](timing-format-4.md) |
 | What the corrections cost | [timing the corrections](timing-the-corrections.md) |
-| The code's shape | [checks side by side](checks-side-by-side.md), [folders](folders.md), [splitting the child](splitting-the-child.md), [splitting the parent](splitting-the-parent.md), [vocabulary](vocabulary.md), [a shorter manual](a-shorter-manual.md) |
+| The code's shape | [checks side by side](checks-side-by-side.md), [folders](folders.md), [splitting the child](splitting-the-child.md), [splitting the parent](splitting-the-parent.md), [vocabulary](vocabulary.md), [a shorter manual](a-shorter-manual.md), [a manual that runs](a-manual-that-runs.md) |
 
 [`bugs/`](bugs/) has an entry for each bug, named `bug-NUMBER-…`. It says who found it, how it showed, the cause, the fix, what failed on the way, and which test shows it.
 Those from 200 on were mostly caused by the fixes of earlier ones. The testers are models.
