@@ -32,3 +32,9 @@ func TestFixedSeedsWithCampaignsKeepEveryPromise(t *testing.T) {
 		t.Errorf("only %d requeues and %d limits were granted", requeues, limits)
 	}
 }
+
+func TestAPartialStartIsChargedForItsGraceUpToAPowerCut(t *testing.T) {
+	if err := Run(4573968372542849, nil).Err; err != nil {
+		t.Error(err)
+	}
+}

@@ -59,6 +59,9 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	case state.Stopped != 0 && state.Ran && !s.row.Stopped:
 		s.row.Stopped, s.row.Unharmed = true, !jobspec.Lost(state.Outcome)
 		f.saveShare(s)
+		if r.Status.Started == 0 {
+			f.saveUnrepeatable(s) // The run may never have a start, and its grace is charged.
+		}
 		f.noteStop(s, state)
 		f.judge(r)
 		if r.Status.Silence != nil {
