@@ -77,7 +77,10 @@ func (h *history) lostAt(run *record.Run) float64 {
 // wentOn reports whether a run shows that its attempt was not stopped for a loss at some time.
 func (h *history) wentOn(run *record.Run, lost float64) bool {
 	stopped := run.Outcome == record.NodeFailure || run.Outcome == record.KilledAlone
-	return lost != never && (!stopped || endOf(run) > lost+record.MergeWithin.Seconds() && h.lostAt(run) > lost)
+	thawed := slices.ContainsFunc(run.Frozen, func(f record.Freeze) bool {
+		return lost < or(f.Until, never) && or(f.Until, never)+cleanUp < endOf(run)
+	})
+	return lost != never && (!stopped || thawed || endOf(run) > lost+record.MergeWithin.Seconds() && h.lostAt(run) > lost)
 }
 
 // own returns the runs that an attempt has not outlived.
@@ -187,7 +190,7 @@ func (h *history) endsAttempt(j *job, a *attempt, run *record.Run, lost, end flo
 			end = j.attempts[i].firstStart
 		}
 		for _, o := range h.faults.on(run) {
-			if o.harm&nodeLost != 0 && o.from <= stopped+blur {
+			if o.harm&(nodeLost|silent) != 0 && o.from <= stopped+blur {
 				stopped = max(stopped, min(o.back, end))
 			}
 		}
