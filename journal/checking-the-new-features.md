@@ -1,0 +1,67 @@
+# Checking the new features from outside
+
+A model that wrote none of Tutti listed what the manual now promises, and compared that with the rules of `check/`.
+
+## What was not judged
+
+| Promise | Plan | What it meets there |
+| --- | --- | --- |
+| A tunnel carries only its own workflow's bytes, and loses none in an outage | `partners` | cuts, pauses, lost leaders and restores of whole sites |
+| Home and host each charge what was used | `partners` | the same |
+| `partner end` stops that partnership's workflows, and no others | `partners` | running, promised and new workflows |
+| An interactive job outlives a leader, has its command's exit code, and ends without its user | `slices` | users who are killed or suspended |
+| A job starts by its deadline, or fails then and no sooner | `reserved` | a dependency that ends at about that time |
+| Only preemptible jobs borrow reserved nodes, and they give them back in their grace | `reserved` | lost leaders |
+| An urgent job starts within its victims' grace and 5 s | `urgent`, `survivors` | lost leaders |
+| An extension is all or none; one piece can be cancelled; `--exclude` holds | `urgent`, `programs` | preemption, prologs, sick nodes and lost leaders |
+| A job that outlives a node counts each round once | `survivors` | `restart-piece`, and a preemption before or after its replacement |
+
+We added users to the plans that there were. A plan for each would have cost five minutes more in every pass, and would have tried no pairs. `single` is unchanged.
+
+A run could pass with a broken rule, if its plan did not list that rule's promise: a job that expired on a site with no `keep`, say. Any failure now fails the run.
+
+## The runs
+
+These are all that were made. Each played for 150 s, on eight cores of its own and a disk that other tests shared. *Cores* is the mean use over the whole run.
+
+| Plan and seed | Commit | Seconds | Cores | Result |
+| --- | --- | --- | --- | --- |
+| `lone` 1 | 35e1c0b5 | 345 | 2.5 | Failed: A |
+| `any` 1 | 996a906d | 394 | 2.5 | Failed: B |
+| `partners` 2 | 996a906d | 239 | 2.9 | Failed: C, D |
+| `partners` 3 | e5c2b540 | 227 | 3.2 | Passed |
+| `keep` 1 | e5c2b540 | 345 | 2.7 | Passed |
+| `slices` 1 | 5bfd3172 | 325 | 2.7 | Failed: E |
+| `urgent` 1 | 9278c56d | 315 | 2.9 | Passed |
+| `reserved` 1 | 049b8c7c | 304 | 2.8 | Failed: F |
+| `programs` 1 | 049b8c7c | 425 | 2.3 | Passed |
+| `survivors` 1 | f97206c3 | 327 | 3.9 | Failed: G |
+| `slices` 1, after E's fix | f97206c3 | 289 | 3.1 | Passed |
+| `lone` 2, `--alone parent` | 71063191 | 306 | 2.6 | Passed |
+| `any` 2 | 194844d0 | 308 | 2.9 | Passed, with no slow flush |
+
+The records of A, C, D, F and G pass by the corrected check. None of those was played again.
+
+- **A, the rule's.** A script exited with 0, and its machine froze 0.1 s later. The workflow was shown as running, which its other piece was. The rule took each process to live for two beats past its last note, even one that had noted its exit.
+- **B, the disk's.** Flushes took up to 0.7 s for 14 s. Every alarm fell in that time: late answers, jobs that were `unknown`, and a start that a cancel overtook 1.1 s after T. No rule was changed.
+- **C, the rule's.** A start that is due at once is agreed just after its T. A backup began between the two, 25 ms before the promise was answered, and rightly lacked it.
+- **D, a new rule's.** A workflow that is submitted as its partnership ends fails, and is not cancelled.
+- **E, [a bug](bugs/bug-4600-nodes-await-a-vanished-user.md).**
+- **F, the new user's.** It did not know `sacct`'s `DEADLINE`. We put `failed` for that word in the record to judge it again.
+- **G, a new rule's.** A job was preempted before its node could be replaced. Its history also showed a small bug: a signal was listed before the start of the run that got it.
+
+An earlier `mixed` run had a workflow `unknown` while Slurm's controller was down. We first excused that after any end of a piece there. The bridge was then mended for pieces that it stops itself, so the rule excuses only one that failed by itself.
+
+All six workflows that took a lent reservation back were to start 10.0 s after their submission, with a grace of 7 s. `urgent` made only three preemptions, and only one urgent start could be timed, since other jobs had the GPUs.
+
+## A second reading of changes to the judges
+
+| Commit | Finding |
+| --- | --- |
+| 6f684e9c | It excused `missing` even for a job that was found later. That was narrowed, and 60c250ee then removed it. The rest is as narrow as its cause |
+| 746d5d6b | A restore of any of a workflow's clusters counted as reviving it. Now only its own scheduler's does. 700 seeds from 21392098230009856 pass with both changes |
+| 266a2a3e | Any fault anywhere excused an uncharged stage-in, and `programs` nearly always has one. Now it must be of that cluster or agent. Its change to the explorer is stricter |
+| 1066cbab | It let a replacement pass the whole queue. The promise now excepts a higher admin priority, as the feature's page does |
+| 9ff3c4bf | It only adds planted bugs. Its change to ranks was missing from the manual |
+| b146bb32, 1db41aaf | Stricter, but for 1e-9 node-seconds |
+| eb4eb1dd, 4b94d2ba | Neither changes a rule |
