@@ -61,3 +61,15 @@ The price is 12 minutes after a restore onto other machines, with a node down, o
 A site that is restored into an empty folder cannot fence one that still runs: the two share no authority, and the old one goes on renewing its fences. Such a copy looks the same whether the other is alive or not.
 
 A machine that is heard may still have such a script, which was killed only when its job next ran on that cluster. A workflow with alternatives might run on another. So it is also killed when the cluster is asked to watch any way of running that workflow.
+
+## What waits for a hidden script
+
+The fence kept a script from running twice, and no more. Scenarios showed three ways round it.
+
+| Wrong | Now | Passed over |
+| --- | --- | --- |
+| Cancelling an ordinary job let its dependents start, on any cluster | The lobby tells of no end of a covered script that had no run under way, until the fence lifts. That saves nothing | Keeping the job live needs a fence in its row with no run behind it. It would spare the dependents of jobs and arrays that had ended before the backup |
+| A workflow's task that was held in doubt gave its seat to the next | A restored cluster's fence covers all of a throttled array, as a scheduler's own already did | Keeping its seat is exact, but needs a walk when the fence lifts |
+| A cancel left a forgotten run going until its limit, even on a machine in touch | It is killed, and the fence stands until it has ended | |
+
+A forgotten task on a machine that is heard [still has no seat](bugs/bug-4110-a-forgotten-task.md).

@@ -54,7 +54,7 @@ var bugs = []bug{
 	{"restores: later workflows are not looked for", "scheduling/parent/search.go", "later = p.lacks(report.Job) ||", "later ="},
 	{"restores: the first cluster to answer decides", "scheduling/parent/survivor.go", "&& !p.seenEnough(w, s, latest)", "&& false"},
 	{"restores: a forgotten piece runs again", "scheduling/child/link.go", "return l.state.RestoredAlone,", "return false,"},
-	{"restores: a forgotten piece runs on alone", "scheduling/child/restore.go", "c.fleet.KillForgottenPieces(agent)", ""},
+	{"restores: a forgotten piece runs on alone", "scheduling/child/restore.go", "c.fleet.KillUnwanted(agent, c.unwanted)", ""},
 	{"reserved: any job borrows", "scheduling/child/job.go", "j.Borrows = lobby.Preemptible(spec, row.Ticket) && ", "j.Borrows = "},
 	{"reserved: tenants take more than the room", "scheduling/planner/tenant.go", "swap(line, slices.Concat(s.idle, s.cover), nil)", "s.release(line)"},
 	{"reserved: a job fails before its deadline is lost", "scheduling/lobby/deadline.go", "jobspec.LastStart(spec)+1,", "jobspec.LastStart(spec).Add(-20*time.Second),"},

@@ -231,6 +231,7 @@ func (c *Child) stopJob(j *job, state tuttiv1.State, reason string) {
 		}
 	}
 	c.finish(j.row, state, int64(c.env.Now()), reason)
+	c.fleet.KillStrays(j.ID)
 	if j.row.Until != 0 {
 		c.dropStandIn(j)
 		// It has left the listing, so the history must have it already.

@@ -99,7 +99,7 @@ func (c *Child) followMachines() {
 			c.state.Machines = machines
 			c.env.Put(CounterKey, c.state)
 		}
-	case c.state.Machines != 0 && c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines && !c.fleet.HasForgottenPieces():
+	case c.state.Machines != 0 && c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines && !c.fleet.HasUnwanted(c.unwanted):
 		c.lobby.LiftFence()
 	default:
 		c.followMachinesSoon()
@@ -119,9 +119,16 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 	}
 	c.fleet.Receive(agent, m)
 	if greets && c.state.Jobs >= core.RestoredNumbers {
-		c.fleet.KillForgottenPieces(agent)
+		c.fleet.KillUnwanted(agent, c.unwanted)
 	}
 }
+
+// unwanted reports whether a job's forgotten runs are to be killed. The parent takes a workflow's for lost, and stops their partners.
+func (c *Child) unwanted(job uint64) bool {
+	return core.GroupOf(job) == core.ParentGroup || jobspec.Finished(c.findJob(job).GetState())
+}
+
+func (c host) HadScript(id uint64) bool { return c.findJob(id).GetHasScript() }
 
 // Renumber implements core.Renumberer. If the site has been restored and this cluster has not, an
 // earlier one in its place may have given out any number that is below the parent's.

@@ -197,7 +197,7 @@ func (f *Fleet) killStray(p *peer, id uint64) {
 	f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Kill{Kill: order}})
 }
 
-// KillStrays is for a workflow that waits, and whose next run may be on other clusters.
+// KillStrays is for a job that has finished, or a workflow that waits and whose next run may be on other clusters.
 func (f *Fleet) KillStrays(job uint64) {
 	for _, p := range f.strayOn[job] {
 		for _, id := range slices.Sorted(maps.Keys(p.strays)) {

@@ -46,28 +46,27 @@ func (f *Fleet) AllPresent() bool {
 	return true
 }
 
-// KillForgottenPieces ends what an agent runs of workflows that the ledger lacks. The parent takes them for lost, and stops their partners.
-func (f *Fleet) KillForgottenPieces(agent int) {
+// KillUnwanted ends what an agent runs of some jobs, and the ledger lacks.
+func (f *Fleet) KillUnwanted(agent int, unwanted func(job uint64) bool) {
 	p := &f.agents[agent-1]
-	for _, id := range slices.Sorted(maps.Keys(p.strays)) {
-		if p.isForgottenPiece(id) {
-			f.killStray(p, id)
-		}
+	for _, id := range p.forgotten(unwanted) {
+		f.killStray(p, id)
 	}
 }
 
-// HasForgottenPieces reports whether any of those has yet to end.
-func (f *Fleet) HasForgottenPieces() bool {
+// HasUnwanted reports whether any of those has yet to end.
+func (f *Fleet) HasUnwanted(unwanted func(job uint64) bool) bool {
 	for i := range f.agents {
-		if p := &f.agents[i]; len(p.strays) > 0 && slices.ContainsFunc(slices.Sorted(maps.Keys(p.strays)), p.isForgottenPiece) {
+		if p := &f.agents[i]; len(p.strays) > 0 && len(p.forgotten(unwanted)) > 0 {
 			return true
 		}
 	}
 	return false
 }
 
-func (p *peer) isForgottenPiece(stray uint64) bool {
-	return core.GroupOf(p.strays[stray].job) == core.ParentGroup && p.lost[stray] == nil
+// forgotten returns the strays of some jobs, but for those that were written off.
+func (p *peer) forgotten(of func(job uint64) bool) []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.strays)), func(id uint64) bool { return p.lost[id] != nil || !of(p.strays[id].job) })
 }
 
 // Ordered returns the task of a piece that has not been forgotten, with its script.

@@ -171,7 +171,7 @@ func (l *Lobby) taskEnded(a *array, job Job) {
 	l.countArray(a, -1)
 	l.env.Delete(core.NumberKey(arrayTable, a.row.Id))
 	l.env.Put(core.NumberKey(finishedTable, a.row.Id), a.row)
-	l.ended(a.row.Id, worst(a.row.Over))
+	l.tellEnd(a.row.Id, worst(a.row.Over))
 }
 
 func (l *Lobby) cancelArray(a *array, reason string) {

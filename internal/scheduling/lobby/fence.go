@@ -1,6 +1,7 @@
 package lobby
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -35,6 +36,8 @@ func (f *restoreFence) load(value []byte) error {
 	return proto.Unmarshal(value, f.row)
 }
 
+func (f *restoreFence) covers(id uint64) bool { return f.row != nil && id/core.MaxGroups <= f.row.Last }
+
 // startFence counts from the start of each term, so that it needs no clock but this leader's.
 func (l *Lobby) startFence() {
 	f := &l.fence
@@ -53,7 +56,7 @@ func (l *Lobby) startFence() {
 // HasFence reports whether a restore's fence stands.
 func (l *Lobby) HasFence() bool { return l.fence.row != nil }
 
-// LiftFence lets the backup's scripts start.
+// LiftFence lets the backup's scripts start, and their dependents.
 func (l *Lobby) LiftFence() {
 	l.timers.Stop(&l.fence.timer)
 	l.fence.row, l.fence.unheard = nil, nil
@@ -62,6 +65,7 @@ func (l *Lobby) LiftFence() {
 		l.host.Tell(core.ParentGroup, &wire.JobNews{Fenced: new(false)})
 	}
 	l.host.Resume()
+	l.Recheck()
 }
 
 func (l *Lobby) askOfFence(neighbour int) {
@@ -83,13 +87,42 @@ func (l *Lobby) hearOfFence(neighbour int, fenced bool) {
 
 // BehindFence says why a restore's fence keeps a job from starting, or returns nothing.
 func (l *Lobby) BehindFence(id uint64) string {
-	if l.fence.row == nil || id/core.MaxGroups > l.fence.row.Last {
+	if !l.fence.covers(id) {
 		return ""
 	}
 	if job, _ := l.host.Live(id); job.Begun || !l.Scripted(job) {
 		return ""
 	}
 	return FencedReason
+}
+
+// fencesEnd reports whether a job or array that is no longer live must go on keeping its dependents waiting.
+// It need not if it ended with a run that was seen.
+func (l *Lobby) fencesEnd(id uint64) bool {
+	if !l.fence.covers(id) {
+		return false
+	}
+	job := l.host.Archived(id)
+	if job.GetStart() != 0 {
+		return false
+	}
+	if a := l.find(cmp.Or(job.GetArrayId(), id)); a != nil {
+		return HasScript(l.specOf(a))
+	}
+	return l.host.HadScript(id)
+}
+
+// tellEnd passes on the end of one of this scheduler's jobs or arrays, or leaves that to LiftFence.
+func (l *Lobby) tellEnd(id uint64, state tuttiv1.State) {
+	if !l.fencesEnd(id) {
+		l.ended(id, state)
+	}
+}
+
+// Throttled reports whether a ticket, which may be nil, is that of a task whose array has a throttle.
+func (l *Lobby) Throttled(t *rows.Ticket) bool {
+	a := l.arrays[t.GetArray()]
+	return a != nil && a.row.Throttle > 0
 }
 
 // Scripted reports whether a job has a script, or its array has.

@@ -60,6 +60,8 @@ type Host interface {
 	Weight(user string) int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
+	// HadScript reports whether such a job had one of its own.
+	HadScript(id uint64) bool
 	// Unheard returns, in any order, some ids among which are the finished jobs whose charges may yet be corrected.
 	Unheard() []uint64
 	// Summary describes a job or an array that exists, or says why it cannot just now.
@@ -264,7 +266,7 @@ func (l *Lobby) changeable(id uint64) (Job, bool) {
 func (l *Lobby) Ended(id uint64, job Job) {
 	delete(l.names, id)
 	l.deadlines.forget(id)
-	l.ended(id, job.State)
+	l.tellEnd(id, job.State)
 	if array := job.Ticket.GetArray(); array != 0 {
 		l.taskEnded(l.arrays[array], job)
 	}

@@ -33,7 +33,7 @@ func (l *Lobby) toward(group int) int {
 // outcome returns the state of a job or array, if it is this scheduler's and has
 // ended for good. An id that was never given out has ended in no state.
 func (l *Lobby) outcome(id uint64) (state tuttiv1.State, over bool) {
-	if _, live := l.host.Live(id); live || l.arrays[id] != nil || core.GroupOf(id) != l.group || l.isUnborn(id) || l.sought(id) {
+	if _, live := l.host.Live(id); live || l.arrays[id] != nil || core.GroupOf(id) != l.group || l.isUnborn(id) || l.sought(id) || l.fencesEnd(id) {
 		return 0, false
 	}
 	if job := l.host.Archived(id); job != nil {

@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scheduling/lobby"
 )
 
 // A restored cluster, here or at a partner, may have forgotten pieces that still run. Its fence is saved here too, since their
@@ -38,9 +39,16 @@ func (p *Parent) setFence(l *link, stands bool) {
 	p.env.Put(CounterKey, &p.counter)
 }
 
-// behindAClustersFence reports whether w's script may still be running where a restored cluster cannot see it.
+// behindAClustersFence reports whether w's script, or that of a task whose seat it has, may still be running where a restored cluster cannot see it.
 func (g *registry) behindAClustersFence(w *workflow) bool {
-	return len(g.counter.Fences) > 0 && w.ranBefore() && g.fencedOn(w.id, w.groups()) && g.lobby.Scripted(w.forLobby())
+	return len(g.counter.Fences) > 0 && (w.ranBefore() || g.lobby.Throttled(w.row.Ticket)) && g.fencedOn(w.id, w.groups()) && g.lobby.Scripted(w.forLobby())
+}
+
+func (w *workflow) whyFenced() string {
+	if w.ranBefore() {
+		return lobby.FencedReason
+	}
+	return "others of its array may be running on a machine that has not been heard since the restore, so it waits for that or for its fence"
 }
 
 // fencedOn reports whether the fence of one of some clusters covers a job.
@@ -68,6 +76,11 @@ func (w *workflow) groups() (groups []int32) {
 		groups = append(groups, pt.link.number())
 	}
 	return groups
+}
+
+func (p host) HadScript(id uint64) bool {
+	job := p.stored(id)
+	return job != nil && lobby.HasScript(job.Spec)
 }
 
 // RestoredAlone implements lobby.Seeker.

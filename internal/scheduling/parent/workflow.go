@@ -191,7 +191,7 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 	case w.eligible() && g.lobby.BehindFence(w.id) != "":
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, g.lobby.BehindFence(w.id)
 	case w.eligible() && g.behindAClustersFence(w):
-		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, lobby.FencedReason
+		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, w.whyFenced()
 	case w.spec.Begin > s.Submitted && start <= core.TimeOf(w.spec.Begin):
 		s.Cause = tuttiv1.Cause_CAUSE_BEGIN
 	case s.State == tuttiv1.State_STATE_PROMISED:
