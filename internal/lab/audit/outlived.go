@@ -257,6 +257,9 @@ func (h *history) standingBy(line *timeline, now float64) int {
 			nodes += nodesOf(t.Run)
 		}
 	}
+	if large == 0 {
+		return 0
+	}
 	return min(nodes/from, large) + min(nodes/neighbourEach, neighbours*max(large-1, 0)+max(neighbours, nodes/each))
 }
 
