@@ -63,3 +63,14 @@ Each could be had only by keeping the parent's data a second time, on the cluste
 and a second history to sweep. So such an id is answered as lost, in the way that an expired one is, and is never used again. Nothing says which ids were given out, so that goes for every unknown one below the last.
 
 A hold from before format 6 has no count of pieces. Its workflow was archived with too few, and a later report of another piece crashed the parent. A model found that by reading. Such a workflow is now released, and gone like the others.
+
+## Beside a partner
+
+The explorer panicked on this pair, since dealing out facilities replaced its three clusters with two. Once that was mended, 12 of 197 seeds failed, and none for a second run.
+
+| Seeds | Cause | The judge now |
+| --- | --- | --- |
+| 7 | A guest that its host's backup lacked had completed. Its home was told only that it was forgotten, and held it | Allows that hold, for such a guest |
+| 2 | A workflow that its home's backup lacked ran only at partners, and was lost. A partner's word makes no workflow | Counts only a home's own clusters as knowing it. The manual had promised more |
+| 2 | A host stopped such a guest, and its other pieces ran on until the partnership was resumed | Takes that parent as cut off until then |
+| 1 | The explorer asked to resume while there was no leader | |

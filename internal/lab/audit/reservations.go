@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
+	"tutti/internal/lab/trace"
 )
 
 func (j *job) isReserved() bool { return j.submit != nil && j.submit.Reservation != "" }
@@ -33,7 +34,7 @@ func slotAfter(r *record.Reserve, at float64) float64 {
 func (h *history) checkReservations(v *Verdict) (judged int) {
 	for i := range h.Reserves {
 		r := &h.Reserves[i]
-		again, removed := r.Remove, h.parentForgot(r.Sent, r.Replied)
+		again, removed := r.Remove, h.parentForgot(trace.Parent, r.Sent, r.Replied)
 		for k, other := range h.Reserves {
 			if other.Reserve == r.Reserve && other.Answer != record.Refused && k != i {
 				again, removed = again || !other.Remove, min(removed, other.Sent)

@@ -4,13 +4,12 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
-	"tutti/internal/lab/trace"
 )
 
-// parentForgot returns when the parent lost its disks, if the backup from which it was restored may lack a request, or never.
-func (h *history) parentForgot(sent, replied float64) float64 {
+// parentForgot returns when a parent lost its disks, if the backup from which it was restored may lack a request, or never.
+func (h *history) parentForgot(parent string, sent, replied float64) float64 {
 	for _, f := range h.Faults {
-		if f.Backup != nil && f.Target == trace.Parent && *f.Backup <= replied && sent <= f.At {
+		if f.Backup != nil && f.Target == parent && *f.Backup <= replied && sent <= f.At {
 			return f.At
 		}
 	}
@@ -23,7 +22,7 @@ func (h *history) submissionLost(j *job) float64 {
 	if !j.workflow || j.submit == nil || j.final != "" && j.final != record.Failed {
 		return never
 	}
-	lost := h.parentForgot(j.sent(), j.submit.Replied)
+	lost := h.parentForgot(j.parents()[0], j.sent(), j.submit.Replied)
 	if n := len(j.attempts); n > 0 {
 		return max(lost, j.attempts[n-1].preemptedAt())
 	}

@@ -44,6 +44,8 @@ type run struct {
 	ahead map[string]time.Duration
 	// hardStop is set if the trace is only played to its stop, with nobody to mend a chain or wait for late jobs.
 	hardStop bool
+	// oneSite overrides facilitySeeds.
+	oneSite bool
 
 	dice
 	seed  uint64
@@ -73,7 +75,15 @@ func Run(seed uint64, log io.Writer) Result {
 	if seed&BridgedSeeds != 0 {
 		return runBridged(seed, log)
 	}
-	r := &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, seed: seed, roughness: 1, aimed: map[sim.Step]int{}}
+	return newRun(seed).result(log)
+}
+
+func newRun(seed uint64) *run {
+	return &run{dice: dice{rand.New(rand.NewPCG(seed, 1))}, seed: seed, roughness: 1, aimed: map[sim.Step]int{}}
+}
+
+func (r *run) result(log io.Writer) Result {
+	seed := r.seed
 	result := Result{Seed: seed, Aimed: r.aimed}
 	play := r.playFaults
 	switch {

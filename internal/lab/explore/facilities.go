@@ -15,8 +15,7 @@ import (
 // clocks differ by minutes. It goes with all but the narrow cases.
 const facilitySeeds = 1 << 41
 
-// hasFacilities is false beside a restore, whose play knows of only one parent.
-func (r *run) hasFacilities() bool { return r.seed&facilitySeeds != 0 && r.seed&restoreSeeds == 0 }
+func (r *run) hasFacilities() bool { return r.seed&facilitySeeds != 0 && !r.oneSite }
 
 // addFacilities deals out a site file's clusters, and draws how far the clocks of each facility are ahead.
 func (r *run) addFacilities(text string) string {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/lab/record"
@@ -19,18 +21,25 @@ import (
 const restoreSeeds = 1 << 54
 
 // A setback is such a loss. The backup was asked for at taken, and the scheduler is started again at back.
+// A parent with partners has resumed them all by resumed.
 type setback struct {
-	group             int
-	taken, lost, back float64
+	group                      int
+	taken, lost, back, resumed float64
 }
 
 const setbackSite = "[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 2\n[[cluster.nodes]]\nnames = '%[1]s[1-8]'\ncpus = 1\nmemory = '1G'\n"
 
 func (r *run) playRestore(seed uint64, log io.Writer) (*record.Record, error) {
-	siteFile := "name = 'restored'\n" + fmt.Sprintf(setbackSite, "a") + fmt.Sprintf(setbackSite, "b") + fmt.Sprintf(setbackSite, "c")
+	siteFile, clusters := "name = 'restored'\n", []string{"a", "b", "c"}
+	if r.hasFacilities() {
+		clusters = []string{"ash", "beech", "cedar"}
+	}
+	for _, name := range clusters {
+		siteFile += fmt.Sprintf(setbackSite, name)
+	}
 	err := r.prepare(siteFile, r.drawAroundALoss, log)
 	if err == nil {
-		r.sim, err = sim.New(r.site, r.trace, sim.Options{Seed: seed, Full: true, Log: log})
+		r.sim, err = sim.New(r.site, r.trace, sim.Options{Seed: seed, Full: true, Log: log, Ahead: r.ahead, OtherUsers: users})
 	}
 	if err != nil {
 		return nil, err
@@ -38,6 +47,11 @@ func (r *run) playRestore(seed uint64, log io.Writer) (*record.Record, error) {
 	defer r.sim.Close()
 	s := r.planSetback()
 	r.sim.Start()
+	if r.hasFacilities() && s.group == core.ParentGroup {
+		if err := r.resumePartners(s); err != nil {
+			return nil, err
+		}
+	}
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.Heal()
 	r.healedAt = r.sim.Now()
@@ -109,6 +123,27 @@ func (r *run) planSetback() *setback {
 	return s
 }
 
+// resumePartners plays on until the restored parent's admin has resumed each partnership.
+func (r *run) resumePartners(s *setback) error {
+	for (s.back == 0 || r.sim.Now() < s.back) && r.sim.Err() == nil {
+		r.sim.RunUntil(r.sim.Now() + 1)
+	}
+	for _, partner := range r.site.Facilities[1:] {
+		r.sim.RunUntil(r.sim.Now() + r.scale(0.1, 60))
+		request := &tuttiv1.PartnersRequest{Name: partner.Name, Change: &tuttiv1.PartnersRequest_Resume{Resume: true}}
+		_, err := sim.Ask[*tuttiv1.PartnersResponse](r.sim, s.group, request)
+		if connect.CodeOf(err) == connect.CodeUnavailable {
+			r.sim.RunUntil(max(r.sim.Now(), r.sim.FaultsEnd()))
+			_, err = sim.Ask[*tuttiv1.PartnersResponse](r.sim, s.group, request)
+		}
+		if err != nil {
+			return fmt.Errorf("resuming %s: %w", partner.Name, err)
+		}
+	}
+	s.resumed = r.sim.Now()
+	return nil
+}
+
 // readFates returns the jobs that are known, by their ids in the trace. It fails if two have one number.
 func (r *run) readFates(played *record.Record) (map[string]*tuttiv1.Job, error) {
 	jobs, owners := map[string]*tuttiv1.Job{}, map[uint64]string{}
@@ -159,6 +194,11 @@ func (s *setback) lacks(submit record.Submit) bool {
 	return core.GroupOf(submit.Job) == s.group && submit.Replied >= s.taken && submit.Due <= s.lost
 }
 
+// doubtedAsGuest reports whether a workflow is held at its home, and its host's backup may lack it.
+func (s *setback) doubtedAsGuest(played *record.Record, submit record.Submit, job *tuttiv1.Summary) bool {
+	return slices.Contains(submit.Hosts, played.Site.Clusters[0].Facility) && strings.HasPrefix(job.Reason, "it may have completed") && submit.Replied >= s.taken
+}
+
 // judge says what is wrong with a job's fate, if anything.
 func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[string]*tuttiv1.Job) string {
 	job := jobs[submit.ID]
@@ -174,14 +214,14 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 		}
 		used := float64(len(expand(run.Nodes))) * (*run.End - run.Start)
 		smallest, largest := portions(played, run, submit)
-		least, most, outlasted = least+used*smallest, most+used*largest, outlasted || *run.End > s.lost
+		least, most, outlasted = least+used*smallest, most+used*largest, outlasted || *run.End > s.lost && played.Site.FacilityOf(run.Cluster) == submit.Home
 		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
 			pieces[key], completed = true, append(completed, run.Attempt)
 			cutShort = cutShort || wasLastWork(played, submit, run)
 		}
 	}
 	completions, requeues := wholeAttempts(completed, len(submit.Pieces)), int(requeuesOf(played, submit.ID))
-	// A run that outlasts the parent's loss is known to its cluster.
+	// A run that outlasts the parent's loss is known to its cluster. A partner's word alone makes no workflow.
 	known := submit.Job != 0 && (core.GroupOf(submit.Job) != s.group || s.group == core.ParentGroup && outlasted)
 	switch summary := job.GetSummary(); {
 	case completions > 1+requeues:
@@ -194,7 +234,7 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 	case summary.State == tuttiv1.State_STATE_COMPLETED && completions == 0:
 		return "is said to have completed"
 	case known && s.group == core.ParentGroup && completions > requeues && summary.State != tuttiv1.State_STATE_COMPLETED &&
-		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort):
+		(summary.State != tuttiv1.State_STATE_CANCELLED || !cutShort) && !s.doubtedAsGuest(played, submit, summary):
 		return "completed, as its clusters knew"
 	case known && s.group == core.ParentGroup && job.Attempt == 1 && (summary.NodeSeconds < least-1 || summary.NodeSeconds > most+1):
 		return fmt.Sprintf("used from %.1f to %.1f node-seconds", least, most)
@@ -274,14 +314,12 @@ func (s *setback) laterSays(id, state string) func(record.Query) bool {
 	return func(q record.Query) bool { return q.ID == id && q.State == state && q.Replied > s.back }
 }
 
-// failedAsLost reports whether a workflow which the backup lacks has failed for that. Only with alternatives is it denied another start.
+// failedAsLost reports whether a workflow which the backup lacks has failed for that. Only with alternatives or a partner's piece is it denied another start.
 func failedAsLost(submit record.Submit, job *tuttiv1.Summary) bool {
 	reason := job.Reason
-	if reason == expired {
-		return job.State == tuttiv1.State_STATE_FAILED
-	}
-	hadChoice := slices.ContainsFunc(submit.Pieces, func(p trace.Piece) bool { return len(p.Or) > 0 })
-	return strings.HasPrefix(reason, "its submission was lost") || hadChoice && strings.Contains(reason, "it cannot run again, since its submission was lost")
+	partial := len(submit.Hosts) > 0 || slices.ContainsFunc(submit.Pieces, func(p trace.Piece) bool { return len(p.Or) > 0 })
+	return job.State == tuttiv1.State_STATE_FAILED &&
+		(reason == expired || strings.HasPrefix(reason, "its submission was lost") || partial && strings.Contains(reason, "it cannot run again, since its submission was lost"))
 }
 
 // explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget, or fail as lost.
@@ -300,6 +338,9 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 	}
 	loss := slices.IndexFunc(played.Faults, func(f record.Fault) bool { return f.Fault == trace.Kill && f.Who == trace.AllReplicas })
 	played.Faults[loss].Backup = &s.taken
+	if s.resumed != 0 {
+		played.Faults = append(played.Faults, record.Fault{At: s.back, For: s.resumed - s.back, Fault: sim.Severed, Target: played.Faults[loss].Target})
+	}
 	for i, hold := range played.Holds {
 		if s.group != core.ParentGroup && hold.Cluster == played.Site.Clusters[s.group-1].Name && hold.Placed <= s.lost && hold.Released == nil {
 			played.Holds[i].Released = &s.back

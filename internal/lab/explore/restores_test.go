@@ -30,7 +30,20 @@ func TestARestoreBesideOtherFeatures(t *testing.T) {
 		"a booking that is held": 54047662294750400, "a late booking": 171220348723828746, "a requeue": 206110120416811298,
 		"a lost array": 18295873487016521, "a dependency that is revived": 22814866276850792,
 	} {
-		if err := Run(seed, nil).Err; err != nil {
+		r := newRun(seed)
+		r.oneSite = true
+		if err := r.result(nil).Err; err != nil {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+}
+
+func TestARestoreBesideAPartner(t *testing.T) {
+	t.Parallel()
+	for what, seed := range map[string]uint64{
+		"a workflow runs only abroad": 3, "a lost guest had completed": 45, "its home hears only on resumption": 94, "no leader can resume": 195,
+	} {
+		if err := Run(restoreSeeds|facilitySeeds|seed, nil).Err; err != nil {
 			t.Errorf("%s: %v", what, err)
 		}
 	}
