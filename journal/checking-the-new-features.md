@@ -39,8 +39,9 @@ These are all that were made. Each played for 150 s, on eight cores of its own a
 | `slices` 1, after E's fix | f97206c3 | 289 | 3.1 | Passed |
 | `lone` 2, `--alone parent` | 71063191 | 306 | 2.6 | Passed |
 | `any` 2 | 194844d0 | 308 | 2.9 | Passed, with no slow flush |
+| `partners` 2 | 194844d0 | 228 | 2.8 | Failed: H |
 
-The records of A, C, D, F and G pass by the corrected check. None of those was played again.
+The records of A, C, D, F and G pass by the corrected check. Only `partners` was played again with its seed.
 
 - **A, the rule's.** A script exited with 0, and its machine froze 0.1 s later. The workflow was shown as running, which its other piece was. The rule took each process to live for two beats past its last note, even one that had noted its exit.
 - **B, the disk's.** Flushes took up to 0.7 s for 14 s. Every alarm fell in that time: late answers, jobs that were `unknown`, and a start that a cancel overtook 1.1 s after T. No rule was changed.
@@ -49,6 +50,7 @@ The records of A, C, D, F and G pass by the corrected check. None of those was p
 - **E, [a bug](bugs/bug-4600-nodes-await-a-vanished-user.md).**
 - **F, the new user's.** It did not know `sacct`'s `DEADLINE`. We put `failed` for that word in the record to judge it again.
 - **G, a new rule's.** A job was preempted before its node could be replaced. Its history also showed a small bug: a signal was listed before the start of the run that got it.
+- **H, [an open bug](bugs/bug-4100-moves-are-not-in-order.md).** Two like workflows were promised in order. The later one then moved ahead, and started 0.55 s before the other. The rule stands.
 
 An earlier `mixed` run had a workflow `unknown` while Slurm's controller was down. We first excused that after any end of a piece there. The bridge was then mended for pieces that it stops itself, so the rule excuses only one that failed by itself.
 
