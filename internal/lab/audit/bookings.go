@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"tutti/internal/lab/record"
-	"tutti/internal/lab/trace"
 )
 
 func (j *job) isBooking() bool { return j.submit != nil && j.submit.Book && j.submit.Begin != nil }
@@ -80,7 +79,7 @@ func (h *history) checkBooking(v *Verdict, j *job) {
 			v.blame(j, "was booked for %v, but promised %v", moment(start), moment(p.Start))
 		}
 	}
-	started, void := j.startedBy(-never, start+cleanUp), h.voidedByRestore(j.sent(), start, []string{trace.Parent})
+	started, void := j.startedBy(-never, start+cleanUp), h.voidedByRestore(j.sent(), start, j.parents()[:1])
 	if h.granted(j) && !started && !void && start+window < min(h.closed, j.cancelSent()) && !h.keptFromStart(j) {
 		v.blame(j, "was booked for %v, and did not start then", moment(start))
 	}

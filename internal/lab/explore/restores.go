@@ -289,10 +289,10 @@ func cancelOf(played *record.Record, run record.Run) *record.Cancel {
 	return nil
 }
 
-// wasLastWork reports whether a run was cancelled when no other work went on. That cancels its job.
+// wasLastWork reports whether a run was cancelled when no other work went on. That cancels its job, even if it completes before the word reaches it.
 func wasLastWork(played *record.Record, submit record.Submit, run record.Run) bool {
 	c := cancelOf(played, run)
-	return c != nil && run.Outcome != record.Completed && !submit.Pieces[*run.Piece].Service && !slices.ContainsFunc(played.Runs, func(other record.Run) bool {
+	return c != nil && (run.Outcome != record.Completed || c.Replied < *run.End) && !submit.Pieces[*run.Piece].Service && !slices.ContainsFunc(played.Runs, func(other record.Run) bool {
 		return other.ID == run.ID && other.Attempt == run.Attempt && other.Outcome == record.Completed && *other.End > c.Replied &&
 			!submit.Pieces[*other.Piece].Service && cancelOf(played, other) == nil
 	})

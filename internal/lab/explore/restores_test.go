@@ -42,6 +42,7 @@ func TestARestoreBesideAPartner(t *testing.T) {
 	t.Parallel()
 	for what, seed := range map[string]uint64{
 		"a workflow runs only abroad": 3, "a lost guest had completed": 45, "its home hears only on resumption": 94, "no leader can resume": 195,
+		"a cancel is on its way": serviceSeeds | 18, "a booking is held": 22814866276850792,
 	} {
 		if err := Run(restoreSeeds|facilitySeeds|seed, nil).Err; err != nil {
 			t.Errorf("%s: %v", what, err)
