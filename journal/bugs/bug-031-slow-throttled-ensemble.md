@@ -14,4 +14,4 @@ busy machine where the check needs eight, which we take to be why, and did not p
 
 **Five more runs** of that seed finished all their 9,651 jobs, and the throttle held in 1,247 checks. That makes seven in a row, which a fault of one run in three would allow 6 times in 100.
 None of the five passed as a whole. They had four cores of an overloaded machine, where the check needs eight idle ones. All had slow or missing answers, two showed a job as `unknown` with no fault, and in one a task outlived its script by 10 s.
-We put the first two down to the lack of CPU. The task had begun 0.4 s before the check played a power cut on an agent of its cluster, which may have killed the watchdog and missed the task. We have shown neither.
+We put the first two down to the lack of CPU, and have not shown that. The task [had two graces](bug-4901-a-task-had-two-graces.md).
