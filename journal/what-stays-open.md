@@ -60,6 +60,18 @@ None of these loses work or gives a wrong answer. For them there is a price, and
 | A cancel ends nothing while one of its schedulers is silent | [Dependents that start](whole-changes.md#several-schedulers) |
 | A cluster that boots alone with no time server waits | [Wrong dates](vouching-for-clocks.md#with-no-time-server) |
 
+## Arguments that did not convince
+
+Two other models read the first table. These of its entries are better called chosen, or unfinished.
+
+| Entry | The objection |
+| --- | --- |
+| An outage at a booked start | A late start breaks only our own definition of a booking, which already tries again within its time |
+| A decoy | It could be charged, as an idle reservation is |
+| A stale joint start | The proof covers one message's delay. Nothing shows that the 7 in 1,160 that were measured lie within that |
+| A Slurm job with no plan | Bracketed constraints and partial lists of nodes could still be read |
+| Starved schedulers | The argument covers only the extreme, and nobody looked for savings |
+
 ## Failures whose records were lost
 
 No run can now show the cause of these.

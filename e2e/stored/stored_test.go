@@ -198,8 +198,7 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 		fallthrough
 	case tuttiv1.State_STATE_RUNNING:
 		want.Attempt, want.Runs, summary.Start, summary.Nodes = want.Attempt+1, nil, 0, nil
-		// The time of a start is known better once the run has ended.
-		want.History = want.History[:len(want.History)-1]
+		undateStart(want.History)
 		if want.Spec.Comment == heldLate {
 			summary.State, summary.Cause = tuttiv1.State_STATE_PENDING, tuttiv1.Cause_CAUSE_HELD_BY_ADMIN
 		}
@@ -207,7 +206,8 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 		summary.Start, summary.Forecast, summary.Reason, summary.Cause = 0, nil, "", 0
 	}
 	got := must(c.Peek(ctx, want.Summary.Id))
-	for got.Attempt <= want.Attempt && want.Attempt > stored.Attempt && !holds(got, want) && ctx.Err() == nil {
+	deadline, _ := ctx.Deadline()
+	for got.Attempt <= want.Attempt && want.Attempt > stored.Attempt && !holds(got, want) && time.Until(deadline) > 5*time.Second {
 		time.Sleep(50 * time.Millisecond)
 		got = must(c.Peek(ctx, want.Summary.Id))
 	}
@@ -216,6 +216,20 @@ func checkJob(ctx context.Context, t *testing.T, c *client.Client, stored *tutti
 	}
 	checkDetails(ctx, t, c, want)
 	checkCharges(t, got)
+}
+
+// undateStart takes the time off a history's last start, since that is known better once the run has ended.
+// It also puts the start in its place, since earlier versions listed it after all that befell the run.
+func undateStart(history []*tuttiv1.Event) {
+	for i, start := range slices.Backward(history) {
+		if strings.HasPrefix(start.Text, "started") {
+			for ; i > 1 && history[i-1].At > start.At && !strings.HasPrefix(history[i-1].Text, "requeued"); i-- {
+				history[i-1], history[i] = start, history[i-1]
+			}
+			start.At = 0
+			return
+		}
+	}
 }
 
 // checkKey repeats a job's submission. Without a record of that, the job's spec stands for it.
