@@ -17,6 +17,8 @@ type round struct {
 	precedence
 	// fallsBack is set if the round asks for the start from before a move, with no quotes.
 	fallsBack bool
+	// awaitsElderUntil is set once it has waited for a twin.
+	awaitsElderUntil core.Time
 	// The rest is set once the holds are sent.
 	revision uint32
 	start    core.Time
@@ -53,7 +55,9 @@ func (n *negotiator) negotiate(w *workflow) {
 	case w.phase == holding:
 		n.weighHolds(w, w.round)
 	case w.phase == quoting && w.round.silent() == nil:
-		n.weighQuotes(w, w.round)
+		if gaveWay := n.weighQuotes(w, w.round); gaveWay {
+			return // Its elder asks first.
+		}
 	}
 	if parts := n.partsToAsk(w); parts != nil && n.reached(w, w.pausedUntil) && n.reachable(w, parts) && !n.awaitsApplicant(w) && n.mayAsk(w) {
 		n.beginRound(w, parts)
@@ -92,6 +96,9 @@ func (n *negotiator) beginRound(w *workflow, parts []*part) {
 	}
 	w.round = r
 	w.forced, w.needed = min(w.forced, w.rounds), min(w.needed, w.rounds)
+	if w.rounds == 0 {
+		w.twin.urged = nil
+	}
 	w.rounds++
 	if !early {
 		n.ask(r.poll)
@@ -114,7 +121,7 @@ func (n *negotiator) weighSoon(w *workflow, r *round) {
 	}
 }
 
-func (n *negotiator) weighQuotes(w *workflow, r *round) {
+func (n *negotiator) weighQuotes(w *workflow, r *round) (gaveWay bool) {
 	now := n.env.Now()
 	if why := cmp.Or(r.refusal(), n.tooLong(w, r.poll)); why != "" && !w.decided() {
 		n.endRound(w, false)
@@ -123,7 +130,7 @@ func (n *negotiator) weighQuotes(w *workflow, r *round) {
 		} else {
 			n.attempts.finish(w, tuttiv1.State_STATE_FAILED, why, 0)
 		}
-		return
+		return false
 	}
 	first := now
 	if w.swaps(r) {
@@ -132,18 +139,19 @@ func (n *negotiator) weighQuotes(w *workflow, r *round) {
 	o := r.outlook(first)
 	if why := r.missesBooking(o); why != "" && w.applying() {
 		n.turnDown(w, why)
-		return
+		return false
 	} else if why != "" {
 		o.firm, o.reason = false, why
 	}
 	if o.firm && n.awaitsEarlier(w, r, o.start) {
-		return
+		return false
 	}
 	if (o.firm || o.turn && r.again) && w.repeats(r, now, o.start) {
 		n.endRound(w, false)
 		w.phase = due
-		return
+		return false
 	}
+	o, elder := n.behindElders(w, r, o)
 	o = n.inTime(w, r.poll, n.crowd.avoid(w, r, o))
 	apart := o.turn && !o.firm && !w.ordinary()
 	if passOver := n.noteQuotes(w, r, o); passOver {
@@ -154,16 +162,21 @@ func (n *negotiator) weighQuotes(w *workflow, r *round) {
 		w.submitters.estimated(o)
 		n.aimByQuotes(w, r.bids)
 	}
-	if o.firm && (!w.decided() || worthMoving(now, w.start(), o.start)) {
+	if o.firm && (!w.decided() || w.gainsBy(o.start, now)) {
+		if elder != nil {
+			n.giveWay(w, r, elder)
+			return true
+		}
 		r.why = w.asPromised(o.reason)
 		n.sendHolds(w, r, o.start)
-		return
+		return false
 	}
 	if o.firm && !w.swaps(r) {
 		n.restate(w, o.reason)
 	}
 	n.endRound(w, apart)
 	w.rounds = 0
+	return false
 }
 
 func (n *negotiator) sendHolds(w *workflow, r *round, start core.Time) {

@@ -17,6 +17,7 @@ type negotiator struct {
 	order   siteOrder
 	pacer   pacer
 	crowd   crowd
+	broods  broods
 	bounds  *calibration.Calibrator
 
 	polls     map[uint64]*poll
@@ -43,6 +44,7 @@ func newNegotiator(g *registry) *negotiator {
 		order:     siteOrder{agreed: map[uint64]bool{}},
 		pacer:     pacer{separate: map[laneKey]*lane{}},
 		crowd:     crowd{},
+		broods:    broods{},
 		polls:     map[uint64]*poll{},
 		inquiries: map[uint64]*inquiry{},
 		bookings:  map[string][]*workflow{},
@@ -67,5 +69,6 @@ func (n *negotiator) forget(w *workflow) {
 		n.wakeWaiters(w)
 	}
 	n.freeSlot(w)
+	n.broods.leave(w)
 	n.crowd.reseat(w, seat{})
 }

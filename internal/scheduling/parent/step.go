@@ -118,6 +118,7 @@ func (p *Parent) step(w *workflow) {
 	if p.live[w.id] == w {
 		p.agreeing.crowd.follow(w)
 	}
+	p.agreeing.followTwins(w)
 	p.agreeing.syncCandidates(w)
 	if !p.agreeing.needsSlot(w) {
 		p.agreeing.freeSlot(w)

@@ -51,6 +51,7 @@ type workflow struct {
 	lane        *lane
 	weight      int
 	seat        seat
+	twin        twinship
 	// lastRestart is when the previous attempt ended.
 	lastRestart core.Time
 	nextExtend  core.Time
