@@ -23,7 +23,7 @@ const (
 	abreast = 250 * time.Millisecond
 )
 
-const elderSetsT = "its owner's earlier workflow of the same shape is about to start"
+const elderSetsT = "its owner's earlier workflow of the same shape goes first"
 
 // A brood has the twins that have a start, and have yet to make it.
 type brood struct {
@@ -130,16 +130,16 @@ func (w *workflow) heldFor() core.Time {
 	return w.start()
 }
 
-// behindElders puts a round's start off behind the elders that are too near their own to move. It also returns the first
-// elder that the start still passes, unless that has been urged in vain.
+// behindElders puts a round's start off behind the elders that are too near their own to move. A first start goes behind all,
+// so that no submitter waits for their moves. It also returns the first elder that is still passed, and has not been urged in vain.
 func (n *negotiator) behindElders(w *workflow, r *round, o outlook) (_ outlook, passed *workflow) {
 	if !o.firm {
 		return o, nil
 	}
 	elders, near := n.broods.eldersAfter(w, o.start), n.env.Now().Add(core.ArmAhead+core.MoveGain(0))
 	for _, e := range elders {
-		if start := e.heldFor(); o.start < start && start <= near {
-			if later := r.outlook(start); later.firm {
+		if start := e.heldFor(); o.start < start && (start <= near || !w.decided()) {
+			if later := r.outlook(start); later.firm && later.start <= w.lastStart(r.poll) {
 				o = later
 				o.reason = elderSetsT
 			}
