@@ -50,7 +50,7 @@ The records of A, C, D, F and G pass by the corrected check. Only `partners` was
 - **E, [a bug](bugs/bug-4600-nodes-await-a-vanished-user.md).**
 - **F, the new user's.** It did not know `sacct`'s `DEADLINE`. We put `failed` for that word in the record to judge it again.
 - **G, a new rule's.** A job was preempted before its node could be replaced. Its history also showed a small bug: a signal was listed before the start of the run that got it.
-- **H, [an open bug](bugs/bug-4100-moves-out-of-order.md).** Two like workflows were promised in order. The later one then moved ahead, and started 0.55 s before the other. The rule stands.
+- **H, [a bug](bugs/bug-4100-moves-out-of-order.md).** Two like workflows were promised in order. The later one then moved ahead, and started 0.55 s before the other. The rule stands.
 
 An earlier `mixed` run had a workflow `unknown` while Slurm's controller was down. We first excused that after any end of a piece there. The bridge was then mended for pieces that it stops itself, so the rule excuses only one that failed by itself.
 

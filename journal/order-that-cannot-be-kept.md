@@ -75,4 +75,4 @@ To keep the order it must go on claiming room that it cannot use yet. We tried t
 | workflows' mean wait there, in minutes | 172, 98, 163 | 190, 110, 185 |
 | new jobs', in hours | 7.4, 6.7, 9.3 | 8.5, 7.2, 10.2 |
 
-So everyone would wait about a tenth longer. That measures one fix, and is no proof. A rule for only the like workflows of one owner might cost less, and would leave the rest.
+So everyone would wait about a tenth longer. That measures one fix, and is no proof. [A rule for only the like workflows of one owner](bugs/bug-4100-moves-out-of-order.md) costs less, and leaves the rest.

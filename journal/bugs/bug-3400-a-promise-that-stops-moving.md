@@ -8,4 +8,4 @@ Each one's reason blamed its home's own cluster, so we first looked for a nudge 
 A new session measures the host's clock afresh, so the home may retime its holds. That lays a hold again, which made its part `watching` even if it had been asked. The ask was then dropped unanswered.
 A part that has been asked now stays so. `TestAnAskIsAnsweredThoughItsHoldIsRetimedFirst` fails without that. The run kept no messages, so that this was its cause is an inference.
 
-**Still open:** with seed 3, the later of one user's two like workflows moved into a gap 8 s before the earlier, which still started well before its own promise. That is [bug 4100](bug-4100-moves-out-of-order.md).
+**Also seen:** with seed 3, the later of one user's two like workflows moved into a gap 8 s before the earlier, which still started well before its own promise. That is [bug 4100](bug-4100-moves-out-of-order.md).
