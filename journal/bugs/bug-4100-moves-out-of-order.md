@@ -27,7 +27,7 @@ Twins have one owner, priority, begin time, deadline and limit, and the same pie
 - An elder that starts within 7 s can no longer move, and the younger takes no start before it.
 - A first promise goes behind all promised elders, and moves from there.
 
-In the first design a first promise gave way as a move does. That kept the order too, but a submitter waited through the elders' moves.
+In the first design (570c8130) a first promise gave way as a move does. That kept the order too, but a submitter waited through the elders' moves.
 
 | | before | first design | kept |
 | --- | --- | --- | --- |
