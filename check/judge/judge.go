@@ -152,6 +152,7 @@ func Judge(r *record.Record) *Verdict {
 		apply()
 	}
 	t.judgeSettlements()
+	t.judgeLateStarts()
 	t.judgeInspections()
 	t.judgeNatives(r.Natives)
 	if r.Restored != nil {

@@ -351,7 +351,7 @@ func TestAnHonestRecordBreaksNoRule(t *testing.T) {
 func TestEachRuleCatchesItsForgeries(t *testing.T) {
 	forged := map[*rule]bool{}
 	for i, forgery := range slices.Concat(forgeries, rationForgeries, lendingForgeries, deadlineForgeries, amendmentForgeries, interactiveForgeries,
-		survivorForgeries, sliceForgeries, expiryForgeries, choreForgeries, chainForgeries, urgentForgeries) {
+		survivorForgeries, sliceForgeries, expiryForgeries, choreForgeries, chainForgeries, urgentForgeries, lateForgeries) {
 		f := honest()
 		forgery.forge(f)
 		if forged[forgery.rule] = true; len(Judge(&f.Record).failures[forgery.rule]) == 0 {

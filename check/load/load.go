@@ -44,6 +44,8 @@ type player struct {
 	// playing ends when the users should stop, and living when they must give up what they have begun.
 	playing, living context.Context
 	tasks           sync.WaitGroup
+	// closing is set while the end of living may still be put off.
+	closing *closing
 	// queued is the length of the last whole listing, and unanswered counts the crowd's submissions that are under way.
 	queued, unanswered atomic.Int64
 	// archived has the jobs that were read before they expired.
@@ -75,8 +77,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, p.calls.Close(), p.starts.Close(), p.targets.Close()) }()
 	var stop, giveUp context.CancelFunc
-	p.living, giveUp = context.WithTimeout(ctx, p.For+settling)
+	p.living, giveUp = context.WithCancel(ctx)
 	defer giveUp()
+	p.closing = &closing{record.Now() + (p.For + settling).Seconds(), time.AfterFunc(p.For+settling, giveUp)}
 	p.playing, stop = context.WithTimeout(ctx, p.For)
 	defer stop()
 

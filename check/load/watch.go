@@ -91,6 +91,7 @@ func (p *player) settle() {
 		if record.Now() > heard {
 			p.releaseInDoubt(answer.Jobs)
 		}
+		p.awaitLateStarts(answer)
 	}
 	busy := func(cluster string) bool {
 		answer := p.call(p.admin, record.Call{Op: record.Status, Via: record.Go, Groups: []string{cluster}})

@@ -80,6 +80,7 @@ const (
 	Details  = "details"
 	Final    = "final" // Get, once all is over
 	Rest     = "rest"  // Status, once all is over
+	Await    = "await" // the users stay on for a job's start, which is promised for From
 	Usage    = "usage"
 	Inspect  = "inspect" // Holders are the workflows for which Slurm has a reservation or a pilot, and Receipts the rest
 	Revoke   = "revoke"  // Name is the user
