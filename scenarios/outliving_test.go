@@ -167,6 +167,24 @@ func TestALossStandsIfNoReplacementComesInTwentyMinutes(t *testing.T) {
 }
 
 func TestAReplacementThatIsDrainedWhileItIsPreparedGivesWayToAnother(t *testing.T) {
+	closeTheReplacement(t, 140, func(s *stage, node string) {
+		ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: node})
+	})
+}
+
+func TestAReplacementThatIsBeingPreparedGivesWayToAWindowThatItWouldReach(t *testing.T) {
+	for from, start := range map[float64]float64{300: 140, 10 * hour: 130} {
+		t.Run(fmt.Sprint("from ", from), func(t *testing.T) {
+			closeTheReplacement(t, start, func(s *stage, node string) {
+				s.send(104, &trace.Line{ID: "rack", Upkeep: trace.Upkeep{Maintenance: node}, Begin: &from, For: 50})
+			})
+		})
+	}
+}
+
+// closeTheReplacement has an admin act on a node that is prepared from 100 to 130. Another comes free at 110.
+func closeTheReplacement(t *testing.T, wantStart float64, act func(s *stage, node string)) {
+	t.Helper()
 	s := newStage(t, 4, sim.Options{})
 	s.send(0, job("w", "wendy", 500, outliving(trace.Replace, "a", 2), on("b", 1)))
 	s.send(1, job("short", "sam", 109, on("a", 1)))
@@ -175,10 +193,10 @@ func TestAReplacementThatIsDrainedWhileItIsPreparedGivesWayToAnother(t *testing.
 	s.RunUntil(104)
 	taken := slices.Concat(expandList(t, s.get("w").Summary.Nodes[0]), s.get("short").Summary.Nodes)
 	spare := slices.DeleteFunc(expandList(t, "a[1-4]"), func(node string) bool { return node == *lost || slices.Contains(taken, node) })
-	ask[*tuttiv1.DrainResponse](s, "a", &tuttiv1.DrainRequest{Nodes: spare[0]})
+	act(s, spare[0])
 	r := s.finish(510)
 	r.wantOutlived(500)
-	if got := r.replacements(); len(got) != 1 || math.Abs(got[0].Start-140) > 2 {
+	if got := r.replacements(); len(got) != 1 || math.Abs(got[0].Start-wantStart) > 2 {
 		t.Errorf("its replacements are %+v", got)
 	}
 }

@@ -222,6 +222,7 @@ func (c *Child) bookWindow(w window) error {
 	}
 	c.env.Put(w.key(), w.Window)
 	c.book.rebook(c.adopt(cal), fmt.Sprintf("the maintenance window %q took its nodes", w.Name))
+	c.fleet.DropRecruitsOn(w.nodes, func(run *fleet.Run) bool { return c.reaches(run, w) })
 	return nil
 }
 
@@ -230,16 +231,18 @@ func (c *Child) bookWindow(w window) error {
 // So does a job that is being stopped, which has its grace, or may be out of reach.
 func (c *Child) overlapping(w window) (jobs []uint64) {
 	for _, node := range w.nodes {
-		run := c.fleet.RunOn(node)
-		if run == nil || run.Status.GetOutcome() == wire.Outcome_OUTCOME_NOT_STARTED || int64(run.Start()) >= w.until() {
-			continue
-		}
-		if o := c.occupancy.runs[run.ID]; o != nil && int64(o.until) > w.from() {
+		if run := c.fleet.RunOn(node); run != nil && c.reaches(run, w) {
 			jobs = append(jobs, run.ID.Job)
 		}
 	}
 	slices.Sort(jobs)
 	return slices.Compact(jobs)
+}
+
+// reaches reports whether a run may have its nodes at some time in a window.
+func (c *Child) reaches(run *fleet.Run, w window) bool {
+	o := c.occupancy.runs[run.ID]
+	return o != nil && run.Status.GetOutcome() != wire.Outcome_OUTCOME_NOT_STARTED && int64(run.Start()) < w.until() && int64(o.until) > w.from()
 }
 
 // drainArrivals applies the drains that nodes have brought from other clusters since the last leader.

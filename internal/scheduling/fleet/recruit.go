@@ -25,6 +25,9 @@ func (s *share) joining() bool { return s.row.Recruit != nil && !s.row.Started }
 // waits reports whether it is one that has not been told to.
 func (s *share) waits() bool { return s.row.Recruit != nil && s.row.Window == nil && !s.row.Kept }
 
+// waitsToReplace adds that its node is not one of the run's own, so that any other would do.
+func (s *share) waitsToReplace() bool { return s.waits() && s.row.Recruit.Replaces != nil }
+
 // start returns when the share was to start.
 func (s *share) start() core.Time { return core.Time(max(s.run.row.Start, s.row.Recruit.GetStart())) }
 
@@ -185,10 +188,22 @@ func (r *Run) mendBy() core.Time {
 // dropDrainedRecruits opens their vacancies again. The run's own nodes stay its own.
 func (f *Fleet) dropDrainedRecruits(r *Run) {
 	for _, s := range slices.Clone(r.shares) {
-		if s.waits() && s.row.Recruit.Replaces != nil && f.pool.nodes[s.row.Nodes[0]].drained != "" {
+		if s.waitsToReplace() && f.pool.nodes[s.row.Nodes[0]].drained != "" {
 			f.dismiss(s)
 		}
 	}
+}
+
+// DropRecruitsOn does the same for those on some nodes, of the runs that must do without them.
+func (f *Fleet) DropRecruitsOn(nodes []int32, barred func(*Run) bool) {
+	for _, node := range nodes {
+		if s := f.pool.nodes[node].share; s != nil && s.waitsToReplace() && barred(s.run) {
+			f.dismiss(s)
+			f.notify(s.run)
+			f.reviewSoon(s.run)
+		}
+	}
+	f.finish()
 }
 
 // dropSilentRecruits returns when to look again. Any other node will do for a vacancy, but one

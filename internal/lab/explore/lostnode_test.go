@@ -1,0 +1,13 @@
+package explore
+
+import "testing"
+
+func wantPass(t *testing.T, seed uint64) {
+	t.Helper()
+	t.Parallel()
+	if err := Run(seed, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAWaitingReplacementStartsOnNoNodeOfANewWindow(t *testing.T) { wantPass(t, 8796094012293) }
