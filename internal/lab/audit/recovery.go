@@ -187,7 +187,13 @@ func (h *history) checkRerun(v *Verdict, j *job, a *attempt, later []*attempt) {
 		return
 	}
 	needs := h.needs(j)
-	if needs != nil && !slices.ContainsFunc(needs, func(n need) bool { return !h.hasRoom(j, n, due-2*cleanUp, due) }) {
+	roomBy := func(at float64) bool {
+		return !slices.ContainsFunc(needs, func(n need) bool { return !h.hasRoom(j, n, at-2*cleanUp, at) })
+	}
+	if last := j.lastStart(); j.isBooking() && j.final == record.Failed && len(later) == 0 && last < due && !roomBy(last) {
+		return // The room came after its booked time.
+	}
+	if needs != nil && roomBy(due) {
 		v.blame(j, "lost a node at %v, and had not run again by %v, though there was room", moment(lost), moment(again))
 	}
 }

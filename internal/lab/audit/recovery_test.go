@@ -74,6 +74,19 @@ func TestWhatASilentMachineMayCost(t *testing.T) {
 	}
 }
 
+func TestALostBookingMayFailOnlyIfItHadNoRoomInItsBookedTime(t *testing.T) {
+	for roomFrom, blamed := range map[float64]bool{500: true, 900: false} {
+		d := struckAt300(trace.Die, 9000)
+		d.submit("w").Book, d.submit("w").Begin, d.submit("w").Limit = true, new(0.0), 800
+		d.Runs, d.Promises, d.Finals[0].State, d.Stop.Closed = d.Runs[:2], d.Promises[:1], record.Failed, 3001
+		d.Holds = []record.Hold{{ID: "w", Attempt: 1, Cluster: "a", Armed: new(0.0), Released: new(0.0)}}
+		d.Faults = append(d.Faults, record.Fault{NodeDown: "a[2-8]", Nodes: "a[2-8]", At: 0, For: roomFrom})
+		if v := Check(d.Record).Recovery; v.OK() == blamed {
+			t.Errorf("with room from %v: got %+v", roomFrom, v)
+		}
+	}
+}
+
 func TestAFrozenRunThatHadItsWholeLimitWasNotCutShort(t *testing.T) {
 	j := &job{submit: &record.Submit{Limit: 1000}}
 	for end, want := range map[float64]bool{900: false, 1000: true, 1099: true, 1100: false} {

@@ -11,3 +11,5 @@ func wantPass(t *testing.T, seed uint64) {
 }
 
 func TestAWaitingReplacementStartsOnNoNodeOfANewWindow(t *testing.T) { wantPass(t, 8796094012293) }
+
+func TestALostBookingFailsIfRoomComesOnlyAfterItsTime(t *testing.T) { wantPass(t, 8796094012359) }
