@@ -322,6 +322,16 @@ func failedAsLost(submit record.Submit, job *tuttiv1.Summary) bool {
 		(reason == expired || strings.HasPrefix(reason, "its submission was lost") || partial && strings.Contains(reason, "it cannot run again, since its submission was lost"))
 }
 
+// heldAt returns when a job was held for a restore. The parent holds a workflow only once a restored cluster has disowned its piece.
+func (s *setback) heldAt(played *record.Record, id, reason string) float64 {
+	for _, halt := range played.Halts {
+		if s.group != core.ParentGroup && halt.ID == id && !halt.Lifted && halt.At > s.back && strings.Contains(halt.Reason, "restore") && strings.HasSuffix(reason, halt.Reason) {
+			return halt.At
+		}
+	}
+	return s.back
+}
+
 // explain puts what the restore did into the record, for the audit. It took back its word for the jobs that judge has let it forget, or fail as lost.
 // It held others, of which it says that it does not know whether they have run. A cluster's holds went with its disks.
 func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
@@ -331,7 +341,7 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
-			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.back, Reason: job.Summary.Reason})
+			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.heldAt(played, submit.ID, job.Summary.Reason), Reason: job.Summary.Reason})
 			played.Finals[final].State = record.Unknown
 			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Pending))
 		}

@@ -49,3 +49,7 @@ func TestARestoreBesideAPartner(t *testing.T) {
 		}
 	}
 }
+
+func TestAWorkflowThatHadGoMayStartJustAfterAClustersRestore(t *testing.T) {
+	wantPass(t, 18014398510472003)
+}
