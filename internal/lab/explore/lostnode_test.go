@@ -13,3 +13,5 @@ func wantPass(t *testing.T, seed uint64) {
 func TestAWaitingReplacementStartsOnNoNodeOfANewWindow(t *testing.T) { wantPass(t, 8796094012293) }
 
 func TestALostBookingFailsIfRoomComesOnlyAfterItsTime(t *testing.T) { wantPass(t, 8796094012359) }
+
+func TestANoRequeueJobOnADeadMachineAwaitsItsOwner(t *testing.T) { wantPass(t, 4398047501121) }

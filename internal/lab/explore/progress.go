@@ -50,6 +50,7 @@ func (r *run) drain(idleRows [][]core.Key) error {
 			}
 		}
 	}
+	var gaveUp bool
 	// If the simulation fails, Finish says why.
 	for r.sim.Err() == nil {
 		r.releaseHeld()
@@ -64,11 +65,35 @@ func (r *run) drain(idleRows [][]core.Key) error {
 		if err == nil {
 			break
 		}
+		if r.sim.Now() > deadline && !gaveUp && r.cancelStranded() {
+			gaveUp, deadline = true, r.sim.Now()+recoveryTime
+		}
 		if r.sim.Now() > deadline {
 			return fmt.Errorf("no progress: %.0f s after every fault healed, %w", r.sim.Now()-r.healedAt, err)
 		}
 	}
 	return nil
+}
+
+// cancelStranded cancels each no_requeue job that is unknown only for machines which never return, and reports whether there was one.
+// They may have frozen it, so it awaits its owner's word.
+func (r *run) cancelStranded() (found bool) {
+	var gone []string
+	var jobs []*tuttiv1.Summary
+	for group := range r.site.Groups() {
+		listing, _ := sim.Ask[*tuttiv1.ListResponse](r.sim, group, &tuttiv1.ListRequest{SkipEstimates: true}) // no answer, no excuse
+		gone, jobs = append(gone, r.goneForGood(group)...), append(jobs, listing.GetJobs()...)
+	}
+	for _, job := range jobs {
+		silent := expand(job.GetSilence().GetNodes())
+		if job.State == tuttiv1.State_STATE_UNKNOWN && len(silent) > 0 &&
+			!slices.ContainsFunc(silent, func(node string) bool { return !slices.Contains(gone, node) }) &&
+			slices.ContainsFunc(r.trace.Lines, func(line *trace.Line) bool { return line.NoRequeue && line.ID == job.Name }) {
+			found = true
+			r.sim.At(r.sim.Now(), func() { r.sim.Send(&trace.Line{At: r.sim.Now(), Cancel: job.Name}) })
+		}
+	}
+	return found
 }
 
 func (r *run) checkIdle(idleRows [][]core.Key) error {
