@@ -82,6 +82,7 @@ func (a *Agent) proceed(order *wire.PrepareNodes, nodes []*node) {
 		case step == idle:
 			a.runProlog(order, alike)
 		case step == prepared && order.StageLimit > 0:
+			a.owe(order.Job, alike)
 			a.setStep(alike, staging)
 			a.perform(&wire.Chore{Kind: stage, Job: order.Job, Limit: order.StageLimit}, alike, 0, a.endStage)
 		}
