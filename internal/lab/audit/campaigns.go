@@ -65,7 +65,7 @@ func (j *job) recalledBy(a *attempt, at float64) bool {
 }
 
 // checkRequeues checks that each request stops at most one attempt, and that another follows one that was granted, if there is time.
-func checkRequeues(v *Verdict, j *job, closed float64) {
+func (h *history) checkRequeues(v *Verdict, j *job) {
 	asked := 0
 	for _, u := range j.updates {
 		if !u.Requeue {
@@ -73,9 +73,10 @@ func checkRequeues(v *Verdict, j *job, closed float64) {
 		}
 		asked++
 		ownEnd := slices.Contains([]string{record.Completed, record.Failed, record.Timeout}, j.final) && j.settleSent(j.final) == never &&
-			(j.submit == nil || j.submit.NoRequeue || !j.mayHaveHadNoStart(closed))
+			(j.submit == nil || j.submit.NoRequeue || !j.mayHaveHadNoStart(h.closed))
 		again := slices.ContainsFunc(j.attempts[min(1, len(j.attempts)):], func(a *attempt) bool { return a.firstStart > u.Sent })
-		if u.Answer == record.OK && !u.WholeArray && ownEnd && !again {
+		forgotten := j.workflow && j.final == record.Completed && h.parentForgot(j.parents()[0], u.Sent, u.Replied) != never
+		if u.Answer == record.OK && !u.WholeArray && ownEnd && !again && !forgotten {
 			v.blame(j, "was requeued at %v, but ended as %q with no other run", moment(u.Replied), j.final)
 		}
 	}

@@ -30,7 +30,7 @@ func (h *history) checkDurability(v *Verdict) {
 		}
 		h.checkKept(v, j)
 		if !j.uncoupled {
-			checkRequeues(v, j, h.closed)
+			h.checkRequeues(v, j)
 			h.checkLastStart(v, j)
 			h.checkTime(v, j)
 		}

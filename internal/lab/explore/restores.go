@@ -292,9 +292,16 @@ func cancelOf(played *record.Record, run record.Run) *record.Cancel {
 // wasLastWork reports whether a run was cancelled when no other work went on. That cancels its job, even if it completes before the word reaches it.
 func wasLastWork(played *record.Record, submit record.Submit, run record.Run) bool {
 	c := cancelOf(played, run)
-	return c != nil && (run.Outcome != record.Completed || c.Replied < *run.End) && !submit.Pieces[*run.Piece].Service && !slices.ContainsFunc(played.Runs, func(other record.Run) bool {
+	return c != nil && (run.Outcome != record.Completed || c.Replied < *run.End || endedUnheard(played, run, c.Replied)) && !submit.Pieces[*run.Piece].Service && !slices.ContainsFunc(played.Runs, func(other record.Run) bool {
 		return other.ID == run.ID && other.Attempt == run.Attempt && other.Outcome == record.Completed && *other.End > c.Replied &&
 			!submit.Pieces[*other.Piece].Service && cancelOf(played, other) == nil
+	})
+}
+
+// endedUnheard reports whether a run's cluster was cut off from the parent from before the run's end until some time.
+func endedUnheard(played *record.Record, run record.Run, until float64) bool {
+	return slices.ContainsFunc(played.Faults, func(f record.Fault) bool {
+		return f.Fault == sim.Unlink && f.Who == trace.AllReplicas && f.Target == run.Cluster && f.At <= *run.End && until <= f.At+f.For
 	})
 }
 

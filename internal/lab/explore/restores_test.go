@@ -53,3 +53,7 @@ func TestARestoreBesideAPartner(t *testing.T) {
 func TestAWorkflowThatHadGoMayStartJustAfterAClustersRestore(t *testing.T) {
 	wantPass(t, 18014398510472003)
 }
+
+func TestACancelStandsIfACutHidesTheLastPiecesEnd(t *testing.T) { wantPass(t, 19219531973991263) }
+
+func TestARestoredParentMayLackALaterRequeue(t *testing.T) { wantPass(t, 19219531973991358) }
