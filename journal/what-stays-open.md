@@ -72,6 +72,10 @@ Two other models read the first table. These of its entries are better called ch
 | A Slurm job with no plan | Bracketed constraints and partial lists of nodes could still be read |
 | Starved schedulers | The argument covers only the extreme, and nobody looked for savings |
 
+## Fixable, and not fixed
+
+These were found too late for a safe change: [a booking behind its own prolog](bugs/bug-4950-a-booking-behind-its-own-prolog.md), [two things that a restored parent forgets](bugs/bug-4951-what-a-restored-parent-forgets.md), [a forgotten task](bugs/bug-4110-a-forgotten-task.md) and [a task with two graces](bugs/bug-4901-a-task-had-two-graces.md).
+
 ## Failures whose records were lost
 
 No run can now show the cause of these.
