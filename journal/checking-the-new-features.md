@@ -22,7 +22,7 @@ A run could pass with a broken rule, if its plan did not list that rule's promis
 
 ## The runs
 
-These are all that were made. Each played for 150 s, on eight cores of its own and a disk that other tests shared. *Cores* is the mean use over the whole run.
+These are all that were made before [the last pass](#the-last-pass). Each played for 150 s, on eight cores of its own and a disk that other tests shared. *Cores* is the mean use over the whole run.
 
 | Plan and seed | Commit | Seconds | Cores | Result |
 | --- | --- | --- | --- | --- |
@@ -67,3 +67,50 @@ All six workflows that took a lent reservation back were to start 10.0 s after t
 | 9ff3c4bf | It only adds planted bugs. Its change to ranks was missing from the manual |
 | b146bb32, 1db41aaf | Stricter, but for 1e-9 node-seconds |
 | eb4eb1dd, 4b94d2ba | Neither changes a rule |
+
+## The last pass
+
+Another model, which had written none of Tutti or the check, then played every plan, with seeds that were fixed beforehand. Five runs went side by side on 32 cores and one disk, with other
+tests beside them, mostly at the lowest priority. These are all 22 runs, in the order of their starts. They have 2.3 million calls, 81,681 jobs and 633 faults.
+
+| Plan and seed | Commit | Cores given | Seconds | Jobs | Faults | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `outage` 1 | 7194c799 | 5 | 1,121 | 4,116 | 1 | Failed: J, K, L |
+| `machines` 7 | 7194c799 | 8 | 753 | 9,954 | 43 | Passed |
+| `mixed` 4 | 7194c799 | 9 | 762 | 8,710 | 76 | Passed |
+| `programs` 1 | 7194c799 | 5 | 437 | 2,118 | 30 | Passed |
+| `reserved` 1 | 7194c799 | 5 | 393 | 2,958 | 26 | Failed: I |
+| `urgent` 1 | 759a77ad | 5 | 277 | 2,981 | 28 | Passed |
+| `keep` 1 | 759a77ad | 5 | 367 | 3,040 | 28 | Passed |
+| `urgent` 2, `--alone parent` | 82c7c659 | 5 | 346 | 2,893 | 30 | Passed |
+| `survivors` 1 | 82c7c659 | 8 | 319 | 3,073 | 34 | Passed |
+| `both` 3 | 82c7c659 | 9 | 752 | 9,939 | 49 | Passed |
+| `slices` 2 | 82c7c659 | 5 | 301 | 3,055 | 29 | Passed |
+| `keep` 2, `--alone a` | 82c7c659 | 5 | 313 | 2,830 | 30 | Passed |
+| `any` 1 | 82c7c659 | 8 | 366 | 2,726 | 50 | Passed |
+| `partners` 3 | 82c7c659 | 5 | 236 | 1,328 | 10 | Passed |
+| `lone` 1 | 82c7c659 | 5 | 323 | 2,948 | 37 | Passed |
+| `outage` 1, again | cca7bf42 | 10 | 994 | 3,917 | 1 | Passed |
+| `partners` 1 | 41b4517a | 8 | 248 | 1,410 | 11 | Passed |
+| `single` 1 | 41b4517a | 5 | 316 | 3,180 | 28 | Passed |
+| `any` 921 | 41b4517a | 9 | 403 | 2,614 | 52 | Passed |
+| `reserved` 1, again | 19db5020 | 8 | 334 | 3,318 | 29 | Passed |
+| `partners` 2 | 19db5020 | 5 | 226 | 1,287 | 11 | Passed |
+| `none` 1 | e67ceabf | 9 | 309 | 3,286 | 0 | Passed |
+
+Five cores were a wrong guess: the manual asked for eight. Each failed run was played once more, with its seed, on enough cores to take that cause away.
+
+- **I, too few cores.** Four listings took 2.1 to 2.9 s, at two moments. Another test of real processes shared four of the cores, which were 98% busy at the second moment. The first was not measured, but at both the check's own timer of 0.1 s took over 0.25 s.
+- **J, too few cores.** Ten calls took 2.0 to 2.4 s, 4 s after the outage, as 1,135 submissions came in at once. The cores were 97% busy. Even ten are 88% busy during the outage, with about 1,200 calls trying again through the check's relays.
+- **K, too few cores.** Just then, four jobs with no working folder were `unknown` for a second or more. A failed launch is kept from its run while other machines rehearse it, and a start that stays unconfirmed for 1 s is shown so. That is a refusal, and no wrong answer. The rule stands. `any` 921 had shown the same of such jobs on four crowded cores, and did not on nine.
+- **L, the check's.** A fixed start was promised 316 s ahead, behind at least 275 s of that backlog at its limits. The backlog ended early, the start rightly stayed, and the users gave up 51 s before it. That broke three rules.
+
+For L we could have cancelled such a job, but its start would then go unjudged. A longer wait for all would have let any job be late. So since cca7bf42 the users stay on, once and for at most 240 s, if all that is left is promised
+so late. A new rule fails the run unless each such start is fixed, and within 1.5 times the backlog at its promise. L's record meets that rule. The second run had no such start, so only unit tests have made the users stay.
+
+Every other rule was checked in some run, but a few seldom: one settlement, two timed urgent starts, six jobs that outlived a node, and the order of like workflows at partners seven times. So three passes of `partners` say little of H's fix, which is in 82c7c659.
+
+The first seven runs lack that fix. No run with replacements has 4066a547, and none with prologs has 4a91758b. `--relays` and a `--for` past the fence were not played.
+
+Reading the manual against the rules found two wide gaps, which [the manual](../docs/checking.md#the-rules) now lists with the narrow ones. Prologs, preemption, replacements, expiry, reservations and slices meet no lost majority before the closing restore.
+After that restore, only its own rules apply, so two jobs on one node would not be noticed there.
