@@ -18,7 +18,7 @@ With 500,000 finished jobs, or 287 MB of rows, three runs on 32 cores gave 42 to
 
 The changes were timed only together, and only once: 156, 250 and 111 MB/s on four cores, where the disk wrote 1,961 and the connection carried 1,141. That misses the goal.
 Those 854 MB were larger rows, from before scripts were kept as differences, so they cannot be compared with the figures above. In the runs that were meant to compare them, the new program never started, for a mistake in our script.
-[Later runs in turn](../docs/performance.md) had the same 100,000 jobs, which are now 75 MB of rows and were 770. Most of their gain is that, and such short copies say little of the rates.
+[Later runs in turn](figures-before-the-last-timing.md) had the same 100,000 jobs, which are now 75 MB of rows and were 770. Most of their gain is that, and such short copies say little of the rates.
 
 Earlier programs cannot read the new files, and the new one reads theirs.
 

@@ -31,7 +31,7 @@ Six hours of Harrowgate at 2.5 times its size, from `tutti gen --prolog 10,140 -
 | 4403 | 0.97 | not run | 99.97% | 0.96 |
 
 We had expected `reach` to close the gap to one site, and it did not. The cause of the last 0.04 is not known. One ensemble makes about half of it on 4401.
-Two guesses are untried: guests' aims settle only after 2 s, and almost no workflow counts as agreed.
+Two guesses are untried: guests' aims settle only after 2 s, and almost no workflow counts as agreed. [More seeds](why-the-figures-miss.md#the-target) later put the gap within chance.
 
 ## Drift
 

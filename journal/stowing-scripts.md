@@ -53,7 +53,7 @@ The followers' is what the heap profile and the collector's 40% account for.
 **The leader's excess** was the burst's. A heap profile had 540 MB of workflows and 220 MB of requests in flight, and the collector allows a flood 512 MB of garbage. At rest nothing then collects for minutes.
 Collecting once a flood has ebbed took the leader from 1,353 to 777 MB by itself, in one run each. The peak is as it was.
 
-**Timed in turn** with the last release, [most figures improved](../docs/performance.md), but finished jobs with scripts went through 11, 13 and 21% more slowly. Stowing is on the leader's loop, which is our guess at the cause.
+**Timed in turn** with the last release, [most figures improved](figures-before-the-last-timing.md), but finished jobs with scripts went through 11, 13 and 21% more slowly. Stowing is on the leader's loop, which is our guess at the cause.
 Runs of 2 million jobs were meant to follow. We had guessed 30,000 a second and allowed them 130 s, so none finished.
 
 **A script that cannot be read** made the leader panic, as it would have each next one. Now its job runs only a line that says so, and fails. We found no way to make one but by removing a row.

@@ -1,6 +1,6 @@
 # Timing format 4 against the releases before it
 
-These are the runs behind [the performance page](../docs/performance.md). None was repeated or left out. The machine had 32 AMD EPYC cores and
+These are the runs behind [the performance page](figures-before-the-last-timing.md). None was repeated or left out. The machine had 32 AMD EPYC cores and
 ran nothing else. Old and new ran in turn, with the new commit's scripts and generator, on seeds 831, 832 and 833 in that order.
 
 ## 37c61f1 and b2b036e

@@ -97,5 +97,6 @@ Twice the rate needs fewer steps for each workflow, or a second loop.
 **The launch** starts the whole program twice, as the watchdog and as the launcher. Of those two, package initialisers are 28%, protobuf's first use 10% and the runtime's own start 7%.
 No initialiser takes much over 0.5 ms, and the largest are in what Pebble and the metrics import. Page faults, which overlap all these, are a quarter. Creating files is 6%, and the five syncs cost time but little CPU.
 Reaching 20 ms needs a small program for both, or no launcher. [The launcher](watchdog.md#the-owners-rights) is what keeps root's rights from a user's paths, so we left it.
+[Later experiments](why-the-figures-miss.md#turnover) counted the writes, and found that a small program is not enough.
 
 Also seen: under `perf record`, each script's end came 2.4 s late, until `env --default-signal` unblocked the signals. We did not confirm the cause. `flushSignals` waits 250 ms for each thread that has SIGWINCH blocked.
