@@ -17,7 +17,8 @@ func TestFormsOfPublicScriptsAndTools(t *testing.T) {
 		"srun --pack-group=0 -I60 -n1" + where:   `0 ash1 3\n$`,
 		"srun -n3 -c999 sh -c 'echo > busy; sleep 60' & until [ -e busy ]; do sleep 0.1; done; srun -I true; echo $?": `no longer wait\n1\n`,
 	} {
-		sh.shows(s.says(0, "salloc", "-p", "ash", "-t", "2", "-N3", "-x", "ash2,birch1", "sh", "-c", script), want)
+		// Output and errors travel apart, so only one stream keeps its order.
+		sh.shows(s.says(0, "salloc", "-p", "ash", "-t", "2", "-N3", "-x", "ash2,birch1", "sh", "-c", "exec 2>&1; "+script), want)
 	}
 	s.lastJob()
 	sh.shows(s.says(0, "scontrol", "show", "node", "ash2"), `^NodeName=ash2 `, `State=IDLE `)

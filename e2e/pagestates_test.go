@@ -105,7 +105,10 @@ func TestPageShowsAReplacedNodeAndAnEndInDoubt(t *testing.T) {
 	s := newSiteFrom(t, smallSite+"[policy]\nnode_timeout = \"5s\"\n")
 	lasting, once := plain("lasting", 1, "ash"), plain("once", 4, "birch")
 	lasting.Pieces[0].OnNodeLoss, once.NoRequeue, once.Limit = tuttiv1.NodeLoss_NODE_LOSS_REPLACE, true, 10
+	// It could start on either agent's nodes, and must be on the one that is killed.
+	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash[3-4]"}))
 	replaced := s.await(s.submit(lasting).Id, "a start", inState(tuttiv1.State_STATE_RUNNING)).Summary.Id
+	check(t, s.client.Drain(s.ctx, "ash", &tuttiv1.DrainRequest{Nodes: "ash[3-4]", Resume: true}))
 	doubted := s.await(s.submit(once).Id, "a start", inState(tuttiv1.State_STATE_RUNNING)).Summary.Id
 	s.kill(birch, "agent")
 	s.kill(ash, "agent")
