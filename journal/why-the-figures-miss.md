@@ -33,6 +33,55 @@ One fewer looks better, and is the next thing to try. We first looked only at Te
 
 **The first T's error** is the reach's, with or without borders. Without it, two traces of 5,000 nodes with bursts of tiny workflows went from 2,753 and 1,342 s to 183 and 186, but from ratios of .95 and .99 to 1.15 and 1.07.
 
+## Urgent work across facilities
+
+This had been measured only [on one site](evicting.md#numbers). The site here is that of `coupling target`, with an account that has 100,000 `urgent_node_hours`.
+The build is 09a040d1, and also printed the room that each urgent quote saw.
+
+```sh
+tutti gen --site s.toml --seed 5501 --duration 2h --node-failures 100/d --prolog 10,140 --sick 0.01 \
+  --preemptible 0.4 --urgent-starts 6/h -o t.jsonl
+tutti sim --site s.toml --trace t.jsonl --no-compare --out run
+```
+
+| an hour | seeds | on time | spanned facilities | each seed's median wait; the longest | emptied for each asked | busy |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6 | 5501 to 5508, two hours each | 95 of 95 | 94 | 96–111 s; 140 s | 0.77 | 90–92% |
+| 45 | 5511 and 5512, one hour each | **81 of 84** | 83 | 109–112 s; 226 s | 0.67 | 87–90% |
+
+Beyond the grace and the longest prolog, the median wait was 0.2 to 0.3 s. None was refused, and every audit passed. A node in its prolog does not count as busy. These runs are shorter than the target's six hours, and lose no leader.
+
+The three late ones were 28, 83 and 88 s over grace and prolog. Each had room within 6 s at its first quote, so none lacked victims. Each had a prolog that began 108 to 153 s after submission.
+In two, a prolog had failed before the start. We did not trace why the third's began late.
+
+## Without prologs
+
+These are the manual's loads and seeds at a2f17fc4, unless a row says otherwise.
+
+**The first T's error** is mostly the reach's here too. A scratch build had `reachPerPart` at 0. On seed 5301, each cell has seconds as it is, and with no reach:
+
+| | median error | median notice | workflows' mean wait |
+| --- | --- | --- | --- |
+| Harrowgate, four hours at 09a040d1 | 375; 0 | 84; 0 | |
+| small clusters, 2 parts | 996; 111 | 595; 58 | 6,251; 6,835 |
+| 5 parts | 2,962; 1,076 | 1,470; 396 | 9,015; 12,281 |
+| 10 parts | 4,143; 1,731 | 1,929; 799 | 11,611; 17,208 |
+
+With no reach, the first two rows meet the goal for the error and miss that for notice. With five and ten parts, 36% and 42% of the error stay, and we did not measure why.
+
+**The five of 2,082 that missed their first T,** with ten parts, came up again on the same seeds. The record gives one reason for each one's released hold: a job with a higher admin priority took its nodes.
+That was 25 to 134 minutes before T, and [the promises](../docs/promises.md#appointments) allow it. The reach is not to blame: without it, seed 5301 had 6 late of 661, in place of 1 of 694.
+
+**Workflows from 256 nodes** pay for their own joint start. We had guessed that narrow ones take their room by the reach. So we split every narrower workflow into ordinary jobs, and left only the wide ones coupled:
+
+| seed | 5301 | 5302 | 5303 | 5304 | 5305 |
+| --- | --- | --- | --- | --- | --- |
+| wide workflows | 122 | 118 | 108 | 102 | 99 |
+| their mean wait uncoupled, s | 49,076 | 38,756 | 29,149 | 49,071 | 45,292 |
+| the ratio, with only them coupled | 1.049 | 1.048 | 1.066 | 1.001 | 1.067 |
+
+The median is 1.05, where the whole load has 1.06. Uncoupled, the large piece alone accounts for 99% or more of that wait. We did not measure which step of the joint start adds the rest, nor how much of it is chance.
+
 ## Turnover
 
 [The load](turnover.md#the-problem) ran for 8 s on the timed machine, three times in turn.
@@ -58,7 +107,16 @@ Keeping like workflows in order costs nothing that shows: fbf89b46 finished 4,85
 Merely starting takes 2 ms for an empty Go program, 6 for the small one and 10 for `tutti`. So of 41 ms, the two starts are 20, bash is 3, the agent and replicas are 6, and the watchdog's and launcher's own work is the other 12.
 Six ms do not pay for a second file, which an upgrade could replace under a running agent.
 
-**The simulator** takes 19 to 21 s for an hour of Harrowgate, where afbd277e takes 11 to 14. We did not find which change did that.
+**The simulator** takes 19 to 21 s for an hour of Harrowgate, where afbd277e takes 11 to 14. We profiled one run of each, of `kinds cpu-plain`'s trace, on a shared machine:
+
+| | seconds of CPU | in the planner's passes | workflows promised |
+| --- | --- | --- | --- |
+| afbd277e | 9.0 | 5.1 | 242 |
+| 09a040d1 | 18.5 | 13.5 | 293 |
+| that with no reach, on one core in place of two | 6.8 | 2.5 | |
+
+So 8.4 of the 9.6 s more are in passes, which a real leader runs too. They are spread: visiting jobs went from 1.8 s to 3.9, visiting parts from 0.7 to 2.5, and the fair-share walk from 1.6 to 3.8.
+Four fifths of the passes' time goes with the reach. But afbd277e had a reach too, and we did not find which change made passes cost more, nor count whether they are more or deeper.
 
 ## Age
 
@@ -91,3 +149,5 @@ The last runs in turn did not show the loss, with 4,876 to 5,291 a second agains
 
 Our first batch was eighteen simulations at once, with 340 s for each. Two finished. They need up to ten minutes.
 Two of Harrowgate's five seeds also outlasted their twelve minutes at 82c7c659, so the manual has a2f17fc4's. The other three had ratios of .986, .934 and 1.005, where a2f17fc4 had .995, .943 and .965.
+
+Later we gave fourteen runs of Harrowgate under six minutes each, and they were stopped at 76 to 100%. So its error with and without the reach is compared over four hours, and not three days.
