@@ -114,3 +114,7 @@ The first seven runs lack that fix. No run with replacements has 4066a547, and n
 
 Reading the manual against the rules found two wide gaps, which [the manual](../docs/checking.md#the-rules) now lists with the narrow ones. Prologs, preemption, replacements, expiry, reservations and slices meet no lost majority before the closing restore.
 After that restore, only its own rules apply, so two jobs on one node would not be noticed there.
+
+## After the last fix
+
+Four plans had not met the last fixes near them, so they ran again at ff09a890 with the same seeds: `machines` 7, `mixed` 4, `programs` 1 and `survivors` 1. All passed.
