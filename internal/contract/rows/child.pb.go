@@ -540,7 +540,9 @@ type ChildJob struct {
 	Charged     *float64              `protobuf:"fixed64,112,opt,name=charged,proto3,oneof" json:"charged,omitempty"`
 	Corrections []*tuttiv1.Correction `protobuf:"bytes,113,rep,name=corrections,proto3" json:"corrections,omitempty"`
 	// Preparation is set while it is pending and has nodes.
-	Preparation   *Preparation `protobuf:"bytes,180,opt,name=preparation,proto3" json:"preparation,omitempty"`
+	Preparation *Preparation `protobuf:"bytes,180,opt,name=preparation,proto3" json:"preparation,omitempty"`
+	// Lingers marks a finished job of which a stage-in or an epilog may still be running.
+	Lingers       bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -734,6 +736,13 @@ func (x *ChildJob) GetPreparation() *Preparation {
 		return x.Preparation
 	}
 	return nil
+}
+
+func (x *ChildJob) GetLingers() bool {
+	if x != nil {
+		return x.Lingers
+	}
+	return false
 }
 
 // ChildPart is a workflow's part that waits near the front of the queue.
@@ -1458,7 +1467,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xa2\x06\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xbd\x06\n" +
 	"\bChildJob\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
@@ -1484,7 +1493,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\tuncounted\x18] \x03(\rR\tuncounted\x12\x1d\n" +
 	"\acharged\x18p \x01(\x01H\x00R\acharged\x88\x01\x01\x126\n" +
 	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12:\n" +
-	"\vpreparation\x18\xb4\x01 \x01(\v2\x17.tutti.rows.PreparationR\vpreparationB\n" +
+	"\vpreparation\x18\xb4\x01 \x01(\v2\x17.tutti.rows.PreparationR\vpreparation\x12\x19\n" +
+	"\alingers\x18\xbe\x06 \x01(\bR\alingersB\n" +
 	"\n" +
 	"\b_chargedJ\x04\b[\x10\\\"f\n" +
 	"\tChildPart\x12$\n" +

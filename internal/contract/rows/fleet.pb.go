@@ -78,10 +78,12 @@ func (FleetLeave) EnumDescriptor() ([]byte, []int) {
 // FleetRun is one piece of one attempt. Its script and its shares are rows of
 // their own, so that a change costs the same whatever the run's size.
 type FleetRun struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Job     uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Piece   int32                  `protobuf:"varint,3,opt,name=piece,proto3" json:"piece,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Numbered has the nodes of a run with a stage-in, in the order of the numbers that they were told.
+	Numbered []int32 `protobuf:"varint,830,rep,packed,name=numbered,proto3" json:"numbered,omitempty"`
+	Job      uint64  `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt  uint32  `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Piece    int32   `protobuf:"varint,3,opt,name=piece,proto3" json:"piece,omitempty"`
 	// Task is what the shares without the script do.
 	Task *wire.Task `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
 	// Start is T for a piece, and the time of the launch for an ordinary job.
@@ -201,6 +203,13 @@ func (x *FleetRun) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FleetRun.ProtoReflect.Descriptor instead.
 func (*FleetRun) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FleetRun) GetNumbered() []int32 {
+	if x != nil {
+		return x.Numbered
+	}
+	return nil
 }
 
 func (x *FleetRun) GetJob() uint64 {
@@ -1433,13 +1442,76 @@ func (x *FleetRecruit) GetSignals() uint32 {
 	return 0
 }
 
+// FleetStaging is saved before any node of a berth, or a recruit, is told to stage in.
+type FleetStaging struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Berth uint64                 `protobuf:"fixed64,1,opt,name=berth,proto3" json:"berth,omitempty"`
+	Job   uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	// Nodes has the last to be given each number. Only those may be running the command.
+	Nodes         []int32 `protobuf:"varint,3,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetStaging) Reset() {
+	*x = FleetStaging{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetStaging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetStaging) ProtoMessage() {}
+
+func (x *FleetStaging) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetStaging.ProtoReflect.Descriptor instead.
+func (*FleetStaging) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *FleetStaging) GetBerth() uint64 {
+	if x != nil {
+		return x.Berth
+	}
+	return 0
+}
+
+func (x *FleetStaging) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *FleetStaging) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xce\f\n" +
-	"\bFleetRun\x12\x10\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xeb\f\n" +
+	"\bFleetRun\x12\x1b\n" +
+	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12$\n" +
@@ -1572,7 +1644,11 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x05start\x18\x02 \x01(\x03R\x05start\x12\x10\n" +
 	"\x03lag\x18\x03 \x01(\x03R\x03lag\x12\x18\n" +
 	"\asignals\x18\x04 \x01(\rR\asignalsB\v\n" +
-	"\t_replaces*Z\n" +
+	"\t_replaces\"L\n" +
+	"\fFleetStaging\x12\x14\n" +
+	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\x05R\x05nodes*Z\n" +
 	"\n" +
 	"FleetLeave\x12\x1b\n" +
 	"\x17FLEET_LEAVE_UNSPECIFIED\x10\x00\x12\x14\n" +
@@ -1592,7 +1668,7 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tutti_rows_fleet_proto_goTypes = []any{
 	(FleetLeave)(0),         // 0: tutti.rows.FleetLeave
 	(*FleetRun)(nil),        // 1: tutti.rows.FleetRun
@@ -1605,39 +1681,40 @@ var file_tutti_rows_fleet_proto_goTypes = []any{
 	(*WatchdogReport)(nil),  // 8: tutti.rows.WatchdogReport
 	(*FleetVacancy)(nil),    // 9: tutti.rows.FleetVacancy
 	(*FleetRecruit)(nil),    // 10: tutti.rows.FleetRecruit
-	(*wire.Task)(nil),       // 11: tutti.wire.Task
-	(*wire.Meeting)(nil),    // 12: tutti.wire.Meeting
-	(*wire.RunStatus)(nil),  // 13: tutti.wire.RunStatus
-	(*wire.Signals)(nil),    // 14: tutti.wire.Signals
-	(*wire.End)(nil),        // 15: tutti.wire.End
-	(*wire.Place)(nil),      // 16: tutti.wire.Place
-	(*tuttiv1.Script)(nil),  // 17: tutti.v1.Script
-	(*wire.Window)(nil),     // 18: tutti.wire.Window
-	(*wire.Endpoint)(nil),   // 19: tutti.wire.Endpoint
-	(*wire.StartShare)(nil), // 20: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 21: tutti.wire.ShareState
+	(*FleetStaging)(nil),    // 11: tutti.rows.FleetStaging
+	(*wire.Task)(nil),       // 12: tutti.wire.Task
+	(*wire.Meeting)(nil),    // 13: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),  // 14: tutti.wire.RunStatus
+	(*wire.Signals)(nil),    // 15: tutti.wire.Signals
+	(*wire.End)(nil),        // 16: tutti.wire.End
+	(*wire.Place)(nil),      // 17: tutti.wire.Place
+	(*tuttiv1.Script)(nil),  // 18: tutti.v1.Script
+	(*wire.Window)(nil),     // 19: tutti.wire.Window
+	(*wire.Endpoint)(nil),   // 20: tutti.wire.Endpoint
+	(*wire.StartShare)(nil), // 21: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 22: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
-	11, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
-	12, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
-	13, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	14, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
-	15, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
-	15, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
+	12, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
+	13, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
+	14, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
+	15, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
+	16, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
+	16, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
 	2,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
 	9,  // 7: tutti.rows.FleetRun.vacancies:type_name -> tutti.rows.FleetVacancy
-	16, // 8: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
-	15, // 9: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
-	15, // 10: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
-	17, // 11: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	18, // 12: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	15, // 13: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
-	19, // 14: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
-	15, // 15: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
+	17, // 8: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
+	16, // 9: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
+	16, // 10: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
+	18, // 11: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	19, // 12: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	16, // 13: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
+	20, // 14: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
+	16, // 15: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
 	10, // 16: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
 	0,  // 17: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
-	20, // 18: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	21, // 19: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	21, // 18: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	22, // 19: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -1657,7 +1734,7 @@ func file_tutti_rows_fleet_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_fleet_proto_rawDesc), len(file_tutti_rows_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,6 +34,8 @@ const (
 	NodeStep_NODE_STEP_STAGE_FAILED NodeStep = 5
 	// It is of no more use to its job, and has the rest of a prolog or an epilog to run.
 	NodeStep_NODE_STEP_TIDYING NodeStep = 6
+	// Its scheduler has stopped its share, and has yet to say whether the piece starts again there.
+	NodeStep_NODE_STEP_USED NodeStep = 7
 )
 
 // Enum value maps for NodeStep.
@@ -46,6 +48,7 @@ var (
 		4: "NODE_STEP_STAGED",
 		5: "NODE_STEP_STAGE_FAILED",
 		6: "NODE_STEP_TIDYING",
+		7: "NODE_STEP_USED",
 	}
 	NodeStep_value = map[string]int32{
 		"NODE_STEP_UNSPECIFIED":  0,
@@ -55,6 +58,7 @@ var (
 		"NODE_STEP_STAGED":       4,
 		"NODE_STEP_STAGE_FAILED": 5,
 		"NODE_STEP_TIDYING":      6,
+		"NODE_STEP_USED":         7,
 	}
 )
 
@@ -135,7 +139,7 @@ func (x Chore_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Chore_Kind.Descriptor instead.
 func (Chore_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type ShareState_Phase int32
@@ -190,7 +194,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -216,6 +220,7 @@ type ToAgent struct {
 	//	*ToAgent_Visit
 	//	*ToAgent_Cue
 	//	*ToAgent_Prolong
+	//	*ToAgent_RenewStageIns
 	Body          isToAgent_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -420,6 +425,15 @@ func (x *ToAgent) GetProlong() *ProlongShare {
 	return nil
 }
 
+func (x *ToAgent) GetRenewStageIns() *RenewStageIns {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_RenewStageIns); ok {
+			return x.RenewStageIns
+		}
+	}
+	return nil
+}
+
 type isToAgent_Body interface {
 	isToAgent_Body()
 }
@@ -496,6 +510,10 @@ type ToAgent_Prolong struct {
 	Prolong *ProlongShare `protobuf:"bytes,280,opt,name=prolong,proto3,oneof"`
 }
 
+type ToAgent_RenewStageIns struct {
+	RenewStageIns *RenewStageIns `protobuf:"bytes,183,opt,name=renew_stage_ins,json=renewStageIns,proto3,oneof"`
+}
+
 func (*ToAgent_Arm) isToAgent_Body() {}
 
 func (*ToAgent_Start) isToAgent_Body() {}
@@ -532,6 +550,8 @@ func (*ToAgent_Cue) isToAgent_Body() {}
 
 func (*ToAgent_Prolong) isToAgent_Body() {}
 
+func (*ToAgent_RenewStageIns) isToAgent_Body() {}
+
 // PrepareNodes takes idle nodes into a berth, which is those that are made ready for one piece, with its
 // spares. They run their prolog. The agent always answers with the nodes' steps.
 type PrepareNodes struct {
@@ -543,7 +563,9 @@ type PrepareNodes struct {
 	// StageLimit, if it is set, has each node go on to the stage-in.
 	StageLimit int64 `protobuf:"varint,4,opt,name=stage_limit,json=stageLimit,proto3" json:"stage_limit,omitempty"`
 	// Round counts the times that nodes were added to the berth.
-	Round         uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint32 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	// Fence is when the stage-in is frozen, unless that is put off. Zero means never.
+	Fence         int64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -613,6 +635,66 @@ func (x *PrepareNodes) GetRound() uint32 {
 	return 0
 }
 
+func (x *PrepareNodes) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+// RenewStageIns puts off the fences of some nodes' stage-ins, and thaws those that are frozen. It has no answer.
+type RenewStageIns struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Fence         int64                  `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewStageIns) Reset() {
+	*x = RenewStageIns{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewStageIns) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewStageIns) ProtoMessage() {}
+
+func (x *RenewStageIns) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewStageIns.ProtoReflect.Descriptor instead.
+func (*RenewStageIns) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RenewStageIns) GetNodes() []int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *RenewStageIns) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
 // ScriptPart is some of an encoded script, for a node that is likely to run it. One with no bytes withdraws the script.
 type ScriptPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -626,7 +708,7 @@ type ScriptPart struct {
 
 func (x *ScriptPart) Reset() {
 	*x = ScriptPart{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +720,7 @@ func (x *ScriptPart) String() string {
 func (*ScriptPart) ProtoMessage() {}
 
 func (x *ScriptPart) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[2]
+	mi := &file_tutti_wire_agent_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +733,7 @@ func (x *ScriptPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScriptPart.ProtoReflect.Descriptor instead.
 func (*ScriptPart) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScriptPart) GetKey() uint64 {
@@ -692,7 +774,7 @@ type DismissNodes struct {
 
 func (x *DismissNodes) Reset() {
 	*x = DismissNodes{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +786,7 @@ func (x *DismissNodes) String() string {
 func (*DismissNodes) ProtoMessage() {}
 
 func (x *DismissNodes) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[3]
+	mi := &file_tutti_wire_agent_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +799,7 @@ func (x *DismissNodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DismissNodes.ProtoReflect.Descriptor instead.
 func (*DismissNodes) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DismissNodes) GetNodes() []int32 {
@@ -735,16 +817,19 @@ type NodeSteps struct {
 	Berth uint64                 `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
 	// Trouble says why their stage-in failed.
 	Trouble string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
-	// Output and error are the files of a stage-in that failed.
-	Output        string `protobuf:"bytes,400,opt,name=output,proto3" json:"output,omitempty"`
-	Error         string `protobuf:"bytes,401,opt,name=error,proto3" json:"error,omitempty"`
+	// Failure is how that stage-in ended, if it was a real one.
+	Failure *ShareState `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Stages says that a stage-in may be running on them, or will begin with no further order.
+	Stages bool `protobuf:"varint,6,opt,name=stages,proto3" json:"stages,omitempty"`
+	// After is the job whose code has run on them, and whose epilog has yet to end.
+	After         uint64 `protobuf:"varint,7,opt,name=after,proto3" json:"after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSteps) Reset() {
 	*x = NodeSteps{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +841,7 @@ func (x *NodeSteps) String() string {
 func (*NodeSteps) ProtoMessage() {}
 
 func (x *NodeSteps) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[4]
+	mi := &file_tutti_wire_agent_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +854,7 @@ func (x *NodeSteps) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSteps.ProtoReflect.Descriptor instead.
 func (*NodeSteps) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeSteps) GetNodes() []int32 {
@@ -800,18 +885,25 @@ func (x *NodeSteps) GetTrouble() string {
 	return ""
 }
 
-func (x *NodeSteps) GetOutput() string {
+func (x *NodeSteps) GetFailure() *ShareState {
 	if x != nil {
-		return x.Output
+		return x.Failure
 	}
-	return ""
+	return nil
 }
 
-func (x *NodeSteps) GetError() string {
+func (x *NodeSteps) GetStages() bool {
 	if x != nil {
-		return x.Error
+		return x.Stages
 	}
-	return ""
+	return false
+}
+
+func (x *NodeSteps) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 // NodePrograms lists those of an agent's nodes that have a prolog, and an epilog.
@@ -825,7 +917,7 @@ type NodePrograms struct {
 
 func (x *NodePrograms) Reset() {
 	*x = NodePrograms{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +929,7 @@ func (x *NodePrograms) String() string {
 func (*NodePrograms) ProtoMessage() {}
 
 func (x *NodePrograms) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[5]
+	mi := &file_tutti_wire_agent_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +942,7 @@ func (x *NodePrograms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodePrograms.ProtoReflect.Descriptor instead.
 func (*NodePrograms) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodePrograms) GetProlog() []int32 {
@@ -876,14 +968,18 @@ type Chore struct {
 	Job   *StartShare `protobuf:"bytes,3,opt,name=job,proto3" json:"job,omitempty"`
 	Limit int64       `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// End is how the node's share ended, for an epilog that follows one.
-	End           *ShareState `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	End *ShareState `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// Fence is a stage-in's first.
+	Fence int64 `protobuf:"varint,6,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Boot is that in which an epilog came to be owed.
+	Boot          string `protobuf:"bytes,7,opt,name=boot,proto3" json:"boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Chore) Reset() {
 	*x = Chore{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +991,7 @@ func (x *Chore) String() string {
 func (*Chore) ProtoMessage() {}
 
 func (x *Chore) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[6]
+	mi := &file_tutti_wire_agent_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1004,7 @@ func (x *Chore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chore.ProtoReflect.Descriptor instead.
 func (*Chore) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Chore) GetKind() Chore_Kind {
@@ -946,6 +1042,20 @@ func (x *Chore) GetEnd() *ShareState {
 	return nil
 }
 
+func (x *Chore) GetFence() int64 {
+	if x != nil {
+		return x.Fence
+	}
+	return 0
+}
+
+func (x *Chore) GetBoot() string {
+	if x != nil {
+		return x.Boot
+	}
+	return ""
+}
+
 // ChoreTime is how long a prolog or an epilog took to succeed.
 type ChoreTime struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -959,7 +1069,7 @@ type ChoreTime struct {
 
 func (x *ChoreTime) Reset() {
 	*x = ChoreTime{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1081,7 @@ func (x *ChoreTime) String() string {
 func (*ChoreTime) ProtoMessage() {}
 
 func (x *ChoreTime) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[7]
+	mi := &file_tutti_wire_agent_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1094,7 @@ func (x *ChoreTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChoreTime.ProtoReflect.Descriptor instead.
 func (*ChoreTime) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChoreTime) GetKind() Chore_Kind {
@@ -1035,7 +1145,7 @@ type ArmShare struct {
 
 func (x *ArmShare) Reset() {
 	*x = ArmShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1157,7 @@ func (x *ArmShare) String() string {
 func (*ArmShare) ProtoMessage() {}
 
 func (x *ArmShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[8]
+	mi := &file_tutti_wire_agent_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1170,7 @@ func (x *ArmShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArmShare.ProtoReflect.Descriptor instead.
 func (*ArmShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArmShare) GetShare() uint64 {
@@ -1129,7 +1239,7 @@ type Window struct {
 
 func (x *Window) Reset() {
 	*x = Window{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1251,7 @@ func (x *Window) String() string {
 func (*Window) ProtoMessage() {}
 
 func (x *Window) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[9]
+	mi := &file_tutti_wire_agent_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1264,7 @@ func (x *Window) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Window.ProtoReflect.Descriptor instead.
 func (*Window) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Window) GetIncarnation() uint64 {
@@ -1219,7 +1329,7 @@ type StartShare struct {
 
 func (x *StartShare) Reset() {
 	*x = StartShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1341,7 @@ func (x *StartShare) String() string {
 func (*StartShare) ProtoMessage() {}
 
 func (x *StartShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[10]
+	mi := &file_tutti_wire_agent_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1354,7 @@ func (x *StartShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartShare.ProtoReflect.Descriptor instead.
 func (*StartShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StartShare) GetShare() uint64 {
@@ -1355,7 +1465,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1477,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[11]
+	mi := &file_tutti_wire_agent_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1490,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Setting) GetCluster() string {
@@ -1485,7 +1595,7 @@ type Slices struct {
 
 func (x *Slices) Reset() {
 	*x = Slices{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1607,7 @@ func (x *Slices) String() string {
 func (*Slices) ProtoMessage() {}
 
 func (x *Slices) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[12]
+	mi := &file_tutti_wire_agent_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1620,7 @@ func (x *Slices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slices.ProtoReflect.Descriptor instead.
 func (*Slices) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Slices) GetNumbers() []int32 {
@@ -1571,7 +1681,7 @@ type Endpoint struct {
 
 func (x *Endpoint) Reset() {
 	*x = Endpoint{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1693,7 @@ func (x *Endpoint) String() string {
 func (*Endpoint) ProtoMessage() {}
 
 func (x *Endpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[13]
+	mi := &file_tutti_wire_agent_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1706,7 @@ func (x *Endpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoint.ProtoReflect.Descriptor instead.
 func (*Endpoint) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Endpoint) GetAddress() string {
@@ -1655,7 +1765,7 @@ type Roster struct {
 
 func (x *Roster) Reset() {
 	*x = Roster{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1777,7 @@ func (x *Roster) String() string {
 func (*Roster) ProtoMessage() {}
 
 func (x *Roster) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[14]
+	mi := &file_tutti_wire_agent_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1790,7 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Roster) GetShare() uint64 {
@@ -1764,7 +1874,7 @@ type ExtendShare struct {
 
 func (x *ExtendShare) Reset() {
 	*x = ExtendShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1776,7 +1886,7 @@ func (x *ExtendShare) String() string {
 func (*ExtendShare) ProtoMessage() {}
 
 func (x *ExtendShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[15]
+	mi := &file_tutti_wire_agent_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1789,7 +1899,7 @@ func (x *ExtendShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendShare.ProtoReflect.Descriptor instead.
 func (*ExtendShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtendShare) GetShare() uint64 {
@@ -1817,7 +1927,7 @@ type ProlongShare struct {
 
 func (x *ProlongShare) Reset() {
 	*x = ProlongShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +1939,7 @@ func (x *ProlongShare) String() string {
 func (*ProlongShare) ProtoMessage() {}
 
 func (x *ProlongShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[16]
+	mi := &file_tutti_wire_agent_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +1952,7 @@ func (x *ProlongShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProlongShare.ProtoReflect.Descriptor instead.
 func (*ProlongShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProlongShare) GetShare() uint64 {
@@ -1869,7 +1979,7 @@ type RenewFences struct {
 
 func (x *RenewFences) Reset() {
 	*x = RenewFences{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1991,7 @@ func (x *RenewFences) String() string {
 func (*RenewFences) ProtoMessage() {}
 
 func (x *RenewFences) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[17]
+	mi := &file_tutti_wire_agent_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2004,7 @@ func (x *RenewFences) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewFences.ProtoReflect.Descriptor instead.
 func (*RenewFences) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RenewFences) GetRenewals() []*Renewal {
@@ -1918,7 +2028,7 @@ type Renewal struct {
 
 func (x *Renewal) Reset() {
 	*x = Renewal{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2040,7 @@ func (x *Renewal) String() string {
 func (*Renewal) ProtoMessage() {}
 
 func (x *Renewal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[18]
+	mi := &file_tutti_wire_agent_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2053,7 @@ func (x *Renewal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renewal.ProtoReflect.Descriptor instead.
 func (*Renewal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{18}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Renewal) GetShare() uint64 {
@@ -1981,7 +2091,7 @@ type KillShare struct {
 
 func (x *KillShare) Reset() {
 	*x = KillShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2103,7 @@ func (x *KillShare) String() string {
 func (*KillShare) ProtoMessage() {}
 
 func (x *KillShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[19]
+	mi := &file_tutti_wire_agent_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2116,7 @@ func (x *KillShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KillShare.ProtoReflect.Descriptor instead.
 func (*KillShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{19}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *KillShare) GetShare() uint64 {
@@ -2040,7 +2150,7 @@ type ForgetShares struct {
 
 func (x *ForgetShares) Reset() {
 	*x = ForgetShares{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2052,7 +2162,7 @@ func (x *ForgetShares) String() string {
 func (*ForgetShares) ProtoMessage() {}
 
 func (x *ForgetShares) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[20]
+	mi := &file_tutti_wire_agent_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2065,7 +2175,7 @@ func (x *ForgetShares) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetShares.ProtoReflect.Descriptor instead.
 func (*ForgetShares) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{20}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForgetShares) GetShares() []uint64 {
@@ -2084,7 +2194,7 @@ type ReadClock struct {
 
 func (x *ReadClock) Reset() {
 	*x = ReadClock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2096,7 +2206,7 @@ func (x *ReadClock) String() string {
 func (*ReadClock) ProtoMessage() {}
 
 func (x *ReadClock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[21]
+	mi := &file_tutti_wire_agent_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2109,7 +2219,7 @@ func (x *ReadClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadClock.ProtoReflect.Descriptor instead.
 func (*ReadClock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{21}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
 }
 
 // FromAgent tells what has changed on an agent.
@@ -2140,7 +2250,7 @@ type FromAgent struct {
 
 func (x *FromAgent) Reset() {
 	*x = FromAgent{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2152,7 +2262,7 @@ func (x *FromAgent) String() string {
 func (*FromAgent) ProtoMessage() {}
 
 func (x *FromAgent) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[22]
+	mi := &file_tutti_wire_agent_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2165,7 +2275,7 @@ func (x *FromAgent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromAgent.ProtoReflect.Descriptor instead.
 func (*FromAgent) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{22}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FromAgent) GetClock() int64 {
@@ -2264,7 +2374,7 @@ type Trouble struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Nodes  []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
 	Reason string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	// Number is set unless it was a health check. Each inventory repeats it until TroublesSaved has that.
+	// Each inventory repeats it until TroublesSaved has its number.
 	Number        uint64 `protobuf:"fixed64,3,opt,name=number,proto3" json:"number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2272,7 +2382,7 @@ type Trouble struct {
 
 func (x *Trouble) Reset() {
 	*x = Trouble{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2284,7 +2394,7 @@ func (x *Trouble) String() string {
 func (*Trouble) ProtoMessage() {}
 
 func (x *Trouble) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[23]
+	mi := &file_tutti_wire_agent_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2297,7 +2407,7 @@ func (x *Trouble) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trouble.ProtoReflect.Descriptor instead.
 func (*Trouble) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{23}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Trouble) GetNodes() []int32 {
@@ -2330,7 +2440,7 @@ type TroublesSaved struct {
 
 func (x *TroublesSaved) Reset() {
 	*x = TroublesSaved{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2342,7 +2452,7 @@ func (x *TroublesSaved) String() string {
 func (*TroublesSaved) ProtoMessage() {}
 
 func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[24]
+	mi := &file_tutti_wire_agent_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2355,7 +2465,7 @@ func (x *TroublesSaved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TroublesSaved.ProtoReflect.Descriptor instead.
 func (*TroublesSaved) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{24}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TroublesSaved) GetNumbers() []uint64 {
@@ -2376,7 +2486,7 @@ type CheckMachine struct {
 
 func (x *CheckMachine) Reset() {
 	*x = CheckMachine{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2498,7 @@ func (x *CheckMachine) String() string {
 func (*CheckMachine) ProtoMessage() {}
 
 func (x *CheckMachine) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[25]
+	mi := &file_tutti_wire_agent_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2511,7 @@ func (x *CheckMachine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckMachine.ProtoReflect.Descriptor instead.
 func (*CheckMachine) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{25}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckMachine) GetLaunch() *StartShare {
@@ -2428,7 +2538,7 @@ type Checked struct {
 
 func (x *Checked) Reset() {
 	*x = Checked{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2550,7 @@ func (x *Checked) String() string {
 func (*Checked) ProtoMessage() {}
 
 func (x *Checked) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[26]
+	mi := &file_tutti_wire_agent_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2563,7 @@ func (x *Checked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checked.ProtoReflect.Descriptor instead.
 func (*Checked) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{26}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Checked) GetShare() uint64 {
@@ -2499,7 +2609,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2621,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[27]
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2634,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{27}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -2566,7 +2676,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2688,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2701,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -2622,7 +2732,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2744,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2757,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -2691,7 +2801,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2813,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2826,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -2840,7 +2950,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2852,7 +2962,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2865,7 +2975,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -3160,7 +3270,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3172,7 +3282,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3185,7 +3295,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -3214,7 +3324,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xa3\a\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe9\a\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -3235,15 +3345,20 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x0etroubles_saved\x18\xfa\x01 \x01(\v2\x19.tutti.wire.TroublesSavedH\x00R\rtroublesSaved\x12*\n" +
 	"\x05visit\x18\xf0\x01 \x01(\v2\x11.tutti.wire.VisitH\x00R\x05visit\x12)\n" +
 	"\x03cue\x18\xc8\x01 \x01(\v2\x14.tutti.wire.CueShareH\x00R\x03cue\x125\n" +
-	"\aprolong\x18\x98\x02 \x01(\v2\x18.tutti.wire.ProlongShareH\x00R\aprolongB\x06\n" +
-	"\x04body\"\x9b\x01\n" +
+	"\aprolong\x18\x98\x02 \x01(\v2\x18.tutti.wire.ProlongShareH\x00R\aprolong\x12D\n" +
+	"\x0frenew_stage_ins\x18\xb7\x01 \x01(\v2\x19.tutti.wire.RenewStageInsH\x00R\rrenewStageInsB\x06\n" +
+	"\x04body\"\xb1\x01\n" +
 	"\fPrepareNodes\x12\x14\n" +
 	"\x05berth\x18\x01 \x01(\x06R\x05berth\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12(\n" +
 	"\x03job\x18\x03 \x01(\v2\x16.tutti.wire.StartShareR\x03job\x12\x1f\n" +
 	"\vstage_limit\x18\x04 \x01(\x03R\n" +
 	"stageLimit\x12\x14\n" +
-	"\x05round\x18\x05 \x01(\rR\x05round\"`\n" +
+	"\x05round\x18\x05 \x01(\rR\x05round\x12\x14\n" +
+	"\x05fence\x18\x06 \x01(\x03R\x05fence\";\n" +
+	"\rRenewStageIns\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\x03R\x05fence\"`\n" +
 	"\n" +
 	"ScriptPart\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x12\n" +
@@ -3251,23 +3366,26 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"$\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\xab\x01\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\xeb\x01\n" +
 	"\tNodeSteps\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
 	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +
-	"\atrouble\x18\x04 \x01(\tR\atrouble\x12\x17\n" +
-	"\x06output\x18\x90\x03 \x01(\tR\x06output\x12\x15\n" +
-	"\x05error\x18\x91\x03 \x01(\tR\x05error\">\n" +
+	"\atrouble\x18\x04 \x01(\tR\atrouble\x120\n" +
+	"\afailure\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\afailure\x12\x16\n" +
+	"\x06stages\x18\x06 \x01(\bR\x06stages\x12\x14\n" +
+	"\x05after\x18\a \x01(\x04R\x05afterJ\x06\b\x90\x03\x10\x91\x03J\x06\b\x91\x03\x10\x92\x03\">\n" +
 	"\fNodePrograms\x12\x16\n" +
 	"\x06prolog\x18\x01 \x03(\x05R\x06prolog\x12\x16\n" +
-	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\x81\x02\n" +
+	"\x06epilog\x18\x02 \x03(\x05R\x06epilog\"\xab\x02\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.wire.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12(\n" +
 	"\x03job\x18\x03 \x01(\v2\x16.tutti.wire.StartShareR\x03job\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12(\n" +
-	"\x03end\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\x03end\"N\n" +
+	"\x03end\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\x03end\x12\x14\n" +
+	"\x05fence\x18\x06 \x01(\x03R\x05fence\x12\x12\n" +
+	"\x04boot\x18\a \x01(\tR\x04boot\"N\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vKIND_PROLOG\x10\x01\x12\x0e\n" +
@@ -3470,7 +3588,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x14\n" +
 	"\x05ended\x18\x02 \x01(\x03R\x05ended\x12\x1d\n" +
 	"\n" +
-	"frozen_for\x18\x03 \x01(\x03R\tfrozenFor*\xb3\x01\n" +
+	"frozen_for\x18\x03 \x01(\x03R\tfrozenFor*\xc7\x01\n" +
 	"\bNodeStep\x12\x19\n" +
 	"\x15NODE_STEP_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10NODE_STEP_PROLOG\x10\x01\x12\x16\n" +
@@ -3478,7 +3596,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x11NODE_STEP_STAGING\x10\x03\x12\x14\n" +
 	"\x10NODE_STEP_STAGED\x10\x04\x12\x1a\n" +
 	"\x16NODE_STEP_STAGE_FAILED\x10\x05\x12\x15\n" +
-	"\x11NODE_STEP_TIDYING\x10\x06B\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
+	"\x11NODE_STEP_TIDYING\x10\x06\x12\x12\n" +
+	"\x0eNODE_STEP_USED\x10\aB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
 	file_tutti_wire_agent_proto_rawDescOnce sync.Once
@@ -3493,113 +3612,116 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),         // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
 	(ShareState_Phase)(0), // 2: tutti.wire.ShareState.Phase
 	(*ToAgent)(nil),       // 3: tutti.wire.ToAgent
 	(*PrepareNodes)(nil),  // 4: tutti.wire.PrepareNodes
-	(*ScriptPart)(nil),    // 5: tutti.wire.ScriptPart
-	(*DismissNodes)(nil),  // 6: tutti.wire.DismissNodes
-	(*NodeSteps)(nil),     // 7: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),  // 8: tutti.wire.NodePrograms
-	(*Chore)(nil),         // 9: tutti.wire.Chore
-	(*ChoreTime)(nil),     // 10: tutti.wire.ChoreTime
-	(*ArmShare)(nil),      // 11: tutti.wire.ArmShare
-	(*Window)(nil),        // 12: tutti.wire.Window
-	(*StartShare)(nil),    // 13: tutti.wire.StartShare
-	(*Setting)(nil),       // 14: tutti.wire.Setting
-	(*Slices)(nil),        // 15: tutti.wire.Slices
-	(*Endpoint)(nil),      // 16: tutti.wire.Endpoint
-	(*Roster)(nil),        // 17: tutti.wire.Roster
-	(*ExtendShare)(nil),   // 18: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),  // 19: tutti.wire.ProlongShare
-	(*RenewFences)(nil),   // 20: tutti.wire.RenewFences
-	(*Renewal)(nil),       // 21: tutti.wire.Renewal
-	(*KillShare)(nil),     // 22: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 23: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 24: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 25: tutti.wire.FromAgent
-	(*Trouble)(nil),       // 26: tutti.wire.Trouble
-	(*TroublesSaved)(nil), // 27: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),  // 28: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 29: tutti.wire.Checked
-	(*Knock)(nil),         // 30: tutti.wire.Knock
-	(*SignalShare)(nil),   // 31: tutti.wire.SignalShare
-	(*CueShare)(nil),      // 32: tutti.wire.CueShare
-	(*Greeting)(nil),      // 33: tutti.wire.Greeting
-	(*ShareState)(nil),    // 34: tutti.wire.ShareState
-	(*Shed)(nil),          // 35: tutti.wire.Shed
-	(*Visit)(nil),         // 36: tutti.wire.Visit
-	(*Task)(nil),          // 37: tutti.wire.Task
-	(*Meeting)(nil),       // 38: tutti.wire.Meeting
-	(*NodeList)(nil),      // 39: tutti.wire.NodeList
-	(*Place)(nil),         // 40: tutti.wire.Place
-	(Outcome)(0),          // 41: tutti.wire.Outcome
-	(*Signals)(nil),       // 42: tutti.wire.Signals
-	(*End)(nil),           // 43: tutti.wire.End
-	(Wish)(0),             // 44: tutti.wire.Wish
+	(*RenewStageIns)(nil), // 5: tutti.wire.RenewStageIns
+	(*ScriptPart)(nil),    // 6: tutti.wire.ScriptPart
+	(*DismissNodes)(nil),  // 7: tutti.wire.DismissNodes
+	(*NodeSteps)(nil),     // 8: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),  // 9: tutti.wire.NodePrograms
+	(*Chore)(nil),         // 10: tutti.wire.Chore
+	(*ChoreTime)(nil),     // 11: tutti.wire.ChoreTime
+	(*ArmShare)(nil),      // 12: tutti.wire.ArmShare
+	(*Window)(nil),        // 13: tutti.wire.Window
+	(*StartShare)(nil),    // 14: tutti.wire.StartShare
+	(*Setting)(nil),       // 15: tutti.wire.Setting
+	(*Slices)(nil),        // 16: tutti.wire.Slices
+	(*Endpoint)(nil),      // 17: tutti.wire.Endpoint
+	(*Roster)(nil),        // 18: tutti.wire.Roster
+	(*ExtendShare)(nil),   // 19: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),  // 20: tutti.wire.ProlongShare
+	(*RenewFences)(nil),   // 21: tutti.wire.RenewFences
+	(*Renewal)(nil),       // 22: tutti.wire.Renewal
+	(*KillShare)(nil),     // 23: tutti.wire.KillShare
+	(*ForgetShares)(nil),  // 24: tutti.wire.ForgetShares
+	(*ReadClock)(nil),     // 25: tutti.wire.ReadClock
+	(*FromAgent)(nil),     // 26: tutti.wire.FromAgent
+	(*Trouble)(nil),       // 27: tutti.wire.Trouble
+	(*TroublesSaved)(nil), // 28: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),  // 29: tutti.wire.CheckMachine
+	(*Checked)(nil),       // 30: tutti.wire.Checked
+	(*Knock)(nil),         // 31: tutti.wire.Knock
+	(*SignalShare)(nil),   // 32: tutti.wire.SignalShare
+	(*CueShare)(nil),      // 33: tutti.wire.CueShare
+	(*Greeting)(nil),      // 34: tutti.wire.Greeting
+	(*ShareState)(nil),    // 35: tutti.wire.ShareState
+	(*Shed)(nil),          // 36: tutti.wire.Shed
+	(*Visit)(nil),         // 37: tutti.wire.Visit
+	(*Task)(nil),          // 38: tutti.wire.Task
+	(*Meeting)(nil),       // 39: tutti.wire.Meeting
+	(*NodeList)(nil),      // 40: tutti.wire.NodeList
+	(*Place)(nil),         // 41: tutti.wire.Place
+	(Outcome)(0),          // 42: tutti.wire.Outcome
+	(*Signals)(nil),       // 43: tutti.wire.Signals
+	(*End)(nil),           // 44: tutti.wire.End
+	(Wish)(0),             // 45: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
-	11, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
-	13, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
-	18, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
-	22, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
-	23, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
-	24, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
-	17, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
-	20, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
-	28, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	31, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	30, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	12, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
+	14, // 1: tutti.wire.ToAgent.start:type_name -> tutti.wire.StartShare
+	19, // 2: tutti.wire.ToAgent.extend:type_name -> tutti.wire.ExtendShare
+	23, // 3: tutti.wire.ToAgent.kill:type_name -> tutti.wire.KillShare
+	24, // 4: tutti.wire.ToAgent.forget:type_name -> tutti.wire.ForgetShares
+	25, // 5: tutti.wire.ToAgent.read_clock:type_name -> tutti.wire.ReadClock
+	18, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
+	21, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
+	29, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
+	32, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	31, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
 	4,  // 11: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
-	6,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
-	5,  // 13: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	27, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	36, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	32, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	19, // 17: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
-	13, // 18: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 19: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	1,  // 20: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	13, // 21: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	34, // 22: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 23: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 24: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	37, // 25: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	12, // 26: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	14, // 27: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	38, // 28: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	15, // 29: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	16, // 30: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	39, // 31: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	40, // 32: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	21, // 33: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	41, // 34: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	33, // 35: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	34, // 36: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	29, // 37: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	30, // 38: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	26, // 39: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	7,  // 40: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	10, // 41: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	8,  // 42: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	5,  // 43: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	13, // 44: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	16, // 45: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	42, // 46: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 47: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	41, // 48: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	16, // 49: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	43, // 50: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	35, // 51: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	44, // 52: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	7,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
+	6,  // 13: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
+	28, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	37, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	33, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	20, // 17: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	5,  // 18: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
+	14, // 19: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 20: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	35, // 21: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	1,  // 22: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	14, // 23: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	35, // 24: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 25: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 26: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	38, // 27: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	13, // 28: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	15, // 29: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	39, // 30: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	16, // 31: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	17, // 32: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	40, // 33: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	41, // 34: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	22, // 35: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	42, // 36: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	34, // 37: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	35, // 38: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	30, // 39: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	31, // 40: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	27, // 41: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	8,  // 42: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	11, // 43: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	9,  // 44: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 45: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	14, // 46: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	17, // 47: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	43, // 48: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 49: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	42, // 50: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	17, // 51: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	44, // 52: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	36, // 53: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	45, // 54: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -3629,15 +3751,16 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Visit)(nil),
 		(*ToAgent_Cue)(nil),
 		(*ToAgent_Prolong)(nil),
+		(*ToAgent_RenewStageIns)(nil),
 	}
-	file_tutti_wire_agent_proto_msgTypes[26].OneofWrappers = []any{}
+	file_tutti_wire_agent_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

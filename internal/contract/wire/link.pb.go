@@ -3845,6 +3845,8 @@ type Report struct {
 	Fatal bool `protobuf:"varint,180,opt,name=fatal,proto3" json:"fatal,omitempty"`
 	// StageIns has, once the attempt has ended, the node-seconds of each piece's. One that failed also has its node and files.
 	StageIns []*RunStatus `protobuf:"bytes,400,rep,name=stage_ins,json=stageIns,proto3" json:"stage_ins,omitempty"`
+	// Lingers says that the attempt has ended, and that a stage-in or an epilog of its job may still be running.
+	Lingers bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
 	// Progress is a word or two for users, on how far the part has come before go. Nothing is decided by it.
 	Progress string `protobuf:"bytes,181,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Room answers the last Prolong.
@@ -3969,6 +3971,13 @@ func (x *Report) GetStageIns() []*RunStatus {
 		return x.StageIns
 	}
 	return nil
+}
+
+func (x *Report) GetLingers() bool {
+	if x != nil {
+		return x.Lingers
+	}
+	return false
 }
 
 func (x *Report) GetProgress() string {
@@ -5095,7 +5104,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x0erestored_alone\x18\xbc\x05 \x01(\bR\rrestoredAlone\x12\x17\n" +
 	"\x06fenced\x18\xbd\x05 \x01(\bR\x06fenced\"\x19\n" +
 	"\aRecount\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xfa\x03\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x95\x04\n" +
 	"\x06Report\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12'\n" +
@@ -5108,7 +5117,8 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\alasting\x182 \x01(\bR\alasting\x12\x15\n" +
 	"\x05start\x18\xac\x02 \x01(\x03R\x05start\x12\x15\n" +
 	"\x05fatal\x18\xb4\x01 \x01(\bR\x05fatal\x123\n" +
-	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12\x1b\n" +
+	"\tstage_ins\x18\x90\x03 \x03(\v2\x15.tutti.wire.RunStatusR\bstageIns\x12\x19\n" +
+	"\alingers\x18\xbe\x06 \x01(\bR\alingers\x12\x1b\n" +
 	"\bprogress\x18\xb5\x01 \x01(\tR\bprogress\x12%\n" +
 	"\x04room\x18\x98\x02 \x01(\v2\x10.tutti.wire.RoomR\x04room\x12\x19\n" +
 	"\aemptied\x18\xa4\x03 \x01(\x05R\aemptied\x12(\n" +

@@ -303,7 +303,7 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		n := alike[0]
 		steps = append(steps, &wire.NodeSteps{
 			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble,
-			Output: n.failure.GetOutput(), Error: n.failure.GetError(),
+			Failure: n.failure,
 		})
 	}
 	return steps

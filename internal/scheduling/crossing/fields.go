@@ -61,7 +61,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Held":      `job:job attempt revision ok`,
 	"tutti.wire.Survey":    `parts front:job heard number:stays`,
 	"tutti.wire.Openings":  `job:job edges:time slips_until:time held tier unreached distant`,
-	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins progress emptied payer:stays`,
+	"tutti.wire.Report":    `job:job attempt phase revision tentative pieces reason doubt:time lasting start:time room:stays fatal stage_ins lingers progress emptied payer:stays`,
 	"tutti.wire.RunStatus": `piece nodes lead started:time lease:span outcome stopped:time released held_up:span exit_code ended:time output detail
 		error script_ended:time port node_seconds partial script_unstarted all_cpus all_gpus portion told costs_try untold frozen:span out_of_memory
 		silence unheard fence:time basis exited_with_zero wish limit:stays waiting ready ready_at:time begun_at:time signals dismissed last_words host_job

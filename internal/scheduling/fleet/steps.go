@@ -127,7 +127,7 @@ func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
 
 func (f *Fleet) hearFailure(b *Berth, n int32, steps *wire.NodeSteps) {
 	if name := f.cluster.Nodes[n].Name; steps.Step == unstaged && b.Trouble == "" {
-		b.Trouble, b.Failure = "on "+name+": "+steps.Trouble, &wire.RunStatus{Nodes: name, Output: steps.Output, Error: steps.Error}
+		b.Trouble, b.Failure = "on "+name+": "+steps.Trouble, &wire.RunStatus{Nodes: name, Output: steps.Failure.GetOutput(), Error: steps.Failure.GetError()}
 	}
 }
 
