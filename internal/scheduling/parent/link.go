@@ -59,6 +59,7 @@ type link struct {
 	search *search
 	// restoredAlone is as in its last inventory.
 	restoredAlone bool
+	parting       parting
 }
 
 func (g *registry) link(group int) *link {

@@ -39,6 +39,9 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 	}
 	p.note(w, 0, "submitted")
 	p.seek(w)
+	if l := w.partedLink(); l != nil { // Its array was accepted before that.
+		p.partSoon(l)
+	}
 }
 
 // seek has a waiting workflow ask for a start, once its ticket allows that.

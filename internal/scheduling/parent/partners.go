@@ -90,15 +90,8 @@ func (p served) MayRun(job uint64, piece int32, cluster string) bool {
 }
 
 func (p served) CancelOn(group int, job uint64, reason string) {
-	l := p.link(group)
-	if job != 0 {
-		if l.parts[job] != nil || l.ways[job] != nil {
-			host(p).Cancel(job, reason)
-		}
-		return
-	}
-	for id := l.workflows.after(0); id != 0; id = l.workflows.after(id) {
-		host(p).Cancel(id, reason)
+	if l := p.link(group); l.parts[job] != nil || l.ways[job] != nil {
+		host(p).Cancel(job, reason)
 	}
 }
 

@@ -95,6 +95,10 @@ func (p *Parent) pressing(w *workflow) bool {
 }
 
 func (p *Parent) step(w *workflow) {
+	if l := w.partedLink(); l != nil && p.live[w.id] == w {
+		host{p}.Cancel(w.id, l.parting.reason)
+		return
+	}
 	switch w.row.Stage {
 	case rows.ParentProgress_STAGE_OPEN:
 		if why := p.agreeing.lapsed(w); why != "" {

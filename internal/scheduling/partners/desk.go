@@ -43,8 +43,12 @@ type Parent interface {
 	Retime(group int, job uint64)
 	// MayRun reports whether a piece of a workflow could be on a cluster.
 	MayRun(job uint64, piece int32, cluster string) bool
-	// CancelOn cancels a workflow that may use a cluster, or all that may if job is 0.
+	// CancelOn cancels a workflow that may use a cluster.
 	CancelOn(group int, job uint64, reason string)
+	// PartFrom cancels all that may, in slices, and any that appear until Rejoin. Parting reports whether some are left.
+	PartFrom(group int, reason string)
+	Parting(group int) bool
+	Rejoin(group int)
 }
 
 // A Desk has a site's partnerships.
@@ -69,9 +73,9 @@ type partner struct {
 	row       *rows.Partnership
 	connected bool
 	clock     clock
-	// leaving is pending during the farewell.
-	leaving timers.Timer
-	meter   meter
+	// leaving is pending during the farewell, and resuming until a new leader has gone on with the end.
+	leaving, resuming timers.Timer
+	meter             meter
 }
 
 // New returns a desk with no partnerships. The caller runs the timers.
@@ -120,7 +124,10 @@ func (d *Desk) Start() {
 	for _, p := range d.partners {
 		d.Host.Follow(p.row)
 		if p.ended() {
-			d.timers.Set(&timers.Timer{}, d.env.Now(), p.writeOff)
+			d.timers.Set(&p.resuming, d.env.Now(), func() {
+				p.cancelAll()
+				p.writeOff()
+			})
 		}
 	}
 	if len(d.partners) > 0 {
@@ -204,9 +211,7 @@ func (d *Desk) Receive(peer core.Peer, msg *wire.Message) *wire.ToParent {
 // end cancels all that the two sites have of each other's.
 func (p *partner) end() {
 	p.row.State, p.row.Offer, p.row.Terms = tuttiv1.Partner_STATE_ENDED, nil, nil
-	for _, saved := range p.row.Remotes {
-		p.parent.CancelOn(int(saved.Group), 0, "cancelled, since the partnership with "+p.row.Name+" was ended")
-	}
+	p.cancelAll()
 	wait := time.Duration(0)
 	if p.connected {
 		wait = farewell
@@ -215,6 +220,19 @@ func (p *partner) end() {
 		p.openSessions()
 		p.writeOff()
 	})
+}
+
+func (p *partner) cancelAll() {
+	for _, saved := range p.row.Remotes {
+		p.parent.PartFrom(int(saved.Group), "cancelled, since the partnership with "+p.row.Name+" was ended")
+	}
+}
+
+// stillEnding reports whether anything is left of a partnership that has ended.
+func (p *partner) stillEnding() bool {
+	guests, _ := p.Host.Use(int(p.row.Number))
+	return guests > 0 || p.leaving.Pending() || p.resuming.Pending() ||
+		slices.ContainsFunc(p.row.Remotes, func(r *rows.Partnership_Remote) bool { return p.parent.Parting(int(r.Group)) })
 }
 
 // writeOff has the parent stop waiting for word from the clusters of a partnership that has ended.

@@ -104,10 +104,11 @@ func (d *Desk) add(name string, card *tuttiv1.PartnerCard) (*partner, error) {
 		d.partners = append(d.partners, p)
 	case !p.ended():
 		return nil, fmt.Errorf("another site is already the partner named %s: end that partnership first, or choose another name", name)
-	default:
-		if guests, _ := d.Host.Use(int(p.row.Number)); guests > 0 || p.leaving.Pending() {
-			return nil, fmt.Errorf("the last partnership with %s is still ending: try again in %v", name, farewell)
-		}
+	case p.stillEnding():
+		return nil, fmt.Errorf("the last partnership with %s is still ending: try again in %v", name, farewell)
+	}
+	for _, saved := range p.row.Remotes {
+		d.parent.Rejoin(int(saved.Group))
 	}
 	p.row.State, p.row.Card = tuttiv1.Partner_STATE_ACTIVE, card
 	return p, nil
