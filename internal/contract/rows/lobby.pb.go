@@ -371,8 +371,10 @@ type LobbyArray struct {
 	// Chores have yet to be done to all the tasks, in this order.
 	Chores []*Chore `protobuf:"bytes,7,rep,name=chores,proto3" json:"chores,omitempty"`
 	// Weight is what the array itself counts against its owner's share of memory.
-	User          string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
-	Weight        int64  `protobuf:"varint,22,opt,name=weight,proto3" json:"weight,omitempty"`
+	User   string `protobuf:"bytes,21,opt,name=user,proto3" json:"user,omitempty"`
+	Weight int64  `protobuf:"varint,22,opt,name=weight,proto3" json:"weight,omitempty"`
+	// Name is its spec's. Formats 1 to 6 lack it.
+	Name          *string `protobuf:"bytes,23,opt,name=name,proto3,oneof" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -468,6 +470,13 @@ func (x *LobbyArray) GetWeight() int64 {
 		return x.Weight
 	}
 	return 0
+}
+
+func (x *LobbyArray) GetName() string {
+	if x != nil && x.Name != nil {
+		return *x.Name
+	}
+	return ""
 }
 
 // Chore is something to do to every task of an array.
@@ -936,7 +945,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\"6\n" +
 	"\fRestoreFence\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
-	"\x04span\x18\x02 \x01(\x03R\x04span\"\x96\x02\n" +
+	"\x04span\x18\x02 \x01(\x03R\x04span\"\xb8\x02\n" +
 	"\n" +
 	"LobbyArray\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -947,7 +956,9 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x04over\x18\x06 \x01(\v2\x11.tutti.rows.TallyR\x04over\x12)\n" +
 	"\x06chores\x18\a \x03(\v2\x11.tutti.rows.ChoreR\x06chores\x12\x12\n" +
 	"\x04user\x18\x15 \x01(\tR\x04user\x12\x16\n" +
-	"\x06weight\x18\x16 \x01(\x03R\x06weight\"\xed\x01\n" +
+	"\x06weight\x18\x16 \x01(\x03R\x06weight\x12\x17\n" +
+	"\x04name\x18\x17 \x01(\tH\x00R\x04name\x88\x01\x01B\a\n" +
+	"\x05_name\"\xed\x01\n" +
 	"\x05Chore\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.rows.Chore.KindR\x04kind\x12\x12\n" +
 	"\x04done\x18\x02 \x01(\x05R\x04done\x12*\n" +
@@ -1051,6 +1062,7 @@ func file_tutti_rows_lobby_proto_init() {
 	if File_tutti_rows_lobby_proto != nil {
 		return
 	}
+	file_tutti_rows_lobby_proto_msgTypes[3].OneofWrappers = []any{}
 	file_tutti_rows_lobby_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -778,6 +778,8 @@ type ParentDying struct {
 	Ticket  *Ticket `protobuf:"bytes,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Started int64   `protobuf:"varint,6,opt,name=started,proto3" json:"started,omitempty"`
 	Ended   int64   `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	// Formats 1 to 6 lack its name.
+	Name *string `protobuf:"bytes,144,opt,name=name,proto3,oneof" json:"name,omitempty"`
 	// State is unspecified in formats 1 to 3, where it was always CANCELLED.
 	State    tuttiv1.State `protobuf:"varint,40,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	ExitCode int32         `protobuf:"varint,41,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
@@ -864,6 +866,13 @@ func (x *ParentDying) GetEnded() int64 {
 		return x.Ended
 	}
 	return 0
+}
+
+func (x *ParentDying) GetName() string {
+	if x != nil && x.Name != nil {
+		return *x.Name
+	}
+	return ""
 }
 
 func (x *ParentDying) GetState() tuttiv1.State {
@@ -1405,7 +1414,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\fnode_seconds\x18\x04 \x01(\x01R\vnodeSeconds\x12\x14\n" +
 	"\x05since\x18\x05 \x01(\x03R\x05since\x12\x14\n" +
 	"\x05until\x18\x06 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06groups\x18\a \x03(\x05R\x06groups\"\xa4\x02\n" +
+	"\x06groups\x18\a \x03(\x05R\x06groups\"\xc7\x02\n" +
 	"\vParentDying\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x16\n" +
@@ -1413,10 +1422,12 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x12*\n" +
 	"\x06ticket\x18\x05 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x18\n" +
 	"\astarted\x18\x06 \x01(\x03R\astarted\x12\x14\n" +
-	"\x05ended\x18\a \x01(\x03R\x05ended\x12%\n" +
+	"\x05ended\x18\a \x01(\x03R\x05ended\x12\x18\n" +
+	"\x04name\x18\x90\x01 \x01(\tH\x00R\x04name\x88\x01\x01\x12%\n" +
 	"\x05state\x18( \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
 	"\texit_code\x18) \x01(\x05R\bexitCode\x12\x1d\n" +
-	"\tforgetful\x18\xbd\x05 \x03(\x05R\tforgetful\"\xc0\x02\n" +
+	"\tforgetful\x18\xbd\x05 \x03(\x05R\tforgetfulB\a\n" +
+	"\x05_name\"\xc0\x02\n" +
 	"\n" +
 	"ParentLoss\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1524,6 +1535,7 @@ func file_tutti_rows_parent_proto_init() {
 	}
 	file_tutti_rows_lobby_proto_init()
 	file_tutti_rows_parent_proto_msgTypes[3].OneofWrappers = []any{}
+	file_tutti_rows_parent_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tutti_rows_parent_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
