@@ -159,6 +159,8 @@ func (c *Child) Start() {
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
 		if j := c.loaded.launched[id]; j.row.Preparation != nil {
 			c.followPreparation(j, nil)
+		} else if j.row.Lingers {
+			c.lingering.jobs[id], c.lingering.unsettled = true, true
 		} else if j.row.Fence != 0 {
 			c.occupancy.jobs++
 		} else {

@@ -59,6 +59,8 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := viewOfRow(row)
 	if row.Fence != 0 && row.State == tuttiv1.State_STATE_PENDING {
 		v.fenced = jobspec.Fenced(row.Unheard, core.Time(row.Fence))
+	} else if row.State == tuttiv1.State_STATE_PENDING && row.Preparation == nil && c.fleet.Lingers(row.Id) {
+		v.fenced = jobspec.Lingering
 	} else if row.State == tuttiv1.State_STATE_PENDING {
 		v.fenced = c.lobby.BehindFence(row.Id)
 	}
