@@ -42,6 +42,7 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	}
 	if script {
 		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
+		row.ZeroInGrace = row.ZeroInGrace || s.runsScript() && zeroInGrace(state)
 	}
 	if was := r.Status; script && (state.ExitCode != was.ExitCode || state.HeldUp != was.HeldUp || len(state.WholePieces) > len(was.WholePieces)) {
 		status := f.revise(r)
@@ -67,6 +68,11 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 		row.Own, row.OwnRan = end, s.started
 	}
 	f.save(r)
+}
+
+// zeroInGrace reports whether a script that was told to make way exited with 0. It may have finished, or only saved.
+func zeroInGrace(state *wire.ShareState) bool {
+	return state.Outcome == wire.Outcome_OUTCOME_PREEMPTED && state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
 }
 
 // saysMore reports whether one share's own end should stand for its run's, in place of another.
