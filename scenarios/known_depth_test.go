@@ -1,15 +1,29 @@
 package scenarios
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
 
+func TestKnownAWorkflowPassesOneThatCameWithItBehindALongQueue(t *testing.T) {
+	wrong := make([]error, 10)
+	t.Run("timings", func(t *testing.T) {
+		for seed := range wrong {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				wrong[seed] = passedBehindALongQueue(newStage(t, 8, sim.Options{Full: true, Seed: uint64(seed)}))
+			})
+		}
+	})
+	knownbug.Expect(t, "a rough first estimate", errors.Join(wrong...))
+}
+
 // The first workflow can start in 12 h, behind a long queue on b. The later one would keep a from 9 h on, for a day.
-func TestAWorkflowDoesNotPassOneThatCameWithItBehindALongQueue(t *testing.T) {
-	s := replicated(t)
+func passedBehindALongQueue(s *stage) error {
 	s.send(0, job("busy", "zed", 10*hour, on("b", 8)))
 	s.send(0, job("gate", "zed", 20, on("a", 1)))
 	s.send(0.5, job("other", "zed", 9*hour, on("c", 4)))
@@ -21,8 +35,9 @@ func TestAWorkflowDoesNotPassOneThatCameWithItBehindALongQueue(t *testing.T) {
 	s.RunUntil(40)
 	first, later := s.get("first").Summary.Start, s.get("later").Summary.Start
 	if later < first {
-		t.Errorf("it starts %.0f s after the later one", first-later)
+		return fmt.Errorf("it starts %.0f s after the later one", first-later)
 	}
+	return nil
 }
 
 // The job ranks behind w, and ahead of the crowd that came just before w.

@@ -46,6 +46,8 @@ type run struct {
 	hardStop bool
 	// oneSite overrides facilitySeeds.
 	oneSite bool
+	// timing, unless it is zero, plays the seed's trace with other delays of messages and disks.
+	timing uint64
 
 	dice
 	seed  uint64
@@ -241,7 +243,7 @@ func (r *run) playFaults(seed uint64, log io.Writer) (*record.Record, error) {
 
 // play has plan lay the faults that are not in the trace. It then plays, heals and checks.
 func (r *run) play(options sim.Options, plan func()) (_ *record.Record, err error) {
-	options.Ahead, options.OtherUsers = r.ahead, users
+	options.Seed, options.Ahead, options.OtherUsers = options.Seed+r.timing, r.ahead, users
 	r.sim, err = sim.New(r.site, r.trace, options)
 	if err != nil {
 		return nil, err

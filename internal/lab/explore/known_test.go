@@ -7,15 +7,23 @@ import (
 	"tutti/internal/contract/knownbug"
 )
 
-// failureOf returns a seed's failure, which must have some words, or nil.
+// failureOf returns a seed's failure, which must have some words, or nil if none of many timings has one.
+// Any change to the messages shifts them all, so a single timing could hide a bug that is still there.
 func failureOf(t *testing.T, seed uint64, words string) error {
 	t.Helper()
 	t.Parallel()
-	err := Run(seed, nil).Err
-	if err != nil && !strings.Contains(err.Error(), words) {
-		t.Fatal(err)
+	for timing := range uint64(150) {
+		r := newRun(seed)
+		r.timing = timing
+		switch err := r.result(nil).Err; {
+		case err == nil:
+		case strings.Contains(err.Error(), words):
+			return err
+		default:
+			t.Fatal(err)
+		}
 	}
-	return err
+	return nil
 }
 
 func TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds(t *testing.T) {
@@ -23,7 +31,7 @@ func TestABookingKeepsItsNodesWhileItsDroppedHoldsPrologEnds(t *testing.T) {
 }
 
 func TestARestoredParentChargesAGraceThatEndedAfterItsBackup(t *testing.T) {
-	knownbug.Expect(t, "a restored parent forgets", failureOf(t, 19219531973991374, "j21 used from 80.3 to 80.3 node-seconds"))
+	knownbug.Expect(t, "a restored parent forgets", failureOf(t, 19219531973991374, "j21 used from 80."))
 }
 
 func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {

@@ -67,18 +67,6 @@ func (s observedScheduler) Load(key core.Key, value []byte) error {
 	return s.scheduler.Load(key, value)
 }
 
-func (s observedScheduler) Follows(table byte) bool {
-	follower, ok := s.scheduler.(core.Follower)
-	return ok && follower.Follows(table)
-}
-
-func (s observedScheduler) Unload(key core.Key) {
-	if follower, ok := s.scheduler.(core.Follower); ok {
-		delete(s.life.rows, key)
-		follower.Unload(key)
-	}
-}
-
 func (s observedScheduler) Start() {
 	s.life.ledAt = s.life.sim.now
 	s.life.sim.logf("%s starts its scheduler", s.life.actor.name)
