@@ -173,7 +173,9 @@ type PilotCall struct {
 	// Places is the revision of those that it has had.
 	Places uint32 `protobuf:"varint,220,opt,name=places,proto3" json:"places,omitempty"`
 	// Staging is set once it has had the order for its stage-in.
-	Staging       *Staging `protobuf:"bytes,260,opt,name=staging,proto3" json:"staging,omitempty"`
+	Staging *Staging `protobuf:"bytes,260,opt,name=staging,proto3" json:"staging,omitempty"`
+	// PassOn, in a connection's first call, has a replica that does not lead join that connection to the one that does.
+	PassOn        bool `protobuf:"varint,15,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *PilotCall) GetStaging() *Staging {
 		return x.Staging
 	}
 	return nil
+}
+
+func (x *PilotCall) GetPassOn() bool {
+	if x != nil {
+		return x.PassOn
+	}
+	return false
 }
 
 // Staging is how far a stage-in has come.
@@ -684,7 +693,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xa3\x04\n" +
+	" \x01(\x05R\x04gpus\"\xbc\x04\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -703,7 +712,8 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\apassage\x18\xf0\x01 \x01(\v2\x13.tutti.wire.PassageR\apassage\x12\x13\n" +
 	"\x04cued\x18\xc8\x01 \x01(\bR\x04cued\x12\x17\n" +
 	"\x06places\x18\xdc\x01 \x01(\rR\x06places\x12.\n" +
-	"\astaging\x18\x84\x02 \x01(\v2\x13.tutti.wire.StagingR\astagingJ\x04\b\x05\x10\x06\"7\n" +
+	"\astaging\x18\x84\x02 \x01(\v2\x13.tutti.wire.StagingR\astaging\x12\x17\n" +
+	"\apass_on\x18\x0f \x01(\bR\x06passOnJ\x04\b\x05\x10\x06\"7\n" +
 	"\aStaging\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\bR\x04over\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xad\x01\n" +
