@@ -33,6 +33,8 @@ type book struct {
 	exiting map[jobKey]core.Time
 	// spared has, by job, the reservations of lost attempts, for the next to fall back on.
 	spared map[uint64]spare
+	// hearing tells the bridge's own outages from its pilots' silences.
+	hearing hearing
 	// serveFiles is nil in a simulation.
 	serveFiles func(*wire.Visit)
 }

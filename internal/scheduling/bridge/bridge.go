@@ -90,9 +90,10 @@ func (b *Bridge) Start() {
 
 // Advance implements core.StateMachine.
 func (b *Bridge) Advance() core.Time {
+	watch := b.book.keepWatch()
 	b.timers.Run(b.env.Now())
 	next := b.line.advance()
-	return min(next, b.clerk.advance(), b.timers.Next())
+	return min(watch, next, b.clerk.advance(), b.timers.Next())
 }
 
 // scanned follows each scan, even one that failed.

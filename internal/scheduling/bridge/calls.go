@@ -32,7 +32,8 @@ func (b *book) servePilot(call *core.Call, m *wire.PilotCall) {
 		// A call that was slow to come says less than the earlier ones did.
 		offset = max(offset, p.offset-p.silence()/driftDivisor)
 	}
-	p.waiting, p.heard, p.offset = call, now, offset
+	b.keepWatch()
+	p.waiting, p.heard, p.offset, b.hearing.called = call, now, offset, now
 	p.spoke = max(p.spoke, core.Time(m.Clock).Add(-offset))
 	if m.Incarnation != p.latest.GetIncarnation() || m.Clock >= p.latest.GetClock() {
 		p.latest = m

@@ -11,6 +11,7 @@ import (
 
 // Connected implements core.StateMachine.
 func (b *Bridge) Connected(core.Peer) {
+	b.book.keepWatch()
 	b.traits, b.state.LinkLost, b.changed = nil, 0, true
 	b.saveState()
 	b.link.Connected()

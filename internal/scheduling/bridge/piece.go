@@ -29,6 +29,8 @@ type piece struct {
 	heard  core.Time
 	// spoke is the like for when it was sent. A call may have lain unread while the bridge was paused.
 	spoke core.Time
+	// suspected is when its silence was last shared by most of the pilots.
+	suspected core.Time
 	// told is when this leader first had the pilot's ending, and scansBefore how many scans it
 	// had begun by then, or when it gave the pilot up.
 	told        core.Time

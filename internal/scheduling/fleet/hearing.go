@@ -12,16 +12,10 @@ import (
 // Silence counts against an agent only while a leader could have heard it. A group that has
 // no leader, is paused or is cut off hears nobody, and must not blame them all.
 const (
-	// hearingTick is how often a leader notes that it can hear, and blindSpot the longest
-	// gap in that after which silence is not counted afresh.
-	hearingTick = 2500 * time.Millisecond
-	blindSpot   = 15 * time.Second
+	hearingTick, blindSpot = core.HearingTick, core.BlindSpot
+	waveGap, leastWave     = core.WaveGap, core.LeastWave
 	// reconnect is how long an agent may take to be heard, once it can be.
 	reconnect = 3 * time.Second
-	// waveGap is the longest time between agents that fall silent together, and leastWave the
-	// fewest of them that can put the leader itself in doubt.
-	waveGap   = 10 * time.Second
-	leastWave = 3
 )
 
 // hearingKey names the FleetSilence row of no agent.
