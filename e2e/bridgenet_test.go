@@ -7,7 +7,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"testing"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/lab/slurmlocal"
 )
 
@@ -36,4 +38,17 @@ func (n *network) bridgedSite() *bridgedSite {
 	check(n, os.WriteFile(s.binary, []byte(starter+"esac\n"), 0o700))
 	s.up(text)
 	return s
+}
+
+func TestBridgeStartsAPieceThoughItsLeaderIsCutOffFromTheNodes(t *testing.T) {
+	n := newNetwork(t)
+	if n == nil {
+		return
+	}
+	s := n.bridgedSite()
+	leader := must(s.Leader(s.ctx, ash))(t)
+	for _, node := range []string{"ash1", "ash2", "ash3"} {
+		check(t, ip(n.hosts[node].enter, fmt.Sprint("rule add ipproto 6 dport ", 7400+leader.Replica, " blackhole")))
+	}
+	s.wantJointStart(s.finish(s.submit(s.workflow(stamp, stamp)).Id, tuttiv1.State_STATE_COMPLETED))
 }

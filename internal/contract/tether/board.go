@@ -64,12 +64,12 @@ func (b *Board) Serve(c *Call) {
 		return
 	}
 	if other = b.otherOf(c); other != nil {
-		relay(other.Conn, c)
+		Relay(other.Conn, c)
 	}
 }
 
-// relay has a patience of its own, since both ends may vanish.
-func relay(to net.Conn, from *Call) {
+// Relay copies what a call says. It has a patience of its own, since both ends may vanish.
+func Relay(to net.Conn, from *Call) {
 	for buffer := make([]byte, largestFrame); ; {
 		deadline := time.Now().Add(Patience)
 		_, _ = from.Conn.SetReadDeadline(deadline), to.SetWriteDeadline(deadline)

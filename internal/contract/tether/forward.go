@@ -24,8 +24,8 @@ func Forward(c *Call, onward []Dialer) {
 	_, _ = c.Conn.Write([]byte{1}) // The copy fails too.
 	go func() {
 		defer c.Conn.Close()
-		relay(c.Conn, &Call{Conn: wire, In: bufio.NewReader(wire)})
+		Relay(c.Conn, &Call{Conn: wire, In: bufio.NewReader(wire)})
 	}()
 	<-spoke
-	relay(wire, c)
+	Relay(wire, c)
 }

@@ -3,7 +3,10 @@ package batchjob
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
+	"io"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -20,7 +23,8 @@ const (
 	redialPause = 100 * time.Millisecond
 )
 
-// A phone keeps a connection to whichever replica leads the bridge. The others hang up.
+// A phone keeps a connection to whichever replica leads the bridge. The others hang up, unless the phone
+// has found one out of reach. That may be the leader, so it then asks them to pass its calls on.
 type phone struct {
 	addresses []string
 	dialer    tls.Dialer
@@ -50,25 +54,29 @@ func (p *phone) dropCall() {
 
 // run never returns. It asks for a fresh call on each connection, since an old one has an old clock.
 func (p *phone) run(recall func(), obey func(*wire.PilotOrders)) {
-	for ; ; time.Sleep(redialPause) {
-		for _, address := range p.addresses {
-			if conn, err := p.dialer.Dial("tcp", address); err == nil {
+	for unreached := make([]bool, len(p.addresses)); ; time.Sleep(redialPause) {
+		for i, address := range p.addresses {
+			conn, err := p.dialer.Dial("tcp", address)
+			if err == nil {
 				p.dropCall()
 				recall()
-				p.talk(conn, obey)
+				err = p.talk(conn, slices.Contains(unreached, true), obey)
 			}
+			unreached[i] = !errors.Is(err, io.EOF)
 		}
 	}
 }
 
-func (p *phone) talk(conn net.Conn, obey func(*wire.PilotOrders)) {
-	hungUp := make(chan struct{})
+// talk returns what ended the connection.
+func (p *phone) talk(conn net.Conn, passOn bool, obey func(*wire.PilotOrders)) error {
+	hungUp := make(chan error, 1)
 	go func() {
 		defer close(hungUp)
 		defer conn.Close()
 		for reader := bufio.NewReader(conn); conn.SetDeadline(time.Now().Add(answerTimeout)) == nil; {
 			orders := &wire.PilotOrders{}
-			if protodelim.UnmarshalFrom(reader, orders) != nil {
+			if err := protodelim.UnmarshalFrom(reader, orders); err != nil {
+				hungUp <- err
 				return
 			}
 			obey(orders)
@@ -77,9 +85,10 @@ func (p *phone) talk(conn net.Conn, obey func(*wire.PilotOrders)) {
 	for {
 		select {
 		case call := <-p.calls:
+			call.PassOn, passOn = passOn, false
 			_, _ = protodelim.MarshalTo(conn, call) // If the connection has failed, reading does too.
-		case <-hungUp:
-			return
+		case err := <-hungUp:
+			return err
 		}
 	}
 }

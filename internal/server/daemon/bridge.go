@@ -2,8 +2,10 @@ package daemon
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"time"
@@ -12,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/pki"
+	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/server/slurmcli"
 )
@@ -81,6 +84,9 @@ func (d *daemon) servePilot(conn *tls.Conn) {
 		if (protodelim.UnmarshalOptions{MaxSize: maxPilotCall}).UnmarshalFrom(reader, word) != nil || life == nil || len(d.hooks.faults().Islands) > 0 {
 			return
 		}
+		if word.PassOn && d.passOn(word, life, conn, reader) {
+			return
+		}
 		if word.Passage != nil {
 			d.servePilotsPassage(word, conn, reader)
 			return
@@ -92,4 +98,43 @@ func (d *daemon) servePilot(conn *tls.Conn) {
 		}
 		life.ask(word, answers)
 	}
+}
+
+// passOn joins a pilot's connection to the leader, if that is another replica, and returns when either hangs up.
+// The leader takes it for any pilot's, so the caller gains none of this replica's rights.
+func (d *daemon) passOn(word *wire.PilotCall, life *life, conn *tls.Conn, calls *bufio.Reader) (passed bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), pilotTimeout)
+	defer cancel()
+	addresses, known, leader := d.credential.Schedulers[d.Addr.Group].Addresses, make(chan int, 1), 0
+	life.post(func() { known <- life.replica.Leader() })
+	select {
+	case leader = <-known:
+	case <-ctx.Done():
+	}
+	config, err := pki.PilotTLS(d.credential.AuthorityCertificate(), d.Addr.Group)
+	if err != nil || leader == 0 || leader == d.Addr.Replica || leader > len(addresses) {
+		return false
+	}
+	word.PassOn = false
+	onward, err := tether.Dialers(addresses, config, word)[leader-1](ctx)
+	if err != nil {
+		return true
+	}
+	defer onward.Close()
+	go func() {
+		defer conn.Close()
+		_, _ = io.Copy(conn, onward) // The pilot calls again.
+	}()
+	// Calls are copied one by one, so that none can ask to be passed on twice.
+	for err == nil && conn.SetDeadline(time.Now().Add(pilotTimeout)) == nil && onward.SetWriteDeadline(time.Now().Add(tether.Patience)) == nil {
+		if word.Passage != nil {
+			tether.Relay(onward, &tether.Call{Conn: conn, In: calls})
+			break
+		}
+		if err = (protodelim.UnmarshalOptions{MaxSize: maxPilotCall}).UnmarshalFrom(calls, word); err == nil {
+			word.PassOn = false
+			_, err = protodelim.MarshalTo(onward, word)
+		}
+	}
+	return true
 }
