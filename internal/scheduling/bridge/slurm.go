@@ -169,6 +169,8 @@ type Job struct {
 	// Verdict is set if Slurm itself ended the job, and otherwise ExitCode is the job's.
 	Verdict  wire.Outcome
 	ExitCode int32
+	// Likely is the verdict that a Completing job seems to be on its way to, if there is any sign.
+	Likely wire.Outcome
 	// Killed is set if its batch script itself died of a signal. Slurm does not say whose.
 	Killed bool
 	// Limits has those of Slurm's accounting that it must keep to, if it is a probe or has a plan.

@@ -49,7 +49,12 @@ func (p *piece) ranOn() bool {
 // verdict returns how a piece ended by all that is known, or nil, and whether that is settled.
 func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 	h, j, ending, slurms := p.hold, p.job(), p.row.Ending, p.slurmsVerdict()
+	again := !p.settled() && ending != nil && (p.row.Status.Wish != 0 || ending.Outcome == wire.Outcome_OUTCOME_REQUEUED)
 	switch {
+	case again && slurms.GetOutcome() == wire.Outcome_OUTCOME_CANCELLED:
+		return slurms, true
+	case again && j != nil && j.State == Completing:
+		return ending, false // A cancel in its grace goes before any request for another run.
 	case ending != nil && (!mayBeSlurms(ending.Outcome) || p.endedByItself()):
 		return ending, true
 	case p.overstayed() && ending == nil:
@@ -73,13 +78,16 @@ func (b *book) verdict(p *piece) (_ *wire.RunStatus, settled bool) {
 		if p.latest != nil || b.reached(h, p.heard.Add(callGap)) {
 			return lost("Slurm no longer knows its job"), true
 		}
-	case p.kill() != 0 && b.reached(h, p.heard.Add(exitTime)):
+	case p.kill() != 0 && b.reached(h, b.waitFor(p)):
 		return p.giveUp(&wire.RunStatus{Outcome: p.kill(), Released: true, Stopped: int64(p.lastRunning())}), false
-	case b.reached(h, p.heard.Add(h.nodeTimeout())):
+	case b.reached(h, b.waitFor(p)):
 		return p.giveUp(lost("its Slurm job has stopped calling the bridge")), false
 	case p.latest.GetMissing() != "" && p.kill() == 0 && fellShort(p.latest.Share.GetOutcome()):
 		// The pilot keeps its ending back until it knows what has become of that node.
 		return &wire.RunStatus{Outcome: p.latest.Share.Outcome, ExitCode: p.latest.Share.ExitCode}, false
+	case j != nil && j.State == Completing && p.latest.GetKill() == wire.Outcome_OUTCOME_NODE_FAILURE && p.latest.Share.GetOutcome() == p.latest.Kill:
+		// It is in its grace, and its partners are to have theirs meanwhile.
+		return &wire.RunStatus{Outcome: cmp.Or(j.Likely, p.latest.Kill), Detail: fmt.Sprintf("Slurm is ending its job %d", j.ID)}, false
 	}
 	return nil, false
 }

@@ -290,3 +290,29 @@ func TestLeaderThatCannotReachSlurmGivesWayLessAndLessOften(t *testing.T) {
 		t.Error("the count outlasts the outage")
 	}
 }
+
+func TestPartnersAreStoppedDuringTheGraceOfAPieceThatSlurmEnds(t *testing.T) {
+	const cancelled = wire.Outcome_OUTCOME_CANCELLED
+	f := started(t)
+	f.slurm.job(f.pilot).State, f.slurm.job(f.pilot).Likely = Completing, cancelled
+	f.call.Kill, f.call.Share.Outcome = nodeFailure, nodeFailure
+	if f.pass(2); f.piece().Outcome != cancelled || f.piece().Ended != 0 {
+		t.Fatalf("the piece is %v", f.piece())
+	}
+	f.endScript(nodeFailure, 143)
+	f.pass(2)
+	f.slurm.job(f.pilot).State, f.slurm.job(f.pilot).Verdict = Over, nodeFailure
+	f.pass(2)
+	f.wantEnd(nodeFailure, "a wrong guess")
+}
+
+func TestAScancelInTheGraceOfARequeueStands(t *testing.T) {
+	f := started(t)
+	f.slurm.job(f.pilot).State = Completing
+	f.pass(2)
+	f.endScript(wire.Outcome_OUTCOME_REQUEUED, 143)
+	f.pass(2)
+	f.slurm.job(f.pilot).State, f.slurm.job(f.pilot).Verdict = Over, wire.Outcome_OUTCOME_CANCELLED
+	f.pass(2)
+	f.wantEnd(wire.Outcome_OUTCOME_CANCELLED, "scancel")
+}

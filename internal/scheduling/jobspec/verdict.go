@@ -78,6 +78,8 @@ func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
 		a.Results = a.Work
 	}
 	switch {
+	case a.Outcome == wire.Outcome_OUTCOME_CANCELLED && slices.ContainsFunc(a.Runs, CancelledThere) && !a.Followed:
+		return Stands, ""
 	case a.Recalled || !noRequeue && WishOf(a.Runs...) != wire.Wish_WISH_UNSPECIFIED:
 		return RunsAgain, ""
 	case !Lost(a.Outcome) && !a.Followed:

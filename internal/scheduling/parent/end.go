@@ -106,7 +106,11 @@ func (r *runner) stepStopping(w *workflow) {
 		r.markStarted(w, runs)
 	}
 	r.lobby.Heed(w.id, jobspec.WishOf(w.runs()...))
+	cancelled := slices.IndexFunc(w.runs(), jobspec.CancelledThere)
 	switch v, bad := r.judge(w); {
+	case w.recalled() && cancelled >= 0:
+		v = verdictOn(cancelled, w.runs()[cancelled], true)
+		r.finish(w, v.state(), w.describe(v), v.run.ExitCode)
 	case w.recalled():
 		r.requeue(w, v)
 	case !bad:

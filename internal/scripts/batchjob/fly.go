@@ -92,6 +92,9 @@ func (f *flight) run() int {
 			f.scripts.ended = true
 			f.terminate()
 		}
+		if f.orphaned() && f.scripts != nil && f.scripts.stopped != 0 {
+			f.scripts.hurry()
+		}
 		due := f.pilot.Advance()
 		if code, done := f.pilot.Done(); done {
 			if !f.orphaned() {
@@ -117,8 +120,8 @@ func (f *flight) terminate() {
 		f.pilot.Terminate()
 	case watchdog.Now() >= f.deafUntil:
 		f.deafUntil = core.Never
-		askSlurm(f.ticket, f.post, func(job standing) {
-			if f.deafUntil = watchdog.Now().Add(toldTime); job.nodes == nil || job.preempted {
+		f.scripts.heed(func(job standing) {
+			if f.deafUntil = watchdog.Now().Add(toldTime); job.isEnding() {
 				f.scripts.explained = f.scripts.explained || job.preempted && f.scripts.stopped == 0
 				f.pilot.Terminate()
 			} else if !f.orphaned() {

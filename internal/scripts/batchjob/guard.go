@@ -31,9 +31,9 @@ func guard(dir string) error {
 	voice.say(hereWord, 0)
 	var mark core.Time
 	v := newVigil()
-	deadline, graceEnds := core.Never, core.Never
+	deadline, graceEnds, grace := core.Never, core.Never, core.KillGrace
 	heed := func() {
-		graceEnds = min(graceEnds, watchdog.Now().Add(core.KillGrace))
+		graceEnds = min(graceEnds, watchdog.Now().Add(grace))
 		voice.say(toldWord, 0)
 	}
 	for watchdog.Now() < min(deadline, graceEnds) {
@@ -58,6 +58,8 @@ func guard(dir string) error {
 				deadline = 0
 			case word == signalWord:
 				_, _ = signalTasks(node, syscall.Signal(number)) // Only the lease depends on the guard.
+			case word == graceWord:
+				grace = time.Duration(number)
 			case word == stayWord:
 				graceEnds = core.Never
 			case word == markWord:

@@ -41,6 +41,8 @@ const (
 	// the grace, unless it gets stayWord.
 	toldWord = "told"
 	stayWord = "stay"
+	// graceWord gives that grace, if it is longer than the usual one. It has no answer.
+	graceWord = "grace"
 )
 
 const (
@@ -64,6 +66,8 @@ type guards struct {
 	orders chan string
 	// steady is set once they have been sent that word.
 	steady bool
+	// grace is the one that they have been sent.
+	grace time.Duration
 	// said has, for each word, the number with which each node last said it.
 	said map[string]map[string]int64
 	// dismissed has the nodes that have left the job.
@@ -260,6 +264,13 @@ func (g *guards) shutDown() string {
 func (g *guards) stay() {
 	delete(g.said, toldWord)
 	g.order(stayWord, 0)
+}
+
+func (g *guards) tellGrace(grace time.Duration) {
+	if grace > max(g.grace, core.KillGrace) {
+		g.grace = grace
+		g.order(graceWord, int64(grace))
+	}
 }
 
 func (g *guards) sweep() { g.order(sweepWord, 0) }

@@ -104,6 +104,7 @@ func (s *guardedScripts) silentNode() (node string, lastWord core.Time) {
 // watchNodes stops the script if another node is lost.
 func (s *guardedScripts) watchNodes(swept bool) {
 	if s.findLoss(swept) {
+		s.bySlurm = s.bySlurm && s.loss == endedBySlurm
 		s.Kill(&wire.KillShare{Share: s.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
 	}
 }
@@ -126,7 +127,9 @@ func (s *guardedScripts) findLoss(swept bool) bool {
 	case g.forsaken != "" && (s.stopped == 0 || g.forsakenAt < s.stopped.Add(toldTime)):
 		s.loss = fmt.Sprintf("its node %s lost touch with the first", g.forsaken)
 	case told && s.stopped == 0 && g.shutDown() == "":
-		g.stay()
+		if s.heeding == 0 {
+			g.stay()
+		}
 		return false
 	case missing != "" && !s.countedSince(since.Add(quietTime)), g.shutDown() != "" && !s.countedSince(g.toldAt):
 		return false

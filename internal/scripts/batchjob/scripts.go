@@ -50,6 +50,7 @@ type guardedScripts struct {
 	// sweepBy is set once the script has ended.
 	sweepBy core.Time
 	inquest
+	stop
 }
 
 // openScripts starts the guards. Post has the loop run something, and fail is run there if they are lost.
@@ -115,6 +116,7 @@ func (s *guardedScripts) keepGuards() {
 		}
 	}
 	if s.guards.synchronise() {
+		s.guards.tellGrace(jobspec.Grace(s.order.Task, watchdog.EndedBySlurm, true))
 		if s.lease > s.order.Lease && !s.guards.steady {
 			s.guards.steady = true
 			s.guards.order(steadyWord, 0)
@@ -137,8 +139,8 @@ func (s *guardedScripts) followScript() {
 	}
 	if s.stopped == 0 && (ended || s.state.Stopped != 0) {
 		s.openInquest()
-		if !ended && !s.guards.toldHere() {
-			s.guards.order(signalWord, int64(syscall.SIGTERM))
+		if !ended {
+			s.stopTasks()
 		}
 	}
 	if ended && s.sweepBy == 0 {
@@ -158,6 +160,10 @@ func (s *guardedScripts) followFence(next *wire.ShareState) {
 
 func (s *guardedScripts) News() []*wire.ShareState {
 	for _, state := range s.Scripts.News() {
+		if state.Outcome == watchdog.EndedBySlurm {
+			state = proto.CloneOf(state)
+			state.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
+		}
 		s.followFence(state)
 		s.state = state
 	}

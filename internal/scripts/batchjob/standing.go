@@ -16,9 +16,14 @@ import (
 type standing struct {
 	// ended is set if Slurm has ended the job while its script is still there, and preempted if it has given notice of that.
 	ended, preempted bool
+	// nodeDown is set if that was for the failure of a node.
+	nodeDown bool
 	// nodes is set if it runs on.
 	nodes []string
 }
+
+// isEnding reports whether a SIGTERM may have been Slurm's own.
+func (job standing) isEnding() bool { return job.nodes == nil || job.preempted }
 
 var (
 	endedStates   = []string{"COMPLETING", "CANCELLED", "TIMEOUT", "DEADLINE", "NODE_FAIL", "PREEMPTED", "PENDING", "FAILED", "OUT_OF_MEMORY"}
@@ -31,7 +36,7 @@ func askSlurm(ticket *wire.PilotTicket, post func(func()), take func(standing)) 
 		ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
 		defer cancel()
 		output, _ := command(ctx, ticket.Commands, "squeue", "--noheader", "--all", "--states=all", "--jobs="+os.Getenv("SLURM_JOB_ID"),
-			"--Format=State:|,PreemptTime:|,NodeList:|").Output()
+			"--Format=State:|,PreemptTime:|,NodeList:|,Reason:|").Output()
 		post(func() { take(readStanding(string(output))) })
 	}()
 }
@@ -42,6 +47,7 @@ func readStanding(line string) (job standing) {
 		return job
 	}
 	job.ended, job.preempted = slices.Contains(endedStates, fields[0]), strings.ContainsAny(fields[1], "0123456789")
+	job.nodeDown = fields[0] == "NODE_FAIL" || slices.Contains(fields[3:], "NodeDown")
 	if slices.Contains(runningStates, fields[0]) {
 		job.nodes = jobenv.NodeNames(fields[2])
 	}

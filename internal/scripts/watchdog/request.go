@@ -19,6 +19,9 @@ type request struct {
 }
 
 func (w request) with(more request) request {
+	if w.Kill == EndedBySlurm && more.Kill == wire.Outcome_OUTCOME_NODE_FAILURE {
+		w.Kill = more.Kill // It cuts the grace short, and leaves a verdict that the watchdog has already.
+	}
 	return request{max(w.Lease, more.Lease), cmp.Or(w.Kill, more.Kill), w.AtOnce || more.AtOnce, w.Fence.With(more.Fence)}
 }
 

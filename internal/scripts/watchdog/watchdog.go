@@ -53,6 +53,7 @@ type watchdog struct {
 	fence  fence
 	timing timing
 	tree   tree
+	shield shield
 	child  *os.Process
 	// wasTold reports whether the watchdog has been sent a signal to stop.
 	wasTold func() bool
@@ -126,6 +127,7 @@ func (w *watchdog) prepare(spec *rows.WatchdogSpec) (err error) {
 func (w *watchdog) run() {
 	var told <-chan os.Signal
 	told, w.wasTold = notifyShutdown(syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP)
+	w.shield.stops = make(chan tracedStop, mostStrayStops)
 	abandoned := make(chan struct{}, 1)
 	go w.recorder.run(func() { nudge(abandoned) })
 	for due := w.step(); w.state.Phase != wire.ShareState_PHASE_ENDED; due = w.step() {
@@ -135,7 +137,7 @@ func (w *watchdog) run() {
 		case <-abandoned:
 			w.hurry("")
 		case <-told:
-			w.hurry(shutDown)
+			w.heedSignal()
 		case <-time.After(min(due.Sub(Now()), longestNap)):
 		}
 	}
@@ -266,19 +268,15 @@ func (w *watchdog) stop(verdict wire.Outcome, at core.Time, detail string) {
 		if w.child != nil && (standsBy(w.order) || !w.state.Ran) {
 			_ = w.child.Signal(syscall.SIGTERM) // It may have just ended.
 		}
-		var spared []string
-		if w.order.Setting.GetBatchEnv() != nil {
-			spared = []string{"srun"} // Slurm's would kill its tasks at once. Their guards signal them.
-		}
 		// Looking through every process is slow, and there is seldom one left to wait for.
-		go w.tree.signal(syscall.SIGTERM, spared...)
+		go w.terminate()
 	}
 }
 
 // blame is stop for an end that the script seems to have come to by itself.
 func (w *watchdog) blame(verdict wire.Outcome, detail string) {
 	if w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED && w.wasTold() {
-		verdict, detail = wire.Outcome_OUTCOME_NODE_FAILURE, shutDown
+		w.heedSignal()
 	}
 	w.stop(verdict, Now(), detail)
 }
@@ -332,6 +330,8 @@ func (w *watchdog) reap(script, prober int, said io.Reader) {
 	for {
 		var status syscall.WaitStatus
 		switch pid, err := syscall.Wait4(-1, &status, syscall.WALL, nil); {
+		case err == nil && status.Stopped() && w.inSlurmJob():
+			w.shield.stops <- tracedStop{pid, status}
 		case pid == script:
 			script = 0
 			w.events <- func() { w.exited(status) }
@@ -379,7 +379,7 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 	byItself := w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
 	heldUp := byItself && Now().Sub(w.alive) > stalledFor
 	w.blame(agent.Verdict(w.state.ExitCode), "")
-	if byItself && w.verdict != wire.Outcome_OUTCOME_NODE_FAILURE {
+	if byItself && !jobspec.Lost(w.verdict) {
 		w.callRoll()
 	}
 	if heldUp {

@@ -46,6 +46,8 @@ type config struct {
 	optionalSwitches bool
 	// trees has the host lists of the topmost switches, or of the blocks.
 	trees []string
+	// noticeFields has the field that shows a notice of preemption, if Slurm gives any.
+	noticeFields []string
 	admission
 	accounting
 	preemption
@@ -157,6 +159,9 @@ func (c *Client) parseConfig(settings, partitions string, began, answered time.T
 		read.MaxCPUs = int(partition.number("MaxCPUsPerNode"))
 	}
 	read.topology, read.optionalSwitches = partition.text("Topology"), strings.Contains(strings.ToLower(all["TopologyParam"]), "topooptional")
+	if strings.TrimSuffix(all.text("PreemptType"), "preempt/none") != "" {
+		read.noticeFields = []string{"PreemptTime"}
+	}
 	read.admission = readAdmission(all, partition)
 	read.memory = cmp.Or(readMemoryCap(partition), readMemoryCap(all))
 	read.MaxMemory, read.MaxMemoryPerCPU = read.memory.perNode*mebibyte, read.memory.perCPU*mebibyte

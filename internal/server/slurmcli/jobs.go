@@ -76,8 +76,13 @@ func readJob(j bridge.Job, r record, home *partition) (_ bridge.Job, matters boo
 	case state == "COMPLETING":
 		// This hides the state that is to follow, but for the reason.
 		j.State = bridge.Completing
-		if j.Reason == "NodeDown" {
+		switch {
+		case j.Reason == "NodeDown":
 			j.Verdict = wire.Outcome_OUTCOME_NODE_FAILURE
+		case j.Reason == "TimeLimit":
+			j.Likely = wire.Outcome_OUTCOME_TIMEOUT
+		case j.Reason == "None" && r.time("PreemptTime") == 0:
+			j.Likely = wire.Outcome_OUTCOME_CANCELLED
 		}
 	case isOver(state):
 		r.readEnd(&j)

@@ -1,0 +1,72 @@
+package batchjob
+
+import (
+	"syscall"
+
+	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/watchdog"
+)
+
+// Whoever stops a piece, each of its processes gets one SIGTERM and then the job's grace. The invariants are:
+//  1. Tutti signals nothing that Slurm has. Slurm signals all the tasks of a job that it ends.
+//  2. The grace is cut to the usual one only for a failure, or once Slurm may no longer wait for it.
+
+// A stop is what is known of one that no bridge has ordered.
+type stop struct {
+	// bySlurm is set if Slurm may be ending the job with its nodes sound, and signalled once it has surely ended it.
+	bySlurm, signalled bool
+	// heeding counts the questions to Slurm about a SIGTERM that are under way.
+	heeding int
+	// hurried is set once the grace has been cut short.
+	hurried bool
+}
+
+// heed finds what a SIGTERM meant, and then has the loop go on.
+func (s *guardedScripts) heed(then func(standing)) {
+	s.heeding++
+	askSlurm(s.ticket, s.post, func(job standing) {
+		s.heeding--
+		s.bySlurm, s.signalled = job.isEnding() && !job.nodeDown, s.signalled || job.ended
+		then(job)
+	})
+}
+
+// Kill takes the pilot's word for a job that Slurm ends, which is that of a failed node until Slurm has said more.
+func (s *guardedScripts) Kill(order *wire.KillShare) {
+	switch {
+	case order.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || order.AtOnce:
+		s.Scripts.Kill(order)
+	case s.bySlurm:
+		s.Scripts.Kill(&wire.KillShare{Share: order.Share, Outcome: watchdog.EndedBySlurm})
+	default:
+		s.hurry()
+	}
+}
+
+// hurry stops the script as for a failed node, even if it has begun a longer grace.
+func (s *guardedScripts) hurry() {
+	if !s.hurried {
+		s.hurried = true
+		s.Scripts.Kill(&wire.KillShare{Share: s.order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
+	}
+}
+
+// stopTasks follows the beginning of the script's grace.
+func (s *guardedScripts) stopTasks() {
+	terminate := func() {
+		if !s.signalled && !s.guards.toldHere() {
+			s.guards.order(signalWord, int64(syscall.SIGTERM))
+		}
+	}
+	if s.state.Outcome != wire.Outcome_OUTCOME_NODE_FAILURE || s.state.Killed {
+		terminate()
+		return
+	}
+	// The watchdog has had a signal, and the guards' word of theirs may still be on its way.
+	s.heed(func(standing) {
+		terminate()
+		if !s.bySlurm {
+			s.hurry()
+		}
+	})
+}
