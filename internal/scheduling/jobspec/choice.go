@@ -136,11 +136,19 @@ func scriptOf(pieces, combination []*tuttiv1.Piece, piece int) *tuttiv1.Script {
 // changed returns a copy of a script with some variables set, and those that are only named left out.
 func changed(script *tuttiv1.Script, changes []string) *tuttiv1.Script {
 	script = proto.CloneOf(script)
+	// removedAt has, for each name, how many entries came before its last removal.
+	env, removedAt := script.Env, map[string]int{}
 	for _, change := range changes {
 		if strings.Contains(change, "=") {
-			script.Env = append(script.Env, change)
+			env = append(env, change)
 		} else {
-			script.Env = slices.DeleteFunc(script.Env, func(entry string) bool { return strings.HasPrefix(entry, change+"=") })
+			removedAt[change] = len(env)
+		}
+	}
+	script.Env = nil
+	for i, entry := range env {
+		if name, _, set := strings.Cut(entry, "="); !set || i >= removedAt[name] {
+			script.Env = append(script.Env, entry)
 		}
 	}
 	return script

@@ -33,11 +33,9 @@ func checkExcluded(s *site.Site, spec *tuttiv1.JobSpec) error {
 
 // checkLeft refuses a list that names what the site lacks, or takes too many of a cluster's nodes from a piece.
 func checkLeft(s *site.Site, own *site.Cluster, piece *tuttiv1.Piece) error {
-	names, err := hostlist.Expand(piece.Exclude)
+	names, err := hostlist.ExpandUpTo(piece.Exclude, maxExcludedNames)
 	if err != nil {
 		return fmt.Errorf("the excluded nodes: %w", err)
-	} else if len(names) > maxExcludedNames {
-		return fmt.Errorf("it excludes %d names, over the limit of %d", len(names), maxExcludedNames)
 	}
 	found := make(map[string]bool, len(names))
 	for _, name := range names {

@@ -10,6 +10,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
 )
 
 // When one scheduler is restored alone, the others' jobs may wait for ids that it has lost. They go on waiting, for their owners to decide.
@@ -61,12 +62,36 @@ func (l *Lobby) awaited(id uint64) bool {
 	return live || l.isUnborn(id)
 }
 
+// A recheck goes through the watches in slices.
+type recheck struct {
+	left []uint64
+	// again is set if another must follow.
+	again bool
+	pause timers.Timer
+}
+
 // Recheck passes on the ends of the jobs that are sought no longer.
 func (l *Lobby) Recheck() {
-	for _, id := range slices.Sorted(maps.Keys(l.watches)) {
+	l.recheck.again = true
+	if !l.recheck.pause.Pending() {
+		l.recheckSome()
+	}
+}
+
+func (l *Lobby) recheckSome() {
+	r := &l.recheck
+	if len(r.left) == 0 {
+		r.left, r.again = slices.Sorted(maps.Keys(l.watches)), false
+	}
+	n := min(len(r.left), jobsPerBatch)
+	for _, id := range r.left[:n] {
 		if state, over := l.outcome(id); over {
 			l.ended(id, state)
 		}
+	}
+	r.left = r.left[n:]
+	if len(r.left) > 0 || r.again {
+		l.timers.Set(&r.pause, l.env.Now().Add(endsPause), l.recheckSome)
 	}
 }
 

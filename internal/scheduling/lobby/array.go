@@ -41,7 +41,7 @@ func (l *Lobby) createArray(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticke
 	indices, _ := jobspec.Indices(spec.Array.Indices) // the spec has been checked
 	a := &array{spec: spec, row: &rows.LobbyArray{
 		Id: id, Tasks: int32(len(indices)), Throttle: spec.Array.Throttle, Submitted: int64(l.env.Now()),
-		After: ticket.After, Over: newTally(), User: spec.User, Weight: int64(l.arrayWeight(spec)),
+		After: ticket.After, Over: newTally(), User: spec.User, Name: new(spec.Name), Weight: int64(l.arrayWeight(spec)),
 	}}
 	if jobspec.Singleton(spec) {
 		a.row.Throttle = 1 // Its tasks have one name.
@@ -193,11 +193,19 @@ func (l *Lobby) find(id uint64) *array {
 
 func (l *Lobby) specOf(a *array) *tuttiv1.JobSpec {
 	if a.spec == nil {
-		a.spec = &tuttiv1.JobSpec{}
-		l.env.Get(core.NumberKey(specTable, a.row.Id), a.spec)
-		a.spec = l.Scripts.Fill(a.row.Id, a.spec)
+		a.spec = l.Scripts.Fill(a.row.Id, l.outlineOf(a))
 	}
 	return a.spec
+}
+
+// outlineOf is specOf, but perhaps with only stubs of the scripts, which can take a millisecond each to unpack.
+func (l *Lobby) outlineOf(a *array) *tuttiv1.JobSpec {
+	if a.spec != nil {
+		return a.spec
+	}
+	spec := &tuttiv1.JobSpec{}
+	l.env.Get(core.NumberKey(specTable, a.row.Id), spec)
+	return spec
 }
 
 func (l *Lobby) saveSpec(a *array) {

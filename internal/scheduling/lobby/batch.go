@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 )
 
@@ -17,8 +16,7 @@ type line struct {
 	// silent has the schedulers that have let a probe go unanswered. The rest of the batch does not wait for them again.
 	silent map[int]bool
 	// told has the jobs that its probes have asked about, each with its end or nil.
-	told  map[uint64]*wire.JobNews_End
-	timer timers.Timer
+	told map[uint64]*wire.JobNews_End
 }
 
 func lineKey(call *core.Call) *core.Call { return cmp.Or(call.Batch, call) }
@@ -44,25 +42,20 @@ func (l *Lobby) holdUp(call *core.Call) *line {
 	return ln
 }
 
-// moveUp serves the call that has held its batch up again, and then the rest.
-func (l *Lobby) moveUp(call *core.Call) {
-	ln := l.lines[lineKey(call)]
-	ln.asking = false
-	l.host.Serve(call)
-	l.serveLine(lineKey(call), ln)
-}
+// moveUp has the call that has held its batch up served again, and then the rest.
+func (l *Lobby) moveUp(call *core.Call) { l.serveLine(lineKey(call), l.lines[lineKey(call)]) }
 
 func (l *Lobby) serveLine(batch *core.Call, ln *line) {
-	for served := 0; !ln.asking; served++ {
+	l.inTurn(ln.turn, func() {
+		ln.asking = false
+		l.host.Serve(ln.turn)
 		switch {
+		case ln.asking:
 		case len(ln.waiting) == 0:
 			delete(l.lines, batch)
-			return
-		case served == tasksPerSlice:
-			l.timers.Set(&ln.timer, l.env.Now().Add(endsPause), func() { l.serveLine(batch, ln) })
-			return
+		default:
+			ln.turn, ln.waiting = ln.waiting[0], ln.waiting[1:]
+			l.serveLine(batch, ln)
 		}
-		ln.turn, ln.waiting = ln.waiting[0], ln.waiting[1:]
-		l.host.Serve(ln.turn)
-	}
+	})
 }

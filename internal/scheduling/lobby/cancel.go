@@ -72,7 +72,7 @@ func (l *Lobby) ownerOf(id uint64) string {
 		return job.User
 	}
 	if a := l.find(id); a != nil {
-		return l.specOf(a).User
+		return l.outlineOf(a).User
 	}
 	return l.host.Archived(id).GetUser()
 }

@@ -108,7 +108,9 @@ func (l *Lobby) counterparts(spec *tuttiv1.JobSpec) func(index uint32) []*tuttiv
 
 // A Registrar is the Host of singletons. They all go to the parent, so that two cannot miss each other.
 type Registrar interface {
-	// Namesake returns the highest id below the given one of a user's live jobs with that name, or zero. It leaves out tasks.
+	// Register adds an array to those that Namesake knows of, or takes it off.
+	Register(user, name string, id uint64, live bool)
+	// Namesake returns the highest id below the given one of a user's live jobs and arrays with that name, or zero. It leaves out tasks.
 	Namesake(user, name string, below uint64) uint64
 }
 
@@ -116,11 +118,6 @@ type Registrar interface {
 // owner and name, if there is one. It looks again when that ends, so a chain costs one dependency a job.
 func (l *Lobby) namesake(id uint64, user, name string) []*tuttiv1.Dependency {
 	last := l.host.(Registrar).Namesake(user, name, id)
-	for other, a := range l.arrays { //nolint:gocritic // only the highest is kept
-		if last < other && other < id && a.row.User == user && l.specOf(a).Name == name {
-			last = other
-		}
-	}
 	if last == 0 {
 		return nil
 	}
@@ -131,7 +128,7 @@ func (l *Lobby) namesake(id uint64, user, name string) []*tuttiv1.Dependency {
 func (l *Lobby) nextNamesake(id uint64) []*tuttiv1.Dependency {
 	var next []*tuttiv1.Dependency
 	if a := l.arrays[id]; a != nil {
-		next = l.namesake(id, a.row.User, l.specOf(a).Name)
+		next = l.namesake(id, a.row.User, a.row.GetName())
 	} else if job, _ := l.host.Summary(id); job != nil {
 		next = l.namesake(id, job.User, job.Name)
 	}

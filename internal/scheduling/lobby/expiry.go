@@ -28,6 +28,8 @@ type expiry struct {
 	timer timers.Timer
 	// round is nil between rounds.
 	round *round
+	// answering has the groups for whose rounds the named jobs are being found.
+	answering []int
 }
 
 type round struct {

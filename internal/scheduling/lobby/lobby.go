@@ -179,7 +179,9 @@ type Lobby struct {
 	// told is that of the line whose submission has just been vetted, or nil.
 	told map[uint64]*wire.JobNews_End
 	// lines has the batches that a probe holds up, by their first calls.
-	lines map[*core.Call]*line
+	lines   map[*core.Call]*line
+	turns   turns
+	recheck recheck
 }
 
 // New returns the lobby of a group's scheduler, which must run the timers.

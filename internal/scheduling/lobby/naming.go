@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -35,8 +37,16 @@ func (l *Lobby) Names(id uint64, spec *tuttiv1.JobSpec, t *rows.Ticket) {
 	}
 }
 
-// named returns the ids of a group's that this scheduler's unfinished jobs and arrays name.
-func (l *Lobby) named(group int) map[uint64]bool {
+// named finds, off the loop, the ids of a group's that this scheduler's unfinished jobs and arrays name. Whatever comes to be named
+// meanwhile is spared as it is vetted. It calls done with the ids in order, or else with the error of the archive.
+func (l *Lobby) named(group int, done func([]uint64, error)) {
+	lists, arrays := slices.Collect(maps.Values(l.names)), slices.Collect(maps.Keys(l.arrays)) //nolint:gocritic // into a set
+	var ids []uint64
+	var err error
+	l.env.Browse(func(archive core.Archive) { ids, err = namedBy(lists, arrays, archive, group) }, func() { done(ids, err) })
+}
+
+func namedBy(lists [][]*tuttiv1.Dependency, arrays []uint64, archive core.Archive, group int) ([]uint64, error) {
 	ids := map[uint64]bool{}
 	add := func(after []*tuttiv1.Dependency) {
 		for _, d := range after {
@@ -45,13 +55,18 @@ func (l *Lobby) named(group int) map[uint64]bool {
 			}
 		}
 	}
-	for _, after := range l.names { //nolint:gocritic // into a set
+	for _, after := range lists {
 		add(after)
 	}
-	for _, a := range l.arrays { //nolint:gocritic // into a set
-		add(l.specOf(a).After)
+	slices.Sort(arrays)
+	for _, id := range arrays {
+		spec := &tuttiv1.JobSpec{}
+		if err := archive.Find(core.NumberKey(specTable, id), func(value []byte) error { return proto.Unmarshal(value, spec) }); err != nil {
+			return nil, err
+		}
+		add(spec.After)
 	}
-	return ids
+	return slices.Sorted(maps.Keys(ids)), nil
 }
 
 // askNames adds what every scheduler names to the round's jobs that stay, and then calls done. It waits for as long as any is away.
@@ -64,8 +79,14 @@ func (l *Lobby) askNames(r *round, done func()) {
 	}
 	n.silent = slices.DeleteFunc(n.silent, func(group int) bool { return group == l.group })
 	r.naming = n
-	maps.Copy(r.staying, l.named(l.group))
-	l.repeatQuestion(n)
+	l.named(l.group, func(ids []uint64, err error) {
+		if err != nil {
+			l.awaitRound()
+			return
+		}
+		l.expiry.spare(ids...)
+		l.repeatQuestion(n)
+	})
 }
 
 func (l *Lobby) repeatQuestion(n *naming) {
@@ -79,6 +100,21 @@ func (l *Lobby) repeatQuestion(n *naming) {
 	l.timers.Set(&n.timer, l.env.Now().Add(namingGap), func() { l.repeatQuestion(n) })
 }
 
+// answerNaming ignores a scheduler's question while it works on another of its own. That will be repeated.
+func (l *Lobby) answerNaming(m *wire.JobNews_Naming) {
+	e, from := &l.expiry, int(m.From)
+	if slices.Contains(e.answering, from) {
+		return
+	}
+	e.answering = append(e.answering, from)
+	l.named(from, func(ids []uint64, err error) {
+		e.answering = slices.DeleteFunc(e.answering, func(group int) bool { return group == from })
+		if err == nil {
+			l.host.Tell(l.toward(from), &wire.JobNews{Naming: &wire.JobNews_Naming{From: m.To, To: m.From, Token: m.Token, Answered: true, Jobs: ids}})
+		}
+	})
+}
+
 // hearNaming answers a question, takes an answer, or passes either on.
 func (l *Lobby) hearNaming(m *wire.JobNews_Naming) {
 	from, r := int(m.From), l.expiry.round
@@ -86,8 +122,7 @@ func (l *Lobby) hearNaming(m *wire.JobNews_Naming) {
 	case int(m.To) != l.group:
 		l.host.Tell(l.toward(int(m.To)), &wire.JobNews{Naming: m})
 	case !m.Answered:
-		answer := &wire.JobNews_Naming{From: m.To, To: m.From, Token: m.Token, Answered: true, Jobs: slices.Sorted(maps.Keys(l.named(from)))}
-		l.host.Tell(l.toward(from), &wire.JobNews{Naming: answer})
+		l.answerNaming(m)
 	case r != nil && r.naming != nil && r.naming.token == m.Token && slices.Contains(r.naming.silent, from):
 		l.expiry.spare(m.Jobs...)
 		r.naming.silent = slices.DeleteFunc(r.naming.silent, func(group int) bool { return group == from })

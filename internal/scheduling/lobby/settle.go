@@ -118,7 +118,8 @@ func (l *Lobby) settle(id uint64) (work int) {
 
 func (l *Lobby) settleArray(a *array) (work int) {
 	work = afterPerJob + len(a.row.After)
-	switch rest, failure := l.cross(a.row.Id, a.row.After, l.sweeps.canceller(a.row.Id, l.specOf(a).User), l.specOf(a).KeepWaiting); {
+	spec := l.outlineOf(a)
+	switch rest, failure := l.cross(a.row.Id, a.row.After, l.sweeps.canceller(a.row.Id, spec.User), spec.KeepWaiting); {
 	case failure != "":
 		l.cancelArray(a, failure)
 		return work + afterPerJob*int(a.row.Tasks)

@@ -47,7 +47,7 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		return 0, err
 	}
 	if wait := l.numberWait(spec); 0 < wait && wait <= jobspec.MaxNumberWait {
-		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.host.Serve(call) })
+		l.timers.Set(&timers.Timer{}, l.env.Now().Add(wait), func() { l.ServeAgain(call) })
 		return 0, nil
 	}
 	if err := l.refusal(spec); err != nil {
@@ -57,6 +57,7 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 		return 0, err
 	}
 	id := l.create(spec)
+	l.turns.made += l.weightOf(spec)
 	submission.Made(l.env, id)
 	l.barred.forgive(spec.User)
 	return id, nil

@@ -66,8 +66,16 @@ func (l *Lobby) arrayWeight(spec *tuttiv1.JobSpec) int {
 	return weight
 }
 
-// countArray adds an array to its owner's weight, or with a sign of -1 takes it off.
+// countArray adds an array to its owner's weight and namesakes, or with a sign of -1 takes it off.
 func (l *Lobby) countArray(a *array, sign int) {
+	if registrar, ok := l.host.(Registrar); ok {
+		if a.row.Name == nil {
+			spec := l.outlineOf(a)
+			a.row.User, a.row.Name = spec.User, new(spec.Name)
+			l.save(a)
+		}
+		registrar.Register(a.row.User, *a.row.Name, a.row.Id, sign > 0)
+	}
 	l.arrayWeights[a.row.User] += sign * int(a.row.Weight)
 	if l.arrayWeights[a.row.User] == 0 {
 		delete(l.arrayWeights, a.row.User)
@@ -76,12 +84,16 @@ func (l *Lobby) countArray(a *array, sign int) {
 
 // overweight returns the refusal for a checked spec that would take its owner past the site's allowance, or nil.
 func (l *Lobby) overweight(spec *tuttiv1.JobSpec) error {
-	more := Weight(l.group, spec)
-	if spec.Array != nil {
-		indices, _ := jobspec.Indices(spec.Array.Indices) // the spec has been checked
-		more = l.arrayWeight(spec) + len(indices)*Weight(l.group, jobspec.TaskSpec(spec))
+	return l.affords(spec.User, l.weightOf(spec))
+}
+
+// weightOf is that of a checked spec's job, or of its array with all the tasks.
+func (l *Lobby) weightOf(spec *tuttiv1.JobSpec) int {
+	if spec.Array == nil {
+		return Weight(l.group, spec)
 	}
-	return l.affords(spec.User, more)
+	indices, _ := jobspec.Indices(spec.Array.Indices)
+	return l.arrayWeight(spec) + len(indices)*Weight(l.group, jobspec.TaskSpec(spec))
 }
 
 func (l *Lobby) affords(user string, more int) error {

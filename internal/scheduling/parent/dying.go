@@ -28,8 +28,9 @@ func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	}
 	r.dying[w.id] = &rows.ParentDying{
 		Job: w.id, Attempt: attempt, Groups: groups, Forgetful: forgetful, State: job.State, ExitCode: exitCode,
-		User: job.User, Ticket: job.Ticket, Started: int64(job.Started), Ended: int64(job.Ended),
+		User: job.User, Name: new(w.asked.Name), Ticket: job.Ticket, Started: int64(job.Started), Ended: int64(job.Ended),
 	}
+	r.namesakes.set(job.User, w.asked.Name, w.id, job.Ticket.GetArray() == 0)
 	r.env.Put(core.NumberKey(dyingTable, w.id), r.dying[w.id])
 }
 
@@ -86,6 +87,7 @@ func (r *runner) endIfGone(d *rows.ParentDying) bool {
 		return false
 	}
 	delete(r.dying, d.Job)
+	r.namesakes.set(d.User, d.GetName(), d.Job, false)
 	r.env.Delete(core.NumberKey(dyingTable, d.Job))
 	r.lobby.Ended(d.Job, dyingForLobby(d))
 	return true

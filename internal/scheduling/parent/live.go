@@ -48,6 +48,7 @@ func (p *Parent) evict(w *workflow) {
 	p.counts[w.summary.State]--
 	p.roll.set(w.id, nil)
 	delete(p.live, w.id)
+	p.namesakes.set(w.asked.User, w.asked.Name, w.id, false)
 	p.agreeing.forget(w)
 	p.rights.forget(w)
 	p.reservations.count(w, -1)

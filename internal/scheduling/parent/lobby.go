@@ -32,6 +32,7 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 	w.row = &rows.ParentProgress{Job: id, Attempt: jobspec.FirstAttempt(id, p.counter.Restored), Reserved: 1, Ticket: ticket}
 	if ticket.GetArray() == 0 {
 		w.submitters.receipt = owed
+		p.Register(spec.User, spec.Name, id, true)
 	}
 	// A booking's ask must not overtake the withdrawal of one that was refused.
 	if ticket == nil && w.menu == nil && !spec.Book && w.every((*part).takesEarlyAsks) {

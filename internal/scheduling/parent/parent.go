@@ -79,7 +79,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 		active:   map[uint64]bool{},
 		unsure:   map[uint64]bool{},
 	}
-	g.rights = newRights()
+	g.rights, g.namesakes = newRights(), namesakes{}
 	g.driver, p.agreeing.attempts, p.running.starts = p, p.running, p.agreeing
 	g.remotes, g.partners = map[int]int{}, partners.New(env, s, &p.timers, served{p})
 	g.env = g.partners.Env()
@@ -164,6 +164,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	p.lobby.Unloaded(w.id, w.row.GetTicket())
 	p.lobby.Loaded(w.id, row.Ticket)
 	p.lobby.Names(w.id, w.asked, row.Ticket)
+	p.namesakes.set(w.asked.User, w.asked.Name, w.id, row.Ticket.GetArray() == 0)
 	w.row, w.offered = row, row.Reserved
 	w.applyChoice()
 	w.applyChanges()
@@ -177,6 +178,7 @@ func (p *Parent) loadProgress(value []byte) error {
 // Start begins a term, with every link closed.
 func (p *Parent) Start() {
 	p.agreeing.bounds.Stretch = calibration.Stretch(p.counter.Stretch)
+	p.running.registerDying()
 	p.pollSearch()
 	p.redate()
 	p.watchGuess()

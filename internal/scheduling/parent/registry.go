@@ -31,8 +31,9 @@ type registry struct {
 	counts map[tuttiv1.State]int32
 	roll   roll
 	// losses has, by job and in order, the requeued attempts of which word may yet come.
-	losses map[uint64][]*rows.ParentLoss
-	rights rights
+	losses    map[uint64][]*rows.ParentLoss
+	rights    rights
+	namesakes namesakes
 
 	reservations reservations
 

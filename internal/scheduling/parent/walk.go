@@ -96,6 +96,21 @@ func (s *idSet) remove(id uint64) {
 	}
 }
 
+// before returns the greatest id below the given one, or zero.
+func (s idSet) before(id uint64) uint64 {
+	i, found, bit := s.find(id)
+	var last idWord
+	switch {
+	case found && s[i].bits&(bit-1) != 0:
+		last = idWord{s[i].number, s[i].bits & (bit - 1)}
+	case i > 0:
+		last = s[i-1]
+	default:
+		return 0
+	}
+	return core.JobID(core.ParentGroup, last.number*64+uint64(bits.Len64(last.bits)-1))
+}
+
 // after returns the least id above the given one, or zero.
 func (s idSet) after(id uint64) uint64 {
 	i, found, bit := s.find(id + core.MaxGroups)

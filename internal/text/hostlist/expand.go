@@ -19,12 +19,15 @@ const (
 )
 
 var (
-	errTooMany = fmt.Errorf("it has more than %d names", MaxHosts)
+	errTooMany = errors.New("it has too many names")
 	errTooLong = fmt.Errorf("a name is longer than %d characters", MaxName)
 )
 
 // Expand returns the names in a list, in order. Repeated names are kept.
-func Expand(list string) ([]string, error) {
+func Expand(list string) ([]string, error) { return ExpandUpTo(list, MaxHosts) }
+
+// ExpandUpTo is Expand with a lower limit. It never makes more names than that.
+func ExpandUpTo(list string, most int) ([]string, error) {
 	var names []string
 	for rest := list; ; {
 		rest = strings.TrimLeft(rest, separators)
@@ -32,7 +35,10 @@ func Expand(list string) ([]string, error) {
 			return names, nil
 		}
 		end := patternEnd(rest)
-		more, err := expandPattern(rest[:end], MaxHosts-len(names))
+		more, err := expandPattern(rest[:end], most-len(names))
+		if errors.Is(err, errTooMany) {
+			err = fmt.Errorf("it has more than %d names, which is over the limit", most)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("bad host list %.80q: %w", list, err)
 		}
