@@ -59,6 +59,9 @@ func (b *book) fallBack(m *wire.Hold) *planner.Claim {
 	if h == nil || !h.released() || !sameStart(h.Row.Fallback.Start, m.Start) || !sameSize(m.Part, h.Row.Part) {
 		return nil
 	}
+	if part := b.planner.Part(m.Part.Job); part != nil && part.Held {
+		return nil // Two holds cannot have one place in the queue.
+	}
 	claim := proto.CloneOf(h.Row.Fallback)
 	claim.Start, claim.NoSpare = m.Start, false
 	return claim

@@ -11,9 +11,12 @@ import (
 // Ask notes a request for a quote, which the next pass answers.
 func (p *Planner) Ask(m *wire.Ask) {
 	var pt *part
+	p.admit()
+	// A dry ask's entry leaves the queue with its answer, so it is never a part that waits.
 	switch known := p.parts.byJob[m.Part.Job]; {
 	case m.Dry && known != nil && known.capped():
-		pt = known
+		p.quoteCapped(m, known)
+		return
 	case m.Dry && known != nil:
 		p.host.QuoteLater(&wire.Quote{Id: m.Id, Job: known.ID}, &known.Entry, false)
 		return
@@ -36,9 +39,7 @@ func (p *Planner) Ask(m *wire.Ask) {
 		pt = p.partFor(m.Part)
 	}
 	if p.admit(); pt.capped() {
-		p.tellAgain(pt)
-		p.ReplanSoon()
-		p.host.Quote(&wire.Quote{Id: m.Id, Job: pt.ID, Reason: pt.WhyCapped()})
+		p.quoteCapped(m, pt)
 		return
 	}
 	if pt.ask == nil && !pt.isTenant() {
@@ -55,6 +56,12 @@ func (p *Planner) Ask(m *wire.Ask) {
 		p.saveNew(pt)
 	}
 	p.ReplanSoon()
+}
+
+func (p *Planner) quoteCapped(m *wire.Ask, pt *part) {
+	p.tellAgain(pt)
+	p.ReplanSoon()
+	p.host.Quote(&wire.Quote{Id: m.Id, Job: pt.ID, Reason: pt.WhyCapped()})
 }
 
 // reviewAsks answers the asks whose turn cannot have come, since the pass is past
