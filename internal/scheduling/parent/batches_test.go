@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -35,7 +36,29 @@ func (r *rig) failOverCounting() *countingEnv {
 	return env
 }
 
-func TestANamesakeIsFoundWithoutReadingOtherJobs(t *testing.T) {
+func TestADyingNamesakeIsFoundWithoutReadingTheArchive(t *testing.T) {
+	r := started(t)
+	r.call("ann", &tuttiv1.CancelRequest{Id: first})
+	env := r.failOverCounting()
+	if got := (host{r.Parent}).Namesake("ann", "", 2*first); got != first || env.gets > 0 {
+		t.Errorf("it found %d, after %d reads", got, env.gets)
+	}
+}
+
+// This takes a millisecond, and would take a minute if each search went through the queue.
+func TestANamesakeIsFoundWithoutWalkingItsOwnersQueue(t *testing.T) {
+	r, s := newRig(t), spec("a", "b")
+	s.Held, s.Array = true, &tuttiv1.Array{Indices: "1-10000"}
+	r.submit(s)
+	r.until(1)
+	for i, began := 0, time.Now(); i < 100_000; i++ {
+		if got := (host{r.Parent}).Namesake("ann", "other", r.lastID()); got != 0 || len(r.live) != 10_000 || time.Since(began) > 3*time.Second {
+			t.Fatalf("search %d among %d jobs found %d, after %v", i, len(r.live), got, time.Since(began))
+		}
+	}
+}
+
+func TestANewLeaderKnowsEveryNamesake(t *testing.T) {
 	for _, oldFormat := range []bool{false, true} {
 		r := started(t)
 		r.call("ann", &tuttiv1.CancelRequest{Id: first})
