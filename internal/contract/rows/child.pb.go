@@ -505,7 +505,10 @@ func (x *ChildAbsences) GetSizes() []int32 {
 // ChildJob is an ordinary job. It moves to an archive when nothing of it is left.
 type ChildJob struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Unseen is the first of its starts, as package fleet ranks them, that may have come after the backup that was restored.
+	// It is zero once the job has been launched since.
+	Unseen uint64 `protobuf:"varint,945,opt,name=unseen,proto3" json:"unseen,omitempty"`
+	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Spec's script has a row of its own, so that the queue stays small.
 	Spec      *tuttiv1.JobSpec `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
 	HasScript bool             `protobuf:"varint,3,opt,name=has_script,json=hasScript,proto3" json:"has_script,omitempty"`
@@ -575,6 +578,13 @@ func (x *ChildJob) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ChildJob.ProtoReflect.Descriptor instead.
 func (*ChildJob) Descriptor() ([]byte, []int) {
 	return file_tutti_rows_child_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChildJob) GetUnseen() uint64 {
+	if x != nil {
+		return x.Unseen
+	}
+	return 0
 }
 
 func (x *ChildJob) GetId() uint64 {
@@ -1138,7 +1148,9 @@ type ChildReservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Spec  *wire.Reserved         `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
 	// Takes matches its begins.
-	Takes         []*ChildReservation_Take `protobuf:"bytes,2,rep,name=takes,proto3" json:"takes,omitempty"`
+	Takes []*ChildReservation_Take `protobuf:"bytes,2,rep,name=takes,proto3" json:"takes,omitempty"`
+	// Classes counts those that the cluster had when it first heard of the reservation. Formats 1 to 6 lack it.
+	Classes       int32 `protobuf:"varint,3,opt,name=classes,proto3" json:"classes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1185,6 +1197,13 @@ func (x *ChildReservation) GetTakes() []*ChildReservation_Take {
 		return x.Takes
 	}
 	return nil
+}
+
+func (x *ChildReservation) GetClasses() int32 {
+	if x != nil {
+		return x.Classes
+	}
+	return 0
 }
 
 // Peak is a count that a class has fallen from, and is expected to regain until a time.
@@ -1467,8 +1486,9 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xbd\x06\n" +
-	"\bChildJob\x12\x0e\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xd6\x06\n" +
+	"\bChildJob\x12\x17\n" +
+	"\x06unseen\x18\xb1\a \x01(\x04R\x06unseen\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1d\n" +
 	"\n" +
@@ -1557,10 +1577,11 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\vPHASE_GOING\x10\x02\x12\x0f\n" +
 	"\vPHASE_SPENT\x10\x03\x12\x13\n" +
 	"\x0fPHASE_ABANDONED\x10\x04\x12\x0f\n" +
-	"\vPHASE_ENDED\x10\x05\"\x93\x01\n" +
+	"\vPHASE_ENDED\x10\x05\"\xad\x01\n" +
 	"\x10ChildReservation\x12(\n" +
 	"\x04spec\x18\x01 \x01(\v2\x14.tutti.wire.ReservedR\x04spec\x127\n" +
-	"\x05takes\x18\x02 \x03(\v2!.tutti.rows.ChildReservation.TakeR\x05takes\x1a\x1c\n" +
+	"\x05takes\x18\x02 \x03(\v2!.tutti.rows.ChildReservation.TakeR\x05takes\x12\x18\n" +
+	"\aclasses\x18\x03 \x01(\x05R\aclasses\x1a\x1c\n" +
 	"\x04Take\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodesB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 

@@ -2943,7 +2943,11 @@ type ShareState struct {
 	LastWords string `protobuf:"bytes,202,opt,name=last_words,json=lastWords,proto3" json:"last_words,omitempty"`
 	Wish      Wish   `protobuf:"varint,280,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
 	// Limit is enforced in place of its task's, if it is longer.
-	Limit         int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit int64 `protobuf:"varint,281,opt,name=limit,proto3" json:"limit,omitempty"`
+	// FixedLimit says that its watchdog is of format 5, and takes no longer limit.
+	FixedLimit bool `protobuf:"varint,945,opt,name=fixed_limit,json=fixedLimit,proto3" json:"fixed_limit,omitempty"`
+	// Origin is given only in an inventory, for a share of an ordinary job that was told to start.
+	Origin        *ShareState_Origin `protobuf:"bytes,946,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3258,6 +3262,20 @@ func (x *ShareState) GetLimit() int64 {
 	return 0
 }
 
+func (x *ShareState) GetFixedLimit() bool {
+	if x != nil {
+		return x.FixedLimit
+	}
+	return false
+}
+
+func (x *ShareState) GetOrigin() *ShareState_Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
 // Shed is a node that has left its share. The times are as in a ShareState.
 type Shed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3317,6 +3335,93 @@ func (x *Shed) GetFrozenFor() int64 {
 		return x.FrozenFor
 	}
 	return 0
+}
+
+// An Origin is as much of a StartShare as a restored cluster needs to take the share over.
+type ShareState_Origin struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Attempt  uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Restarts uint32                 `protobuf:"varint,2,opt,name=restarts,proto3" json:"restarts,omitempty"`
+	Window   *Window                `protobuf:"bytes,3,opt,name=window,proto3" json:"window,omitempty"`
+	Limit    int64                  `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Lead says that it was given the script.
+	Lead bool `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
+	// Recruit says that it joined a run that had started.
+	Recruit       bool `protobuf:"varint,6,opt,name=recruit,proto3" json:"recruit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareState_Origin) Reset() {
+	*x = ShareState_Origin{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareState_Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareState_Origin) ProtoMessage() {}
+
+func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareState_Origin.ProtoReflect.Descriptor instead.
+func (*ShareState_Origin) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32, 0}
+}
+
+func (x *ShareState_Origin) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *ShareState_Origin) GetRestarts() uint32 {
+	if x != nil {
+		return x.Restarts
+	}
+	return 0
+}
+
+func (x *ShareState_Origin) GetWindow() *Window {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
+func (x *ShareState_Origin) GetLimit() int64 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ShareState_Origin) GetLead() bool {
+	if x != nil {
+		return x.Lead
+	}
+	return false
+}
+
+func (x *ShareState_Origin) GetRecruit() bool {
+	if x != nil {
+		return x.Recruit
+	}
+	return false
 }
 
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
@@ -3533,7 +3638,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\xcb\t\n" +
+	"unconfined\"\xd6\v\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3578,7 +3683,17 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"last_words\x18\xca\x01 \x01(\tR\tlastWords\x12%\n" +
 	"\x04wish\x18\x98\x02 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\x12\x15\n" +
-	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\"U\n" +
+	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
+	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
+	"fixedLimit\x126\n" +
+	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xae\x01\n" +
+	"\x06Origin\x12\x18\n" +
+	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
+	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
+	"\x06window\x18\x03 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x12\n" +
+	"\x04lead\x18\x05 \x01(\bR\x04lead\x12\x18\n" +
+	"\arecruit\x18\x06 \x01(\bR\arecruit\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +
@@ -3612,54 +3727,55 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_tutti_wire_agent_proto_goTypes = []any{
-	(NodeStep)(0),         // 0: tutti.wire.NodeStep
-	(Chore_Kind)(0),       // 1: tutti.wire.Chore.Kind
-	(ShareState_Phase)(0), // 2: tutti.wire.ShareState.Phase
-	(*ToAgent)(nil),       // 3: tutti.wire.ToAgent
-	(*PrepareNodes)(nil),  // 4: tutti.wire.PrepareNodes
-	(*RenewStageIns)(nil), // 5: tutti.wire.RenewStageIns
-	(*ScriptPart)(nil),    // 6: tutti.wire.ScriptPart
-	(*DismissNodes)(nil),  // 7: tutti.wire.DismissNodes
-	(*NodeSteps)(nil),     // 8: tutti.wire.NodeSteps
-	(*NodePrograms)(nil),  // 9: tutti.wire.NodePrograms
-	(*Chore)(nil),         // 10: tutti.wire.Chore
-	(*ChoreTime)(nil),     // 11: tutti.wire.ChoreTime
-	(*ArmShare)(nil),      // 12: tutti.wire.ArmShare
-	(*Window)(nil),        // 13: tutti.wire.Window
-	(*StartShare)(nil),    // 14: tutti.wire.StartShare
-	(*Setting)(nil),       // 15: tutti.wire.Setting
-	(*Slices)(nil),        // 16: tutti.wire.Slices
-	(*Endpoint)(nil),      // 17: tutti.wire.Endpoint
-	(*Roster)(nil),        // 18: tutti.wire.Roster
-	(*ExtendShare)(nil),   // 19: tutti.wire.ExtendShare
-	(*ProlongShare)(nil),  // 20: tutti.wire.ProlongShare
-	(*RenewFences)(nil),   // 21: tutti.wire.RenewFences
-	(*Renewal)(nil),       // 22: tutti.wire.Renewal
-	(*KillShare)(nil),     // 23: tutti.wire.KillShare
-	(*ForgetShares)(nil),  // 24: tutti.wire.ForgetShares
-	(*ReadClock)(nil),     // 25: tutti.wire.ReadClock
-	(*FromAgent)(nil),     // 26: tutti.wire.FromAgent
-	(*Trouble)(nil),       // 27: tutti.wire.Trouble
-	(*TroublesSaved)(nil), // 28: tutti.wire.TroublesSaved
-	(*CheckMachine)(nil),  // 29: tutti.wire.CheckMachine
-	(*Checked)(nil),       // 30: tutti.wire.Checked
-	(*Knock)(nil),         // 31: tutti.wire.Knock
-	(*SignalShare)(nil),   // 32: tutti.wire.SignalShare
-	(*CueShare)(nil),      // 33: tutti.wire.CueShare
-	(*Greeting)(nil),      // 34: tutti.wire.Greeting
-	(*ShareState)(nil),    // 35: tutti.wire.ShareState
-	(*Shed)(nil),          // 36: tutti.wire.Shed
-	(*Visit)(nil),         // 37: tutti.wire.Visit
-	(*Task)(nil),          // 38: tutti.wire.Task
-	(*Meeting)(nil),       // 39: tutti.wire.Meeting
-	(*NodeList)(nil),      // 40: tutti.wire.NodeList
-	(*Place)(nil),         // 41: tutti.wire.Place
-	(Outcome)(0),          // 42: tutti.wire.Outcome
-	(*Signals)(nil),       // 43: tutti.wire.Signals
-	(*End)(nil),           // 44: tutti.wire.End
-	(Wish)(0),             // 45: tutti.wire.Wish
+	(NodeStep)(0),             // 0: tutti.wire.NodeStep
+	(Chore_Kind)(0),           // 1: tutti.wire.Chore.Kind
+	(ShareState_Phase)(0),     // 2: tutti.wire.ShareState.Phase
+	(*ToAgent)(nil),           // 3: tutti.wire.ToAgent
+	(*PrepareNodes)(nil),      // 4: tutti.wire.PrepareNodes
+	(*RenewStageIns)(nil),     // 5: tutti.wire.RenewStageIns
+	(*ScriptPart)(nil),        // 6: tutti.wire.ScriptPart
+	(*DismissNodes)(nil),      // 7: tutti.wire.DismissNodes
+	(*NodeSteps)(nil),         // 8: tutti.wire.NodeSteps
+	(*NodePrograms)(nil),      // 9: tutti.wire.NodePrograms
+	(*Chore)(nil),             // 10: tutti.wire.Chore
+	(*ChoreTime)(nil),         // 11: tutti.wire.ChoreTime
+	(*ArmShare)(nil),          // 12: tutti.wire.ArmShare
+	(*Window)(nil),            // 13: tutti.wire.Window
+	(*StartShare)(nil),        // 14: tutti.wire.StartShare
+	(*Setting)(nil),           // 15: tutti.wire.Setting
+	(*Slices)(nil),            // 16: tutti.wire.Slices
+	(*Endpoint)(nil),          // 17: tutti.wire.Endpoint
+	(*Roster)(nil),            // 18: tutti.wire.Roster
+	(*ExtendShare)(nil),       // 19: tutti.wire.ExtendShare
+	(*ProlongShare)(nil),      // 20: tutti.wire.ProlongShare
+	(*RenewFences)(nil),       // 21: tutti.wire.RenewFences
+	(*Renewal)(nil),           // 22: tutti.wire.Renewal
+	(*KillShare)(nil),         // 23: tutti.wire.KillShare
+	(*ForgetShares)(nil),      // 24: tutti.wire.ForgetShares
+	(*ReadClock)(nil),         // 25: tutti.wire.ReadClock
+	(*FromAgent)(nil),         // 26: tutti.wire.FromAgent
+	(*Trouble)(nil),           // 27: tutti.wire.Trouble
+	(*TroublesSaved)(nil),     // 28: tutti.wire.TroublesSaved
+	(*CheckMachine)(nil),      // 29: tutti.wire.CheckMachine
+	(*Checked)(nil),           // 30: tutti.wire.Checked
+	(*Knock)(nil),             // 31: tutti.wire.Knock
+	(*SignalShare)(nil),       // 32: tutti.wire.SignalShare
+	(*CueShare)(nil),          // 33: tutti.wire.CueShare
+	(*Greeting)(nil),          // 34: tutti.wire.Greeting
+	(*ShareState)(nil),        // 35: tutti.wire.ShareState
+	(*Shed)(nil),              // 36: tutti.wire.Shed
+	(*ShareState_Origin)(nil), // 37: tutti.wire.ShareState.Origin
+	(*Visit)(nil),             // 38: tutti.wire.Visit
+	(*Task)(nil),              // 39: tutti.wire.Task
+	(*Meeting)(nil),           // 40: tutti.wire.Meeting
+	(*NodeList)(nil),          // 41: tutti.wire.NodeList
+	(*Place)(nil),             // 42: tutti.wire.Place
+	(Outcome)(0),              // 43: tutti.wire.Outcome
+	(*Signals)(nil),           // 44: tutti.wire.Signals
+	(*End)(nil),               // 45: tutti.wire.End
+	(Wish)(0),                 // 46: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	12, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -3677,7 +3793,7 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	7,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
 	6,  // 13: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
 	28, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	37, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	38, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
 	33, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
 	20, // 17: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
 	5,  // 18: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
@@ -3689,16 +3805,16 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	35, // 24: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
 	1,  // 25: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
 	4,  // 26: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	38, // 27: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	39, // 27: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
 	13, // 28: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
 	15, // 29: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	39, // 30: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	40, // 30: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
 	16, // 31: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
 	17, // 32: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	40, // 33: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	41, // 34: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	41, // 33: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	42, // 34: tutti.wire.Roster.places:type_name -> tutti.wire.Place
 	22, // 35: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	42, // 36: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	43, // 36: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
 	34, // 37: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
 	35, // 38: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
 	30, // 39: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
@@ -3710,18 +3826,20 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	6,  // 45: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
 	14, // 46: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
 	17, // 47: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	43, // 48: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	44, // 48: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
 	2,  // 49: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	42, // 50: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	43, // 50: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
 	17, // 51: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	44, // 52: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	45, // 52: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
 	36, // 53: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	45, // 54: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	46, // 54: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	37, // 55: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
+	13, // 56: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -3760,7 +3878,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
