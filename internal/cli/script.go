@@ -51,6 +51,7 @@ func (f *specFlags) fromScript(v *userVerb, s sbatch.Site, args []string) (*tutt
 		f.slurm = *job
 		for piece := range jobspec.EveryOption(job.Spec.Pieces) {
 			piece.GpuType = cmp.Or(f.piece.GpuType, piece.GpuType)
+			piece.OnNodeLoss = cmp.Or(f.piece.OnNodeLoss, piece.OnNodeLoss)
 		}
 		nameFile(job.Spec, text, name)
 		return job.Spec, nil

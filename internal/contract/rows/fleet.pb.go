@@ -161,6 +161,10 @@ type FleetRun struct {
 	ScriptRestarts uint32 `protobuf:"varint,223,opt,name=script_restarts,json=scriptRestarts,proto3" json:"script_restarts,omitempty"`
 	// ScriptBegan is when the last of those was given.
 	ScriptBegan int64 `protobuf:"varint,228,opt,name=script_began,json=scriptBegan,proto3" json:"script_began,omitempty"`
+	// ScriptWaited says that the script which is being replaced was never told to begin.
+	ScriptWaited bool `protobuf:"varint,229,opt,name=script_waited,json=scriptWaited,proto3" json:"script_waited,omitempty"`
+	// ZeroInGrace says that the script exited with 0 in the grace of a preemption.
+	ZeroInGrace bool `protobuf:"varint,107,opt,name=zero_in_grace,json=zeroInGrace,proto3" json:"zero_in_grace,omitempty"`
 	// Spare is how many more nodes it may lose. It is set with the status's changes.
 	Spare int32 `protobuf:"varint,224,opt,name=spare,proto3" json:"spare,omitempty"`
 	// FormerSeconds is the node-seconds of the shares that have left it.
@@ -532,6 +536,20 @@ func (x *FleetRun) GetScriptBegan() int64 {
 		return x.ScriptBegan
 	}
 	return 0
+}
+
+func (x *FleetRun) GetScriptWaited() bool {
+	if x != nil {
+		return x.ScriptWaited
+	}
+	return false
+}
+
+func (x *FleetRun) GetZeroInGrace() bool {
+	if x != nil {
+		return x.ZeroInGrace
+	}
+	return false
 }
 
 func (x *FleetRun) GetSpare() int32 {
@@ -1509,7 +1527,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xeb\f\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xb5\r\n" +
 	"\bFleetRun\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1564,7 +1582,9 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\brestored\x18\xe4\x05 \x01(\bR\brestored\x12\x1c\n" +
 	"\tlead_node\x18\xde\x01 \x01(\x05R\bleadNode\x12(\n" +
 	"\x0fscript_restarts\x18\xdf\x01 \x01(\rR\x0escriptRestarts\x12\"\n" +
-	"\fscript_began\x18\xe4\x01 \x01(\x03R\vscriptBegan\x12\x15\n" +
+	"\fscript_began\x18\xe4\x01 \x01(\x03R\vscriptBegan\x12$\n" +
+	"\rscript_waited\x18\xe5\x01 \x01(\bR\fscriptWaited\x12\"\n" +
+	"\rzero_in_grace\x18k \x01(\bR\vzeroInGrace\x12\x15\n" +
 	"\x05spare\x18\xe0\x01 \x01(\x05R\x05spare\x12&\n" +
 	"\x0eformer_seconds\x18\xe1\x01 \x01(\x01R\rformerSeconds\x12\x13\n" +
 	"\x04lags\x18\xe2\x01 \x01(\x01R\x04lags\x12*\n" +

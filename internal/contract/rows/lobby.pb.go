@@ -246,7 +246,9 @@ type Recall struct {
 	Attempt uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	By      string                 `protobuf:"bytes,2,opt,name=by,proto3" json:"by,omitempty"`
 	// Hold is put on the job as it is requeued, unless it is released first.
-	Hold          tuttiv1.Cause `protobuf:"varint,3,opt,name=hold,proto3,enum=tutti.v1.Cause" json:"hold,omitempty"`
+	Hold tuttiv1.Cause `protobuf:"varint,3,opt,name=hold,proto3,enum=tutti.v1.Cause" json:"hold,omitempty"`
+	// Heeded is the last attempt whose own request for a hold has been taken.
+	Heeded        uint32 `protobuf:"varint,4,opt,name=heeded,proto3" json:"heeded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -300,6 +302,13 @@ func (x *Recall) GetHold() tuttiv1.Cause {
 		return x.Hold
 	}
 	return tuttiv1.Cause(0)
+}
+
+func (x *Recall) GetHeeded() uint32 {
+	if x != nil {
+		return x.Heeded
+	}
+	return 0
 }
 
 // RestoreFence keeps a backup's scripts from starting, while a machine that is not heard may be running them.
@@ -938,11 +947,12 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x05asked\x18\xf0\x01 \x01(\v2\x16.tutti.v1.DependenciesR\x05asked\x12\"\n" +
 	"\fkeep_waiting\x18\xf1\x01 \x01(\bR\vkeepWaiting\x12+\n" +
 	"\x06recall\x18\x98\x02 \x01(\v2\x12.tutti.rows.RecallR\x06recall\x12\x1d\n" +
-	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\"W\n" +
+	"\tforfeited\x18\xa4\x03 \x01(\rR\tforfeited\"o\n" +
 	"\x06Recall\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x0e\n" +
 	"\x02by\x18\x02 \x01(\tR\x02by\x12#\n" +
-	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\"6\n" +
+	"\x04hold\x18\x03 \x01(\x0e2\x0f.tutti.v1.CauseR\x04hold\x12\x16\n" +
+	"\x06heeded\x18\x04 \x01(\rR\x06heeded\"6\n" +
 	"\fRestoreFence\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x12\n" +
 	"\x04span\x18\x02 \x01(\x03R\x04span\"\xb8\x02\n" +

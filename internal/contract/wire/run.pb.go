@@ -994,7 +994,7 @@ type RunStatus struct {
 	IfAlive *End `protobuf:"bytes,43,opt,name=if_alive,json=ifAlive,proto3" json:"if_alive,omitempty"`
 	// Basis says what a loss rests on.
 	Basis Basis `protobuf:"varint,45,opt,name=basis,proto3,enum=tutti.wire.Basis" json:"basis,omitempty"`
-	// ExitedWithZero says of a loss that the script did so all the same, and not because it was told to stop.
+	// ExitedWithZero says of a loss that the script did so all the same: by itself, or in the grace of a preemption.
 	ExitedWithZero bool `protobuf:"varint,46,opt,name=exited_with_zero,json=exitedWithZero,proto3" json:"exited_with_zero,omitempty"`
 	// Waiting says that the piece needs others, and that its script has not been told to begin.
 	Waiting bool `protobuf:"varint,200,opt,name=waiting,proto3" json:"waiting,omitempty"`
@@ -1456,8 +1456,10 @@ type Changes struct {
 	// Awaits says what keeps it from being whole, if anything does.
 	Awaits string `protobuf:"bytes,5,opt,name=awaits,proto3" json:"awaits,omitempty"`
 	// Loss is the first of its latest losses. A script's failure from then until felt_until is put down to it.
-	Loss          *End  `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
-	FeltUntil     int64 `protobuf:"varint,7,opt,name=felt_until,json=feltUntil,proto3" json:"felt_until,omitempty"`
+	Loss      *End  `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
+	FeltUntil int64 `protobuf:"varint,7,opt,name=felt_until,json=feltUntil,proto3" json:"felt_until,omitempty"`
+	// WaitsAgain says that a script which needs others has been started again, and has yet to be told to begin.
+	WaitsAgain    bool `protobuf:"varint,8,opt,name=waits_again,json=waitsAgain,proto3" json:"waits_again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1539,6 +1541,13 @@ func (x *Changes) GetFeltUntil() int64 {
 		return x.FeltUntil
 	}
 	return 0
+}
+
+func (x *Changes) GetWaitsAgain() bool {
+	if x != nil {
+		return x.WaitsAgain
+	}
+	return false
 }
 
 // Streak is one signal, sent so many times in a row.
@@ -1729,7 +1738,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
-	"\aawaited\x18\x03 \x01(\bR\aawaited\"\xdf\x01\n" +
+	"\aawaited\x18\x03 \x01(\bR\aawaited\"\x80\x02\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12'\n" +
 	"\x06latest\x18\x02 \x03(\v2\x0f.tutti.v1.EventR\x06latest\x12\x1f\n" +
@@ -1739,7 +1748,9 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\x06awaits\x18\x05 \x01(\tR\x06awaits\x12#\n" +
 	"\x04loss\x18\x06 \x01(\v2\x0f.tutti.wire.EndR\x04loss\x12\x1d\n" +
 	"\n" +
-	"felt_until\x18\a \x01(\x03R\tfeltUntil*\xf3\x01\n" +
+	"felt_until\x18\a \x01(\x03R\tfeltUntil\x12\x1f\n" +
+	"\vwaits_again\x18\b \x01(\bR\n" +
+	"waitsAgain*\xf3\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +

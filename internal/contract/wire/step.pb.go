@@ -242,7 +242,9 @@ type Layout struct {
 	// Cancelled is as in the last CueShare.
 	Cancelled []int32 `protobuf:"varint,200,rep,packed,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// Places has an entry for each piece of which there is word.
-	Places        []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
+	Places []*Place `protobuf:"bytes,220,rep,name=places,proto3" json:"places,omitempty"`
+	// Wish is the most that the processes below this watchdog have asked for. It comes with a refusal too.
+	Wish          Wish `protobuf:"varint,830,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +319,13 @@ func (x *Layout) GetPlaces() []*Place {
 		return x.Places
 	}
 	return nil
+}
+
+func (x *Layout) GetWish() Wish {
+	if x != nil {
+		return x.Wish
+	}
+	return Wish_WISH_UNSPECIFIED
 }
 
 // Claim asks the watchdog for CPUs and GPUs, until the connection closes. Nodes are
@@ -482,7 +491,9 @@ type Grant struct {
 	// Gpus has the numbers of the devices, for one node after another.
 	Gpus []int32 `protobuf:"varint,3,rep,packed,name=gpus,proto3" json:"gpus,omitempty"`
 	// Timing answers one, in place of all the rest.
-	Timing        *Timing `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
+	Timing *Timing `protobuf:"bytes,4,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Stale, in place of all the rest, says that the nodes have changed since the claim's layout.
+	Stale         bool `protobuf:"varint,5,opt,name=stale,proto3" json:"stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,6 +554,13 @@ func (x *Grant) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Grant) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
 }
 
 // Loss may follow a grant. It tells the watchdog that the caller's own supervisor was killed.
@@ -1946,7 +1964,7 @@ var File_tutti_wire_step_proto protoreflect.FileDescriptor
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\"x\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"x\n" +
 	"\x06Errand\x12\x16\n" +
 	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x1e\n" +
 	"\tallocator\x18\x02 \x01(\bH\x00R\tallocator\x12.\n" +
@@ -1954,14 +1972,15 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04body\"7\n" +
 	"\tReception\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
-	"\x03env\x18\x02 \x01(\fR\x03env\"\xe1\x01\n" +
+	"\x03env\x18\x02 \x01(\fR\x03env\"\x88\x02\n" +
 	"\x06Layout\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
 	"\x06roster\x18\x03 \x01(\v2\x12.tutti.wire.RosterR\x06roster\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x05R\aversion\x12\x1d\n" +
 	"\tcancelled\x18\xc8\x01 \x03(\x05R\tcancelled\x12*\n" +
-	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\"\xd0\x01\n" +
+	"\x06places\x18\xdc\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12%\n" +
+	"\x04wish\x18\xbe\x06 \x01(\x0e2\x10.tutti.wire.WishR\x04wish\"\xd0\x01\n" +
 	"\x05Claim\x12\x12\n" +
 	"\x04cpus\x18\x01 \x03(\x05R\x04cpus\x12\x1e\n" +
 	"\n" +
@@ -1975,12 +1994,13 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x05watch\x18\xdc\x01 \x01(\bR\x05watch\"0\n" +
 	"\x06Timing\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\x03R\x05fence\"q\n" +
+	"\x05fence\x18\x02 \x01(\x03R\x05fence\"\x87\x01\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\x05R\x04step\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x12\n" +
 	"\x04gpus\x18\x03 \x03(\x05R\x04gpus\x12*\n" +
-	"\x06timing\x18\x04 \x01(\v2\x12.tutti.wire.TimingR\x06timing\"\x06\n" +
+	"\x06timing\x18\x04 \x01(\v2\x12.tutti.wire.TimingR\x06timing\x12\x14\n" +
+	"\x05stale\x18\x05 \x01(\bR\x05stale\"\x06\n" +
 	"\x04Loss\"i\n" +
 	"\aDevices\x12+\n" +
 	"\x04gpus\x18\x01 \x03(\v2\x17.tutti.wire.Devices.GpuR\x04gpus\x1a1\n" +
@@ -2126,36 +2146,38 @@ var file_tutti_wire_step_proto_goTypes = []any{
 	(*StartShare)(nil),     // 26: tutti.wire.StartShare
 	(*Roster)(nil),         // 27: tutti.wire.Roster
 	(*Place)(nil),          // 28: tutti.wire.Place
+	(Wish)(0),              // 29: tutti.wire.Wish
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
 	25, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
 	26, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
 	27, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
 	28, // 3: tutti.wire.Layout.places:type_name -> tutti.wire.Place
-	5,  // 4: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
-	5,  // 5: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
-	19, // 6: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
-	11, // 7: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	15, // 8: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	10, // 9: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
-	20, // 10: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	21, // 11: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	12, // 12: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	8,  // 13: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
-	10, // 14: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
-	13, // 15: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
-	0,  // 16: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	22, // 17: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	23, // 18: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	24, // 19: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	24, // 20: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	12, // 21: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	15, // 22: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	29, // 4: tutti.wire.Layout.wish:type_name -> tutti.wire.Wish
+	5,  // 5: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
+	5,  // 6: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
+	19, // 7: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	11, // 8: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	15, // 9: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	10, // 10: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
+	20, // 11: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	21, // 12: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	12, // 13: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	8,  // 14: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	10, // 15: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
+	13, // 16: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
+	0,  // 17: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	22, // 18: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	23, // 19: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	24, // 20: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	24, // 21: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	12, // 22: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	15, // 23: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -2165,6 +2187,7 @@ func file_tutti_wire_step_proto_init() {
 	}
 	file_tutti_wire_agent_proto_init()
 	file_tutti_wire_place_proto_init()
+	file_tutti_wire_run_proto_init()
 	file_tutti_wire_step_proto_msgTypes[0].OneofWrappers = []any{
 		(*Errand_Tasks)(nil),
 		(*Errand_Allocator)(nil),

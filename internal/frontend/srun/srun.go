@@ -25,6 +25,10 @@ var ErrMPIList = errors.New("the kinds of --mpi are none, pmi2 and pmix")
 // Run is `tutti run`, which by default has one task on each node, whatever the job
 // asked for. It returns an exit code, and an error unless that is zero.
 func Run(job *step.Job, args []string) (int, error) {
+	return job.OnPresentNodes(func() (int, error) { return runOnce(job, args) })
+}
+
+func runOnce(job *step.Job, args []string) (int, error) {
 	w, err := parse(args)
 	if err != nil {
 		return badInput, err
@@ -55,7 +59,13 @@ func Slurms(job *step.Job, args []string) (int, error) {
 	if err != nil {
 		return badInput, err
 	}
-	code, err := runLines(job, lines)
+	code, err := job.OnPresentNodes(func() (int, error) {
+		fresh, err := parseLines(args) // A run fills them in from its nodes.
+		if err != nil {
+			return badInput, err
+		}
+		return runLines(job, fresh)
+	})
 	if err != nil && !job.Launched() && lines[0].startsDaemons() {
 		failLauncher(err)
 	}

@@ -74,6 +74,7 @@ func (c *Child) correctJob(row *rows.ChildJob, run *fleet.Run, was *wire.RunStat
 	if row.State == tuttiv1.State_STATE_PENDING {
 		c.decide(j)
 	}
+	c.lobby.HeedHold(row.Id, run.ID.Attempt, status.Wish)
 }
 
 // moveFence takes a job's fence from its lost attempt, and returns the job as it now is.

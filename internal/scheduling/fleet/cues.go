@@ -19,8 +19,11 @@ func (f *Fleet) Cue(id RunID, cues *wire.Cues) {
 		f.Kill(id, outcome)
 		return
 	}
-	if r.Status.Waiting && slices.Contains(cues.Begin, id.Piece) {
+	if r.awaitsCue() && slices.Contains(cues.Begin, id.Piece) {
 		f.revise(r).Waiting = false
+		if r.changed() {
+			r.Status.Changes.WaitsAgain = false
+		}
 		f.forShares(r, urgent, f.sendCues)
 	}
 	if r.script.GetHetjob() && id.Piece == 0 && len(cues.Cancel) > len(r.cancelled) {
@@ -29,10 +32,13 @@ func (f *Fleet) Cue(id RunID, cues *wire.Cues) {
 	}
 }
 
+// awaitsCue reports whether the run's present script needs other pieces, and has not been told to begin.
+func (r *Run) awaitsCue() bool { return r.Status.Waiting || r.Status.Changes.GetWaitsAgain() }
+
 // sendCues leaves out the shares that stand by for a script, which have nothing to wait for.
 func (f *Fleet) sendCues(s *share) {
 	r := s.run
-	begin := r.row.Task.Waits && !r.Status.Waiting
+	begin := r.row.Task.Waits && !r.awaitsCue() && !s.hasLeft()
 	if (begin || r.cancelled != nil) && (s.row.Lead || !r.row.Scripted) && s.mayStart() {
 		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: &wire.CueShare{Share: s.row.Id, Begin: begin, Cancelled: r.cancelled}}})
 	}

@@ -217,6 +217,7 @@ func (s *share) runsScript() bool { return s.run.row.Scripted && s.row.Lead && !
 
 // hearLost takes an agent's account of a lost share.
 func (f *Fleet) hearLost(s *share, state *wire.ShareState) {
+	f.hearWish(s.run, state)
 	f.hearShed(s, state)
 	if s.hasLeft() {
 		f.hearLeft(s, state)

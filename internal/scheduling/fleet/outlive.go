@@ -12,6 +12,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/text/hostlist"
 )
 
 // A run that has started may go on without some of its shares. Those *leave* it, and *recruits* may join it. The invariants:
@@ -69,7 +70,7 @@ func (f *Fleet) dispensable(s *share) bool {
 	case (!row.Scripted || !s.row.Lead || s.hasLeft()) && (row.Own != nil || r.hasNodesBeside(s)):
 		return true // The work goes on without it.
 	}
-	return !row.Task.NoRequeue && !r.over() && f.env.Now() < r.workEnds() && (r.replaces() || r.hasNodesBeside(s))
+	return (!row.Task.NoRequeue || r.awaitsCue()) && !r.over() && f.env.Now() < r.workEnds() && (r.replaces() || r.hasNodesBeside(s))
 }
 
 func (r *Run) hasNodesBeside(s *share) bool {
@@ -152,7 +153,7 @@ func (f *Fleet) restartByOwner(r *Run) {
 
 func (f *Fleet) restart(r *Run, due int64) {
 	if r.row.RestartBy == 0 {
-		r.row.RestartBy, r.row.LeadNode = due, r.lead.row.Nodes[0]
+		r.row.RestartBy, r.row.LeadNode, r.row.ScriptWaited = due, r.lead.row.Nodes[0], r.awaitsCue()
 	}
 	for _, s := range r.shares {
 		if !s.hasLeft() && !s.row.Kept && s.mayStart() {
@@ -166,7 +167,7 @@ func (f *Fleet) restart(r *Run, due int64) {
 func (f *Fleet) stopIfLeft(s *share) {
 	switch {
 	case !s.hasLeft():
-	case s.run.Status.Changes.GetFeltUntil() == int64(core.Never):
+	case s.run.makesGoodALoss():
 		f.sendKill(s.agent, s.row.Id, wire.Outcome_OUTCOME_NODE_FAILURE)
 	default:
 		f.sendKill(s.agent, s.row.Id, wire.Outcome_OUTCOME_CANCELLED)
@@ -176,7 +177,7 @@ func (f *Fleet) stopIfLeft(s *share) {
 // hearLeaving takes an agent's account of a share, and reports whether that has left its run.
 func (f *Fleet) hearLeaving(s *share, state *wire.ShareState) bool {
 	r, ended := s.run, state.Phase == wire.ShareState_PHASE_ENDED
-	failed := state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && !state.Killed && state.Detail != jobspec.CutShort
+	failed := state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && !state.Killed && state.Detail != jobspec.CutShort && !f.stoppedWithSite(s, state)
 	misfired := state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && s.joining() && !s.hasLeft()
 	if (failed || misfired) && (ended || state.Stopped != 0) {
 		f.outlive(s, &wire.End{At: int64(f.stopTime(s, state)), Detail: cmp.Or(state.Detail, "its node failed"), CostsTry: failed})
@@ -193,6 +194,12 @@ func (f *Fleet) hearLeaving(s *share, state *wire.ShareState) bool {
 	return s.hasLeft()
 }
 
+// stoppedWithSite reports whether a script was stopped on purpose, and its scheduler too. No node was lost,
+// and to go on would count the outage against the job's limit.
+func (f *Fleet) stoppedWithSite(s *share, state *wire.ShareState) bool {
+	return s.row.Lead && state.Detail == jobspec.StoppedWithAgent && f.stopTime(s, state) < f.ledSince.Add(jobspec.Simultaneous)
+}
+
 // succeed follows the retirement of a share that has left, and of which nothing remains.
 func (f *Fleet) succeed(s *share) {
 	switch r := s.run; {
@@ -207,12 +214,18 @@ func (f *Fleet) succeed(s *share) {
 	f.reviewSoon(s.run)
 }
 
-// hearLeft takes an agent's account of a share that left its run as it was given up. Only a script that had
-// completed before that still counts, for as long as no other has been started.
+// hearLeft takes an agent's account of a share that left its run as it was given up. Only a script that has
+// completed still counts, for as long as no other has been started. If its other nodes had been taken
+// from it by then, that is a loss, and its exit is in doubt like any that follows one.
 func (f *Fleet) hearLeft(s *share, state *wire.ShareState) {
 	r := s.run
 	completed := s == r.lostLead && state.Ran && state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !state.Killed
-	if completed && r.row.Scripted && r.row.Own == nil && int64(f.stopTime(s, state)) < s.row.GivenUp {
+	if completed && r.row.Scripted && r.row.Own == nil {
+		first, _ := hostlist.Expand(r.Status.Changes.GetFirstNodes()) // The fleet wrote the list.
+		if len(first) > len(s.row.Nodes) && int64(f.stopTime(s, state)) >= s.row.GivenUp {
+			detail := "the agent of " + f.hostList(s.row.Nodes) + " fell silent"
+			addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: s.row.GivenUp, Detail: detail})
+		}
 		f.noteStop(s, state)
 		f.judge(r)
 	}

@@ -14,6 +14,7 @@ import (
 // hear takes in an agent's account of a share. Progress must follow.
 func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	r := s.run
+	f.hearWish(r, state)
 	f.hearShed(s, state)
 	f.hearRecruit(s, state)
 	f.hearRestored(s, state)
@@ -70,11 +71,15 @@ func (f *Fleet) hear(s *share, state *wire.ShareState) {
 	}
 }
 
-// hearLaunch takes what a script's agent says of how it was started, and of what it has asked for.
-func (f *Fleet) hearLaunch(r *Run, state *wire.ShareState) {
+// hearWish comes before anything else is made of an account, whatever has become of its share.
+func (f *Fleet) hearWish(r *Run, state *wire.ShareState) {
 	if state.Wish > r.Status.Wish {
 		f.revise(r).Wish = state.Wish
 	}
+}
+
+// hearLaunch takes what a script's agent says of how it was started.
+func (f *Fleet) hearLaunch(r *Run, state *wire.ShareState) {
 	if state.Output != "" && state.Output != r.Status.Output {
 		status := f.revise(r)
 		status.Output, status.Error = state.Output, state.Error

@@ -150,8 +150,7 @@ func (f *Fleet) mend(r *Run) core.Time {
 	f.dropDrainedRecruits(r)
 	next := f.dropSilentRecruits(r)
 	if due := r.mendBy(); f.env.Now() >= due {
-		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(f.env.Now()), Detail: "it waited in vain for " + f.awaits(r), CostsTry: true})
-		f.judge(r)
+		f.stopWaiting(r)
 	} else {
 		next = min(next, due)
 	}
@@ -172,6 +171,19 @@ func (f *Fleet) mend(r *Run) core.Time {
 	}
 	return next
 }
+
+// stopWaiting ends a run whose recruits have not come. If it has lost no node, its limit is a limit like any other.
+func (f *Fleet) stopWaiting(r *Run) {
+	if now := f.env.Now(); now >= r.workEnds() && !r.makesGoodALoss() {
+		r.row.Own, r.row.OwnRan = &wire.End{Outcome: wire.Outcome_OUTCOME_TIMEOUT, At: int64(r.workEnds())}, true
+	} else {
+		addLoss(r.row.Losses, &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: int64(now), Detail: "it waited in vain for " + f.awaits(r), CostsTry: true})
+	}
+	f.judge(r)
+}
+
+// makesGoodALoss tells a run that is mending for a lost node from one that its owner has restarted.
+func (r *Run) makesGoodALoss() bool { return r.Status.Changes.GetFeltUntil() == int64(core.Never) }
 
 // mendBy returns when the run stops waiting for recruits. If nothing of it runs, nothing else would end it at its limit.
 func (r *Run) mendBy() core.Time {
@@ -274,8 +286,11 @@ func (f *Fleet) handOver(r *Run) {
 		old.row.Lead, r.lostLead = false, nil
 		f.saveShare(old)
 	}
-	r.row.ScriptRestarts++
-	r.row.ScriptBegan = int64(f.env.Now())
+	if !r.row.ScriptWaited {
+		r.row.ScriptRestarts++
+	}
+	r.row.ScriptBegan, r.row.ScriptWaited = int64(f.env.Now()), false
+	f.revise(r).Changes.WaitsAgain = r.row.Task.Waits && !r.Status.Waiting
 	f.revise(r).Port = cmp.Or(r.lead.port, r.Status.Port)
 }
 

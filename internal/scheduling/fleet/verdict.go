@@ -138,6 +138,9 @@ func (r *Run) conclude(status *wire.RunStatus, cause *wire.End) {
 // if a node has said that it took some of the script's tasks with it before that.
 func (r *Run) exitedWithZero() bool {
 	row := r.row
+	if row.ZeroInGrace {
+		return true
+	}
 	if !row.Scripted || row.Own.GetOutcome() != wire.Outcome_OUTCOME_COMPLETED {
 		return false
 	}

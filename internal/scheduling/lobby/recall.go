@@ -24,14 +24,37 @@ func (l *Lobby) Heed(id uint64, wish wire.Wish) {
 	if wish == wire.Wish_WISH_UNSPECIFIED {
 		return
 	}
-	// Word of a wish is repeated, and must not undo a release.
-	if job, ok := l.changeable(id); ok && !job.NoRequeue && !Recalled(job.Ticket, job.Attempt) {
-		var hold tuttiv1.Cause
-		if wish == wire.Wish_WISH_REQUEUE_HELD {
-			hold = tuttiv1.Cause_CAUSE_HELD
+	if job, ok := l.changeable(id); ok && !job.NoRequeue {
+		if !l.HeedHold(id, job.Attempt, wish) && !Recalled(job.Ticket, job.Attempt) {
+			l.recall(id, job, itself, 0)
 		}
-		l.recall(id, job, "the job", hold)
 	}
+}
+
+// itself is who a job's own requests are from.
+const itself = "the job"
+
+// HeedHold takes the wish of any attempt, however late it is heard, and reports whether it was a new request for
+// a hold. Word of one is repeated, and must not undo a release. A later attempt that has begun is stopped for it.
+func (l *Lobby) HeedHold(id uint64, attempt uint32, wish wire.Wish) bool {
+	job, ok := l.changeable(id)
+	if !ok || job.NoRequeue || wish != wire.Wish_WISH_REQUEUE_HELD || attempt <= job.Ticket.GetRecall().GetHeeded() {
+		return false
+	}
+	t := revised(job.Ticket)
+	t.Recall = proto.CloneOf(cmp.Or(t.Recall, &rows.Recall{}))
+	t.Recall.Heeded = attempt
+	if job.Begun || attempt == job.Attempt {
+		job.Ticket = t
+		l.recall(id, job, itself, tuttiv1.Cause_CAUSE_HELD)
+		return true
+	}
+	if t.Hold != tuttiv1.Cause_CAUSE_HELD_BY_ADMIN {
+		t.Hold = tuttiv1.Cause_CAUSE_HELD
+	}
+	l.host.Note(id, "held by "+itself)
+	l.saveTries(id, t)
+	return true
 }
 
 func (l *Lobby) recall(id uint64, job Job, by string, hold tuttiv1.Cause) {
@@ -39,7 +62,7 @@ func (l *Lobby) recall(id uint64, job Job, by string, hold tuttiv1.Cause) {
 	if was := t.Recall.GetHold(); was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN || hold == 0 {
 		hold = was
 	}
-	t.Recall = &rows.Recall{Attempt: job.Attempt, By: by, Hold: hold}
+	t.Recall = &rows.Recall{Attempt: job.Attempt, By: by, Hold: hold, Heeded: t.Recall.GetHeeded()}
 	l.host.SetTicket(id, t)
 	l.host.Recall(id)
 }

@@ -142,7 +142,7 @@ func (l *Lobby) setHold(id uint64, hold tuttiv1.Cause, by string) {
 	t, a := revised(job.Ticket), l.arrays[job.Ticket.GetArray()]
 	t.Hold = hold
 	if t.Recall.GetHold() != 0 {
-		t.Recall = &rows.Recall{Attempt: t.Recall.Attempt, By: t.Recall.By}
+		t.Recall = &rows.Recall{Attempt: t.Recall.Attempt, By: t.Recall.By, Heeded: t.Recall.Heeded}
 	}
 	if hold == 0 {
 		t.Tries, t.TriesBefore, t.LastTry, t.Restored = 0, 0, "", 0

@@ -28,15 +28,17 @@ func (r *runner) sendCues(w *workflow, runs []*wire.RunStatus) {
 	done := w.workHasEnded(runs)
 	for _, pt := range w.parts {
 		cues := &wire.Cues{Job: w.id, Attempt: w.row.Attempt, Cancel: w.row.Cancelled}
+		var again bool
 		for _, piece := range pt.pieces {
 			switch {
 			case done && w.spec.Pieces[piece].Service && every(jobspec.NeededBy(w.spec.Pieces, piece), func(i int) bool { return hasEnded(runs[i]) }):
 				cues.Finish = append(cues.Finish, int32(piece))
-			case !done && runs[piece].GetWaiting() && w.awaited(runs, piece) == nil:
+			case !done && awaitsCue(runs[piece]) && w.awaited(runs, piece) == nil:
+				again = again || runs[piece].Changes.GetWaitsAgain() && runs[piece].Outcome == wire.Outcome_OUTCOME_UNSPECIFIED
 				cues.Begin = append(cues.Begin, int32(piece))
 			}
 		}
-		if pt.link.open && !pt.ended() && pt.cued.add(cues) {
+		if pt.link.open && !pt.ended() && (pt.cued.add(cues) || again) {
 			r.send(pt.link, &wire.ToChild{Body: &wire.ToChild_Cues{Cues: cues}})
 		}
 	}
@@ -55,6 +57,8 @@ func (c *cued) add(cues *wire.Cues) bool {
 	}
 	return *c != before
 }
+
+func awaitsCue(run *wire.RunStatus) bool { return run.GetWaiting() || run.GetChanges().GetWaitsAgain() }
 
 func hasEnded(run *wire.RunStatus) bool { return run.GetEnded() != 0 }
 
@@ -77,7 +81,7 @@ func (w *workflow) awaited(runs []*wire.RunStatus, piece int) (awaited []int) {
 // describeWait says for what the first piece that still waits does so, or returns "".
 func (w *workflow) describeWait(runs []*wire.RunStatus) string {
 	for piece, run := range runs {
-		if awaited := w.awaited(runs, piece); awaited != nil && run.GetWaiting() && run.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+		if awaited := w.awaited(runs, piece); awaited != nil && awaitsCue(run) && run.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
 			return jobspec.PieceLabel(w.spec.Pieces, piece) + " waits for " + w.list(awaited) + " to be ready"
 		}
 	}

@@ -155,6 +155,7 @@ func (r *runner) correctLoss(l *link, job uint64, attempt uint32, pieces []*wire
 		if !w.begun() {
 			r.followVerdict(w)
 		}
+		r.lobby.HeedHold(job, attempt, jobspec.WishOf(loss.Runs...))
 	}
 	r.dropHeardLosses(job)
 	if wasFenced && r.live[job] != nil {

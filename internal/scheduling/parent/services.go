@@ -52,6 +52,9 @@ func (r *runner) resultsOf(w *workflow, runs []*wire.RunStatus) []*wire.RunStatu
 	return all
 }
 
+// killedCode is that of a script that had SIGKILL, which is no answer to another's exit.
+const killedCode = 137
+
 // outlivedWork marks a service whose end, of whatever kind, came after every other piece had completed.
 func (w *workflow) outlivedWork(runs []*wire.RunStatus, v verdict) bool {
 	if !w.spec.Pieces[v.piece].Service {
@@ -67,7 +70,12 @@ func (w *workflow) outlivedWork(runs []*wire.RunStatus, v verdict) bool {
 			last.At = max(last.At, int64(jobspec.Stopped(run)))
 		}
 	}
-	return jobspec.Cause(last, v.end()) == 0
+	end := v.end()
+	if end.Outcome == wire.Outcome_OUTCOME_FAILED && v.run.GetExitCode() != killedCode {
+		// A service can see its last client go, and exit, in less time than two machines agree on.
+		end.At += int64(jobspec.Simultaneous)
+	}
+	return jobspec.Cause(last, end) == 0
 }
 
 // asScript returns the run of a piece with a script, marked as unstarted if that was never told to begin.

@@ -11,7 +11,20 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-var errNodeLost = errors.New("the job has lost this node")
+var (
+	errNodeLost     = errors.New("the job has lost this node")
+	errNodesChanged = errors.New("the job's nodes changed while the step waited for its turn")
+)
+
+// OnPresentNodes calls run, which joins the job and runs a step, afresh whenever the nodes change before the step's turn.
+func (j *Job) OnPresentNodes(run func() (int, error)) (int, error) {
+	for {
+		if code, err := run(); !errors.Is(err, errNodesChanged) {
+			return code, err
+		}
+		j.own.allocator.Close()
+	}
+}
 
 // Watch gives see the layout of this process's job, and then each later one, until it returns false or ctx ends.
 func Watch(ctx context.Context, see func(*wire.Layout) bool) error {

@@ -116,10 +116,13 @@ func (g *Group) readLayout() error {
 func (g *Group) await(claim *wire.Claim) (*wire.Grant, error) {
 	grant := &wire.Grant{}
 	g.link.Send(claim)
-	return grant, g.missedTurn(g.link.Receive(grant))
+	return grant, g.missedTurn(grant, g.link.Receive(grant))
 }
 
-func (g *Group) missedTurn(err error) error {
+func (g *Group) missedTurn(grant *wire.Grant, err error) error {
+	if grant.Stale {
+		return errNodesChanged
+	}
 	if err == nil {
 		return nil
 	}

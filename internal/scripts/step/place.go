@@ -121,7 +121,7 @@ func (p *Part) awaitTurn(claim *wire.Claim) (*wire.Grant, error) {
 	if !patience.Stop() {
 		return nil, errors.New("the job's other steps have the CPUs or GPUs, and --immediate allows no longer wait")
 	}
-	return grant, p.missedTurn(err)
+	return grant, p.missedTurn(grant, err)
 }
 
 // place waits for a part's turn, and returns its tasks by rank, and the step's number in its

@@ -24,11 +24,14 @@ const (
 
 // CallRoll asks the other nodes of a script that has exited whether they still stand by for it. It reports
 // whether all of those in its roster do, which may be nil, and lists the het groups of which all do.
-func CallRoll(order *wire.StartShare, roster *wire.Roster) (whole bool, pieces []int32) {
+// A node that answers may never be heard by a scheduler, so its wish is added to wishes.
+func CallRoll(order *wire.StartShare, roster *wire.Roster, wishes *Wished) (whole bool, pieces []int32) {
 	ctx, cancel := context.WithTimeout(context.Background(), rollPatience)
 	defer cancel()
 	return round(func(way []*wire.Endpoint, layout *wire.Layout) error {
-		return call(ctx, way, func(link *Link) error { return link.Receive(layout) })
+		err := call(ctx, way, func(link *Link) error { return link.Receive(layout) })
+		wishes.Add(layout.Wish)
+		return err
 	}).all(order, roster)
 }
 

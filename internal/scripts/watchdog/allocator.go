@@ -9,6 +9,7 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/step"
 )
 
@@ -59,9 +60,9 @@ func (a *allocator) serve(conn *net.UnixConn) {
 	t := &turn{Claim: &wire.Claim{}, granted: make(chan struct{})}
 	if ours && allocates {
 		t.layout = a.layout()
-		link.Send(a.withCancelled(t.layout.Layout))
+		link.Send(a.withNews(t.layout.Layout))
 	} else {
-		link.Send(&wire.Layout{Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
+		link.Send(&wire.Layout{Wish: a.memory.wished.Most(), Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
 	}
 	if !ours || link.Receive(t.Claim) != nil {
 		return
@@ -94,12 +95,13 @@ func (a *allocator) serve(conn *net.UnixConn) {
 	}
 }
 
-// withCancelled adds which of a hetjob's pieces have been cancelled.
-func (a *allocator) withCancelled(layout *wire.Layout) *wire.Layout {
-	if !a.order.Task.Script.Hetjob {
-		return layout
+// withNews adds what has been wished here, and which of a hetjob's pieces have been cancelled.
+func (a *allocator) withNews(layout *wire.Layout) *wire.Layout {
+	layout = &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Places: layout.Places, Wish: a.memory.wished.Most()}
+	if a.order.Task.Script.Hetjob {
+		layout.Cancelled = findCues(a.folder, a.memory).Cancelled
 	}
-	return &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Places: layout.Places, Cancelled: findCues(a.folder, a.memory).Cancelled}
+	return layout
 }
 
 // enter queues a claim, unless it is malformed.
@@ -108,12 +110,13 @@ func (a *allocator) enter(t *turn) bool {
 		slices.ContainsFunc(t.Candidates, func(n int32) bool { return n < 0 || int(n) >= len(t.layout.slots) }) {
 		return false
 	}
+	present := a.layout()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, slot := range t.layout.slots {
 		a.used = append(a.used, make([]int32, max(0, int(slot)+1-len(a.used)))...)
 	}
-	if !a.admit(t) {
+	if !a.admit(t, present) {
 		a.waiting = append(a.waiting, t)
 	}
 	return true
@@ -121,6 +124,7 @@ func (a *allocator) enter(t *turn) bool {
 
 // leave gives a step's CPUs and GPUs to the oldest claims that they can meet.
 func (a *allocator) leave(t *turn) {
+	present := a.layout()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for i, n := range t.grant.GetNodes() {
@@ -129,12 +133,18 @@ func (a *allocator) leave(t *turn) {
 	for _, g := range t.gpus {
 		delete(a.gpus, g)
 	}
-	a.waiting = slices.DeleteFunc(a.waiting, func(next *turn) bool { return next == t || a.admit(next) })
+	a.waiting = slices.DeleteFunc(a.waiting, func(next *turn) bool { return next == t || a.admit(next, present) })
 }
 
 // admit grants a claim if there is room, on the least used nodes. A step that
-// wants more CPUs than a node has may have it to itself.
-func (a *allocator) admit(t *turn) bool {
+// wants more CPUs than a node has may have it to itself. One that chose among
+// other nodes than the present ones is sent back to choose again.
+func (a *allocator) admit(t *turn, present *layout) bool {
+	if len(t.Cpus) > 0 && t.layout.Roster.GetVersion() < present.Roster.GetVersion() && jobspec.Outlives(a.order.Task.OnNodeLoss) {
+		t.grant = &wire.Grant{Stale: true}
+		close(t.granted)
+		return true
+	}
 	cpus, used := t.layout.Roster.GetCpus(), func(n int32) int32 { return a.used[t.layout.slots[n]] }
 	byUse := func(m, n int32) int { return cmp.Compare(used(m), used(n)) }
 	rest := slices.Clone(t.Candidates)
