@@ -49,7 +49,7 @@ func (s *bridgedSite) preemptBy(flag string) {
 	}
 	fill("low", "prompt", "exit 1")
 	stubborn, bystander := fill("low", "stubborn", ":"), fill("safe", "bystander", ":")
-	own := s.workflow("", `[ -e told-own ] && exit; trap 'date +%s.%N > told-own; exit' TERM; echo > up-own; while :; do sleep 0.1; done`)
+	own := s.workflow("", `[ -e told-own ] && exit; trap 'date +%s.%N > told-own; exit 1' TERM; echo > up-own; while :; do sleep 0.1; done`)
 	own.Pieces, own.Preemptible, own.Limit = own.Pieces[1:], true, 3600
 	victim := s.submit(own).Id
 	s.read("up-own")

@@ -88,7 +88,7 @@ func TestAnUrgentWorkflowEvictsAtTwoSitesAndItsVictimStopsAtBoth(t *testing.T) {
 	join(home, coast, 45*time.Millisecond)
 	home.offer(coast)
 	coast.offer(home)
-	const saves = `trap 'sleep 1; echo > saved; exit' TERM; echo > attempt$TUTTI_ATTEMPT; while sleep 0.1; do :; done; sleep 9`
+	const saves = `trap 'sleep 1; echo > saved; exit 1' TERM; echo > attempt$TUTTI_ATTEMPT; while sleep 0.1; do :; done; sleep 9`
 	victim, urgent := coast.across(home, saves, saves), home.across(coast, "test -e saved", "test -e saved")
 	victim.Preemptible, victim.Grace, victim.Limit = true, new(20.0), 3000
 	urgent.Urgent, urgent.Account, urgent.Pieces[0].Nodes, urgent.Pieces[1].Nodes = true, "shift", 4, 4

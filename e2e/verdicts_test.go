@@ -42,7 +42,7 @@ func TestARestartWhoseGraceReachesTheLimitTimesOut(t *testing.T) {
 	id := s.submit(spec).Id
 	s.read("up")
 	s.nodesNow(id)
-	s.typed(fmt.Sprint("tutti restart-piece ", id))
+	s.typed(fmt.Sprint("tutti restart-piece ", id, "+0"))
 	job := s.await(id, "the attempt's end", func(job *tuttiv1.Job) bool { return job.Ended != 0 || job.Attempt > 1 })
 	if job.Summary.State != tuttiv1.State_STATE_TIMEOUT || !strings.Contains(job.String(), "to start it again") {
 		t.Errorf("job = %v", job)

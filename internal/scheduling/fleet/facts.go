@@ -43,7 +43,6 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	if script {
 		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
 		row.ZeroInGrace = row.ZeroInGrace || s.runsScript() && zeroInGrace(state)
-		f.noteCut(r, end)
 	}
 	if was := r.Status; script && (state.ExitCode != was.ExitCode || state.HeldUp != was.HeldUp || len(state.WholePieces) > len(was.WholePieces)) {
 		status := f.revise(r)
@@ -74,19 +73,6 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 // zeroInGrace reports whether a script that was told to make way exited with 0. It may have finished, or only saved.
 func zeroInGrace(state *wire.ShareState) bool {
 	return state.Outcome == wire.Outcome_OUTCOME_PREEMPTED && state.Phase == wire.ShareState_PHASE_ENDED && state.Ran && !state.Inferred && state.ExitCode == 0
-}
-
-// noteCut puts a script's failure down to a machine that neither it nor the scheduler could reach, even if that comes back.
-func (f *Fleet) noteCut(r *Run, exit *wire.End) {
-	if exit.Outcome != wire.Outcome_OUTCOME_FAILED || r.row.Whole || r.row.Own != nil || r.row.Task.NoRequeue {
-		return
-	}
-	for _, s := range r.shares {
-		if !s.row.Lead && !s.hasLeft() && s.started && s.agent.state == silent && int64(s.agent.foundSilent) <= exit.At {
-			addLoss(r.row.Losses, s.failure(f.hostList(s.row.Nodes)+" was out of reach when its script failed"))
-			return
-		}
-	}
 }
 
 // saysMore reports whether one share's own end should stand for its run's, in place of another.
