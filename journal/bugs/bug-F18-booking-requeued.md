@@ -8,4 +8,4 @@
 
 **Fix.** All shares are told.
 
-**Test.** It has no Go test yet.
+**Test.** `TestABookingMayNotAskForItsRequeueOnAnotherNode`.

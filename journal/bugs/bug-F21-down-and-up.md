@@ -8,4 +8,4 @@
 
 **Fix.** A script that was stopped on purpose before the present leader began is a loss of the whole run, which is requeued. An unplanned outage of the whole site is not covered.
 
-**Test.** It has no Go test yet.
+**Test.** `TestAJobThatReplacesNodesIsRequeuedByAStopOfItsSite`.

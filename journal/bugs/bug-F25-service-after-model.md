@@ -8,4 +8,4 @@
 
 **Fix.** The failure is given 0.25 s, unless it was by SIGKILL. The cost is that a service which really fails first is excused, if all the others exit with 0 within that time.
 
-**Test.** It has no Go test yet.
+**Test.** `TestAServiceMayFailAsItsModelHangsUp`.
