@@ -19,7 +19,16 @@ type Stream interface {
 	io.ReadWriteCloser
 	// Apart returns for how long the node has been out of reach, or zero.
 	Apart() time.Duration
+	// Own reports whether the job is the caller's, at the caller's site. If not, others can read what is sent.
+	Own() bool
 }
+
+type stream struct {
+	*tether.Conn
+	own bool
+}
+
+func (s stream) Own() bool { return s.own }
 
 // Visit opens a stream to one of a job's nodes, and returns it with that node's name. What is said on it is
 // private to the tutti program. It passes through one of the cluster's replicas, and moves to another if that fails.
@@ -57,5 +66,5 @@ func (c *Client) meet(ctx context.Context, request *tuttiv1.VisitRequest) (Strea
 	if err != nil {
 		return nil, "", fmt.Errorf("%s was asked, and %w", response.Node, err)
 	}
-	return conn, response.Node, nil
+	return stream{conn, !abroad && response.Owner == c.User()}, response.Node, nil
 }

@@ -153,14 +153,18 @@ func TestAPartnerRefusesAReplicaThatItsSiteHasRevoked(t *testing.T) {
 	}
 }
 
-func TestAGuestRunsStepsOnAllItsNodes(t *testing.T) {
-	t.Parallel()
-	// As on a deployed node, every account may run the program and enter the site's folder.
-	program := filepath.Join(openFolder(t), "tutti")
-	home, coast := newFacility(t, "home", "ash", 0), facilityOf(t, program, "coast", "petrel", 4*time.Minute, "nodes_per_agent = 1")
+// openFacility is coast, where every account may run the program and enter the site's folder, as on a deployed node.
+func openFacility(t *testing.T, ahead time.Duration, keys ...string) *facility {
+	coast := facilityOf(t, filepath.Join(openFolder(t), "tutti"), "coast", "petrel", ahead, keys...)
 	for _, dir := range []string{string(coast.Folder), filepath.Dir(string(coast.Folder))} {
 		check(t, os.Chmod(dir, 0o711))
 	}
+	return coast
+}
+
+func TestAGuestRunsStepsOnAllItsNodes(t *testing.T) {
+	t.Parallel()
+	home, coast := newFacility(t, "home", "ash", 0), openFacility(t, 4*time.Minute, "nodes_per_agent = 1")
 	join(home, coast, 17*time.Millisecond)
 	coast.offer(home)
 	spec := home.across(coast, "true", `set -e

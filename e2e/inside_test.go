@@ -64,6 +64,9 @@ func TestACommandRunsInsideItsOwnersJob(t *testing.T) {
 	if out != strings.Join(sea, " own\n")+" own\n" || code != 0 {
 		t.Errorf("srun exited with %d and said %q", code, out)
 	}
+	if out, _ := s.slurmShell()(fmt.Sprintf("SLURM_LABELIO=1 SLURM_MINE=own srun --jobid=%d --overlap -n1 printenv SLURM_MINE", id)); out != "0: own\n" {
+		t.Errorf("with variables of Slurm's form, srun said %q", out)
+	}
 	s.touch("end")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 	s.wantFrom(s.visitor("exec", id, "--", "true"), 1, "is not running")

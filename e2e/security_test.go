@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"os"
 	"strings"
@@ -88,4 +91,51 @@ func TestSchedulersListenOnLoopbackOnly(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAnAdminsStepInAUsersJobHasOnlyTheVariablesThatItNames(t *testing.T) {
+	t.Parallel()
+	s := openFacility(t, 0)
+	spec := s.spec(1, time.Minute, "sleep 60")
+	id := must(s.as(guestAccount(t).Username).Submit(s.ctx, spec))(t).Id
+	s.await(id, "its start", inState(tuttiv1.State_STATE_RUNNING))
+	s.wantOnlyNamedVariables("TUTTI_CREDENTIAL="+must(s.IssueUser("ops", true))(t), fmt.Sprint(id))
+}
+
+func TestAStepAtAPartnerHasOnlyTheVariablesThatItNames(t *testing.T) {
+	t.Parallel()
+	home, host := newFacility(t, "inland", "ash", 0), openFacility(t, 0)
+	join(home, host, time.Millisecond)
+	host.offer(home)
+	home.wantOnlyNamedVariables("", fmt.Sprint(home.running(home.across(host, "sleep 60", "sleep 60")).Summary.Id, "+1"))
+}
+
+func (s *site) wantOnlyNamedVariables(setting, job string) {
+	s.Helper()
+	run, token := s.slurmShell(), rand.Text()
+	for options, want := range map[string]string{"": "<>", "--export=NONE": "<>", "--export=ALL,NAMED": "<given>", "--pty": "<>", "--pty --export=ALL,NAMED": "<given>"} {
+		// The owner can read the variables of any process in the job, such as the step's srun.
+		look := `grep -lsz "^TUTTI_JOB_ID=" $(grep -lsz "^TOKEN=` + token + `" /proc/[0-9]*/environ) /dev/null; echo "<$TOKEN$NAMED>"`
+		out, code := run(fmt.Sprintf("%s TOKEN=%s NAMED=given srun --jobid %s --overlap %s /bin/sh -c '%s' </dev/null", setting, token, job, options, look))
+		if !strings.HasSuffix(strings.TrimSpace(out), want) || strings.Contains(out, "environ") || code != 0 {
+			s.Errorf("srun %s exited with %d and said %q, want %q", options, code, out, want)
+		}
+	}
+}
+
+func TestACommandInAJobTakesNoInputOnceItsCredentialHasExpired(t *testing.T) {
+	const life = 15 * time.Second
+	sh, s := newOperatedSite(t, smallSite)
+	id := s.running(s.spec(1, time.Hour, untilEnd)).Summary.Id
+	sh.run(0, "credential", "ops", "--admin", "--valid", life.String())
+	expired := time.After(life + time.Second)
+	visit := s.visitor("exec", id, "--credential", sh.home+"/ops.pem", "--", "sh", "-c", "echo > inside; exec tee typed")
+	in := must(visit.StdinPipe())(t)
+	check(t, visit.Start())
+	s.read("inside")
+	<-expired
+	must(io.WriteString(in, "too late\n"))(t)
+	s.wantFrom(s.visitor("exec", id, "--", "sh", "-c", "sleep 2; test ! -s typed"), 0, "")
+	check(t, visit.Process.Kill())
+	_ = visit.Wait()
 }

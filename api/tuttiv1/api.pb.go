@@ -6552,7 +6552,9 @@ type VisitResponse struct {
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Node    string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// Token leads to the node for a few seconds: from any of that cluster's replicas, or from the parent's leader if it is a partner's.
-	Token         string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	Token string `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
+	// Owner is the job's, who can read whatever is sent.
+	Owner         string `protobuf:"bytes,4,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6604,6 +6606,13 @@ func (x *VisitResponse) GetNode() string {
 func (x *VisitResponse) GetToken() string {
 	if x != nil {
 		return x.Token
+	}
+	return ""
+}
+
+func (x *VisitResponse) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -7613,11 +7622,12 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05piece\x18\x02 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04node\x18\x03 \x01(\tR\x04node\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\bR\x05files\"S\n" +
+	"\x05files\x18\x04 \x01(\bR\x05files\"i\n" +
 	"\rVisitResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x14\n" +
-	"\x05token\x18\x03 \x01(\tR\x05token*k\n" +
+	"\x05token\x18\x03 \x01(\tR\x05token\x12\x14\n" +
+	"\x05owner\x18\x04 \x01(\tR\x05owner*k\n" +
 	"\bNodeLoss\x12\x19\n" +
 	"\x15NODE_LOSS_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11NODE_LOSS_REQUEUE\x10\x01\x12\x15\n" +

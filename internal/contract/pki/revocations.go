@@ -23,6 +23,9 @@ import (
 // ErrRevoked refuses the holder of a revoked credential.
 var ErrRevoked = errors.New("the credential has been revoked: ask an admin for a new one")
 
+// ErrExpired refuses the holder of a credential whose time is up.
+var ErrExpired = errors.New("the credential has expired: ask an admin for a new one")
+
 // A holder is whom a credential names, in whatever role.
 type holder struct {
 	user string
@@ -66,6 +69,19 @@ func (r *Revocations) Check(id Identity) error {
 		return ErrRevoked
 	}
 	return nil
+}
+
+// Caller returns who is at the other end of a connection, unless their credential has been revoked or has expired.
+// A connection outlasts its handshake, so this is asked again for as long as it is used.
+func (r *Revocations) Caller(state *tls.ConnectionState) (Identity, error) {
+	id, err := Peer(state)
+	if err != nil {
+		return id, err
+	}
+	if time.Now().After(state.PeerCertificates[0].NotAfter) {
+		return id, ErrExpired
+	}
+	return id, r.Check(id)
 }
 
 // CheckPeer is Check for the replica at the other end of a connection.

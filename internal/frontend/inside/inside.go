@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 	"time"
 
@@ -27,6 +28,8 @@ type Request struct {
 	Node       string
 	Terminal   bool
 	Interrupts step.Interrupts
+	// Unnamed has those of the caller's variables that they did not name. No other user or site is given them.
+	Unnamed []string
 	step.Command
 }
 
@@ -54,6 +57,9 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 		return 1, err
 	}
 	defer visit.Close()
+	if conn.Own() {
+		r.Env = slices.Concat(r.Unnamed, r.Env)
+	}
 	r.Env = append(r.Env, "TUTTI_NODE="+node, "SLURMD_NODENAME="+node)
 	if r.Terminal {
 		r.Window, r.Env = r.window(), append(r.Env, "TERM="+cmp.Or(os.Getenv("TERM"), "dumb"))

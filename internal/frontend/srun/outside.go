@@ -1,12 +1,14 @@
 package srun
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
 	"strings"
 
 	"tutti/internal/frontend/inside"
+	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 	"tutti/internal/text/hostlist"
@@ -35,9 +37,10 @@ func FromOutside(args []string) (*inside.Request, error) {
 	}
 	r := &inside.Request{Job: w.job, Terminal: flags.Changed("pty"), Interrupts: step.Interrupts{First: replyOf(flags, true)}}
 	r.Dir, _ = os.Getwd() // Without one, the script's will do.
-	if w.export == "ALL" || !r.Terminal {
-		r.Env = slices.DeleteFunc(os.Environ(), speaksOfAJob)
+	if !flags.Changed("export") {
+		w.export = cmp.Or(os.Getenv("SRUN_EXPORT_ENV"), w.export)
 	}
+	r.Env, r.Unnamed = exported(w.export, r.Terminal)
 	if !r.Terminal {
 		r.Args = slices.Concat([]string{"srun"}, withoutJobID(options), command)
 		return r, nil
@@ -61,11 +64,25 @@ func FromOutside(args []string) (*inside.Request, error) {
 	return r, nil
 }
 
+// exported divides the caller's variables into those that --export names or that stand for options, and the rest.
+// The job's srun finds the command with the rest, and then applies --export. A terminal has no srun to do that.
+func exported(export string, terminal bool) (named, rest []string) {
+	items := sbatch.SplitExport(export)
+	for _, entry := range slices.DeleteFunc(os.Environ(), speaksOfAJob) {
+		name, _, _ := strings.Cut(entry, "=")
+		if slices.Contains(items, name) || slices.ContainsFunc(inputs, func(input [2]string) bool { return input[0] == name }) {
+			named = append(named, entry)
+		} else if !terminal || exportsAll(items) || alwaysPassed(entry) {
+			rest = append(rest, entry)
+		}
+	}
+	return append(named, assignments(items)...), rest
+}
+
 // speaksOfAJob reports whether a variable must come from the job, and not from its visitor.
 func speaksOfAJob(entry string) bool {
-	return slices.ContainsFunc([]string{"TUTTI_", "SLURM", "CUDA_VISIBLE_DEVICES=", "ROCR_VISIBLE_DEVICES=", "TMPDIR="}, func(prefix string) bool {
-		return strings.HasPrefix(entry, prefix)
-	})
+	return jobenv.DescribesRun(entry) || jobenv.PicksGPUs(entry) || jobenv.WiresUp(entry) ||
+		slices.ContainsFunc([]string{"TUTTI_", "SLURM_CONF=", "TMPDIR="}, func(prefix string) bool { return strings.HasPrefix(entry, prefix) })
 }
 
 // withoutJobID drops that option, since a cluster that keeps its own Slurm knows the job by another id.

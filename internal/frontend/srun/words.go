@@ -156,13 +156,22 @@ func (w *words) readModes() (err error) {
 // settle fits a line to the environment of the group in which it is to run.
 func (w *words) settle(env []string) {
 	items := sbatch.SplitExport(w.export)
-	all := slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
+	all := exportsAll(items)
 	w.Env = slices.DeleteFunc(slices.Clone(env), func(entry string) bool {
 		name, _, _ := strings.Cut(entry, "=")
 		return !all && !alwaysPassed(entry) && !slices.Contains(items, name)
 	})
-	w.Env = append(w.Env, slices.DeleteFunc(items, func(item string) bool { return strings.IndexByte(item, '=') < 1 })...)
+	w.Env = append(w.Env, assignments(items)...)
 	w.GPUs.OnNode = min(jobenv.Count(env, "SLURM_GPUS_ON_NODE"), mostGPUs)
+}
+
+func exportsAll(items []string) bool {
+	return slices.ContainsFunc(items, func(item string) bool { return strings.EqualFold(item, "ALL") })
+}
+
+// assignments returns the items of an --export that have values.
+func assignments(items []string) []string {
+	return slices.DeleteFunc(slices.Clone(items), func(item string) bool { return strings.IndexByte(item, '=') < 1 })
 }
 
 // inherit takes what the command line leaves open from what the job asked for.

@@ -97,9 +97,7 @@ func (l *link) forHome(m *wire.ToParent) *wire.ToParent {
 			report.Reason = whyGivenUp(report.Reason)
 		}
 		for _, run := range report.GetPieces() {
-			nameNoJob(run)
-		}
-		for _, run := range report.GetPieces() {
+			veil(run)
 			run.HostJob = l.localID(report.Job)
 		}
 	}

@@ -146,8 +146,8 @@ func whyGivenUp(reason string) string {
 	return "its site could not keep its nodes for the start"
 }
 
-// nameNoJob does the same for a run, which may have been stopped for another job, or have found one on its node.
-func nameNoJob(run *wire.RunStatus) {
+// veil does the same for a run, which may have been stopped for another job, have found one on its node, or have lost a node to an admin's program.
+func veil(run *wire.RunStatus) {
 	texts := []*string{&run.Detail}
 	for _, event := range run.Changes.GetLatest() {
 		texts = append(texts, &event.Text)
@@ -156,6 +156,7 @@ func nameNoJob(run *wire.RunStatus) {
 		texts = append(texts, &loss.Detail)
 	}
 	for _, text := range texts {
+		*text = jobspec.WithoutProgramsWords(*text)
 		before, after, _ := strings.Cut(*text, "job ")
 		if rest := strings.TrimLeft(after, "0123456789"); rest != after && !namesOwnJob(before) {
 			*text = before + "another job" + rest

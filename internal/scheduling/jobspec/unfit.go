@@ -23,3 +23,14 @@ var unfitReasons = []string{LaunchFailed, PrologFailed, EpilogFailed, HealthFail
 func IsUnfit(reason string) bool {
 	return slices.ContainsFunc(unfitReasons, func(start string) bool { return strings.HasPrefix(reason, start) })
 }
+
+// WithoutProgramsWords cuts a text where it begins to quote a prolog, an epilog or a health check.
+func WithoutProgramsWords(text string) string {
+	for _, start := range []string{PrologFailed, EpilogFailed, HealthFailed} {
+		if before, _, quotes := strings.Cut(text, start); quotes {
+			open := max(0, strings.Count(before, "(")-strings.Count(before, ")"))
+			text = before + strings.TrimSuffix(start, ": ") + strings.Repeat(")", open)
+		}
+	}
+	return text
+}

@@ -81,7 +81,10 @@ func Restore(key core.Key, value []byte) (_ []byte, keep bool, _ error) {
 	return value, true, err
 }
 
-// holdOn returns the hold that a job has, or will have once its attempt is over.
+// holdOn returns the hold that a job has, or will have once its attempt is over. An admin's outranks any other.
 func holdOn(t *rows.Ticket) tuttiv1.Cause {
+	if hold := t.GetRecall().GetHold(); hold == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN {
+		return hold
+	}
 	return cmp.Or(t.GetHold(), t.GetRestored(), t.GetRecall().GetHold())
 }

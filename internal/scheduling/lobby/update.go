@@ -127,7 +127,7 @@ func (l *Lobby) checkHold(c *rows.Change, named uint64, ids []uint64) error {
 		if job.Begun {
 			late++
 		}
-		if job.Ticket.GetHold() == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && *c.Hold == 0 && !c.Admin {
+		if holdOn(job.Ticket) == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && *c.Hold == 0 && !c.Admin {
 			return connect.Errorf(connect.CodePermissionDenied, "an admin holds job %d, so only an admin may release it", id)
 		}
 	}

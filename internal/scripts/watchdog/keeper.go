@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -136,41 +135,6 @@ func readTail(r io.Reader) (tail []byte) {
 			return tail
 		}
 	}
-}
-
-// checkProgram refuses a program that another user could change, or put another in the place of.
-func checkProgram(path string) error {
-	target, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return fmt.Errorf("cannot find %s: %w", path, rootCause(err))
-	}
-	for _, name := range []string{target, filepath.Clean(path)} {
-		for below := ""; name != below; name, below = filepath.Dir(name), name {
-			if err := checkWriters(name); err != nil {
-				return fmt.Errorf("%s was not run, since %w", path, err)
-			}
-		}
-	}
-	return nil
-}
-
-func checkWriters(name string) error {
-	var file syscall.Stat_t
-	if err := syscall.Lstat(name, &file); err != nil {
-		return &os.PathError{Op: "lstat", Path: name, Err: err}
-	}
-	kind := file.Mode & syscall.S_IFMT
-	switch {
-	case file.Uid != 0 && int(file.Uid) != os.Geteuid():
-		return fmt.Errorf("%s belongs to user %d", name, file.Uid)
-	case kind == syscall.S_IFLNK, kind == syscall.S_IFDIR && file.Mode&syscall.S_ISVTX != 0:
-		return nil // Nobody can replace what is ours in a sticky folder.
-	case file.Mode&syscall.S_IWOTH != 0:
-		return fmt.Errorf("anyone may write %s", name)
-	case file.Mode&syscall.S_IWGRP != 0 && file.Gid != 0 && int(file.Gid) != os.Getegid():
-		return fmt.Errorf("group %d may write %s", file.Gid, name)
-	}
-	return nil
 }
 
 // cannotStart names the causes that the kernel's own words hide.

@@ -26,11 +26,15 @@ const largestPassage = 256
 
 // serveBoard takes a call from this site: a user's, one from this cluster's own processes, or one that a cluster passes on to the parent.
 func (d *daemon) serveBoard(_ *http.Server, conn *tls.Conn, _ http.Handler) {
-	id, err := pki.Peer(new(conn.ConnectionState()))
+	state := new(conn.ConnectionState())
+	id, err := pki.Peer(state)
 	if err != nil || id.Monitor {
 		return
 	}
-	call, passage := d.hearCall(conn, fmt.Sprint(id), func() error { return d.credential.Revoked.Check(id) })
+	call, passage := d.hearCall(conn, fmt.Sprint(id), func() error {
+		_, err := d.credential.Revoked.Caller(state)
+		return err
+	})
 	switch atParent := d.Addr.Group == core.ParentGroup; {
 	case call == nil:
 	case id.IsUser():

@@ -184,10 +184,7 @@ func (g *Gateway) serveHere(w http.ResponseWriter, r *http.Request, caller pki.I
 // authenticate returns the user behind a request, and whether another replica of
 // this group forwarded it. No other process may use the API.
 func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, forwarded bool, err error) {
-	caller, err = pki.Peer(r.TLS)
-	if err == nil {
-		err = g.credential.Revoked.Check(caller)
-	}
+	caller, err = g.credential.Revoked.Caller(r.TLS)
 	forwarded = err == nil && !caller.IsUser() && caller.Addr.Peer == g.credential.Addr.Peer
 	if forwarded {
 		// A follower that forwards a call may not have heard what this replica has.
@@ -195,13 +192,10 @@ func (g *Gateway) authenticate(r *http.Request) (caller pki.Identity, forwarded 
 		err = g.credential.Revoked.Check(caller)
 	}
 	switch {
-	case errors.Is(err, pki.ErrRevoked):
+	case errors.Is(err, pki.ErrRevoked), errors.Is(err, pki.ErrExpired):
 		return caller, false, connect.NewError(connect.CodeUnauthenticated, err.Error())
 	case !caller.IsUser():
 		return caller, false, connect.NewError(connect.CodePermissionDenied, "the API takes only a user's credential")
-	// The handshake's check does not last as long as a connection may.
-	case time.Now().After(r.TLS.PeerCertificates[0].NotAfter):
-		return caller, false, connect.NewError(connect.CodeUnauthenticated, "the credential has expired: ask an admin for a new one")
 	}
 	return caller, forwarded, nil
 }

@@ -27,6 +27,6 @@ func (s service) Visit(ctx context.Context, r *tuttiv1.VisitRequest) (*tuttiv1.V
 	if caller.User != order.Owner {
 		s.log.Info("visit", "by", caller.User, "job", order.Job, "owner", order.Owner, "node", order.Node, "files", r.Files)
 	}
-	response.Cluster, response.Node, response.Token = order.Cluster, order.Node, order.Token
+	response.Cluster, response.Node, response.Token, response.Owner = order.Cluster, order.Node, order.Token, order.Owner
 	return response, nil
 }
