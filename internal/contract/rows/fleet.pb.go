@@ -130,9 +130,12 @@ type FleetRun struct {
 	LastEnd   int64 `protobuf:"varint,96,opt,name=last_end,json=lastEnd,proto3" json:"last_end,omitempty"`
 	// LeadAgent is that of the share with the script, once its outcome is known.
 	LeadAgent int32 `protobuf:"varint,97,opt,name=lead_agent,json=leadAgent,proto3" json:"lead_agent,omitempty"`
-	// HeldUp and whole are as in the state of that share.
-	HeldUp int64 `protobuf:"varint,98,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
-	Whole  bool  `protobuf:"varint,99,opt,name=whole,proto3" json:"whole,omitempty"`
+	// HeldUp, whole and unreached are as in the state of that share.
+	HeldUp    int64 `protobuf:"varint,98,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
+	Whole     bool  `protobuf:"varint,99,opt,name=whole,proto3" json:"whole,omitempty"`
+	Unreached bool  `protobuf:"varint,108,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// RejoinedAt is the latest start of a session in which an agent told that its share had stopped.
+	RejoinedAt int64 `protobuf:"varint,109,opt,name=rejoined_at,json=rejoinedAt,proto3" json:"rejoined_at,omitempty"`
 	// ExpiredAt is when a share that stood by first stopped tasks at its limit.
 	ExpiredAt int64 `protobuf:"varint,100,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
 	// ScriptStarted is when the piece with its hetjob's script started, if that was after this one.
@@ -431,6 +434,20 @@ func (x *FleetRun) GetWhole() bool {
 		return x.Whole
 	}
 	return false
+}
+
+func (x *FleetRun) GetUnreached() bool {
+	if x != nil {
+		return x.Unreached
+	}
+	return false
+}
+
+func (x *FleetRun) GetRejoinedAt() int64 {
+	if x != nil {
+		return x.RejoinedAt
+	}
+	return 0
 }
 
 func (x *FleetRun) GetExpiredAt() int64 {
@@ -759,6 +776,8 @@ type FleetShare struct {
 	Opened   int64          `protobuf:"varint,95,opt,name=opened,proto3" json:"opened,omitempty"`
 	// Exit is how its script ended, if that was told ahead of the roll call's answers.
 	Exit *wire.End `protobuf:"bytes,110,opt,name=exit,proto3" json:"exit,omitempty"`
+	// Folder has what names the working folder of a script that was given up.
+	Folder *tuttiv1.Script `protobuf:"bytes,111,opt,name=folder,proto3" json:"folder,omitempty"`
 	// Recruit is set if it joins a run that has started.
 	Recruit *FleetRecruit `protobuf:"bytes,220,opt,name=recruit,proto3" json:"recruit,omitempty"`
 	Leave   FleetLeave    `protobuf:"varint,221,opt,name=leave,proto3,enum=tutti.rows.FleetLeave" json:"leave,omitempty"`
@@ -948,6 +967,13 @@ func (x *FleetShare) GetOpened() int64 {
 func (x *FleetShare) GetExit() *wire.End {
 	if x != nil {
 		return x.Exit
+	}
+	return nil
+}
+
+func (x *FleetShare) GetFolder() *tuttiv1.Script {
+	if x != nil {
+		return x.Folder
 	}
 	return nil
 }
@@ -1257,7 +1283,9 @@ type WatchdogReport struct {
 	Latest int32 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	Inbox  int32 `protobuf:"varint,5,opt,name=inbox,proto3" json:"inbox,omitempty"`
 	// Calling says that the script has exited, and that its other nodes have yet to answer.
-	Calling       bool `protobuf:"varint,6,opt,name=calling,proto3" json:"calling,omitempty"`
+	Calling bool `protobuf:"varint,6,opt,name=calling,proto3" json:"calling,omitempty"`
+	// Script is the id of the script's process, once it has started.
+	Script        int32 `protobuf:"varint,7,opt,name=script,proto3" json:"script,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1332,6 +1360,13 @@ func (x *WatchdogReport) GetCalling() bool {
 		return x.Calling
 	}
 	return false
+}
+
+func (x *WatchdogReport) GetScript() int32 {
+	if x != nil {
+		return x.Script
+	}
+	return 0
 }
 
 // FleetVacancy is a lost node that a run wants replaced.
@@ -1527,7 +1562,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xb5\r\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xf4\r\n" +
 	"\bFleetRun\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1565,7 +1600,10 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"lead_agent\x18a \x01(\x05R\tleadAgent\x12\x17\n" +
 	"\aheld_up\x18b \x01(\x03R\x06heldUp\x12\x14\n" +
-	"\x05whole\x18c \x01(\bR\x05whole\x12\x1d\n" +
+	"\x05whole\x18c \x01(\bR\x05whole\x12\x1c\n" +
+	"\tunreached\x18l \x01(\bR\tunreached\x12\x1f\n" +
+	"\vrejoined_at\x18m \x01(\x03R\n" +
+	"rejoinedAt\x12\x1d\n" +
 	"\n" +
 	"expired_at\x18d \x01(\x03R\texpiredAt\x12%\n" +
 	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\x12!\n" +
@@ -1598,7 +1636,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
 	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x14\n" +
 	"\x05piece\x18\x03 \x01(\x05R\x05piece\x12(\n" +
-	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\xdc\x05\n" +
+	"\x06script\x18\x04 \x01(\v2\x10.tutti.v1.ScriptR\x06script\"\x86\x06\n" +
 	"\n" +
 	"FleetShare\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x10\n" +
@@ -1622,7 +1660,8 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x04dead\x18` \x01(\bR\x04dead\x120\n" +
 	"\bendpoint\x18^ \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x16\n" +
 	"\x06opened\x18_ \x01(\x03R\x06opened\x12#\n" +
-	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\x123\n" +
+	"\x04exit\x18n \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12(\n" +
+	"\x06folder\x18o \x01(\v2\x10.tutti.v1.ScriptR\x06folder\x123\n" +
 	"\arecruit\x18\xdc\x01 \x01(\v2\x18.tutti.rows.FleetRecruitR\arecruit\x12-\n" +
 	"\x05leave\x18\xdd\x01 \x01(\x0e2\x16.tutti.rows.FleetLeaveR\x05leave\x12\x17\n" +
 	"\x06frozen\x18\xde\x01 \x01(\x03R\x06frozen\"\xb0\x01\n" +
@@ -1648,14 +1687,15 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\x06cgroup\x18\n" +
 	" \x01(\tR\x06cgroup\x12\x10\n" +
 	"\x03tag\x18\v \x01(\x06R\x03tag\x12\"\n" +
-	"\fsurroundings\x18\f \x01(\tR\fsurroundings\"\xb5\x01\n" +
+	"\fsurroundings\x18\f \x01(\tR\fsurroundings\"\xcd\x01\n" +
 	"\x0eWatchdogReport\x12,\n" +
 	"\x05state\x18\x01 \x01(\v2\x16.tutti.wire.ShareStateR\x05state\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +
 	"\tpid_start\x18\x03 \x01(\x04R\bpidStart\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x05R\x06latest\x12\x14\n" +
 	"\x05inbox\x18\x05 \x01(\x05R\x05inbox\x12\x18\n" +
-	"\acalling\x18\x06 \x01(\bR\acalling\"4\n" +
+	"\acalling\x18\x06 \x01(\bR\acalling\x12\x16\n" +
+	"\x06script\x18\a \x01(\x05R\x06script\"4\n" +
 	"\fFleetVacancy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\x03R\x03due\"~\n" +
@@ -1731,15 +1771,16 @@ var file_tutti_rows_fleet_proto_depIdxs = []int32{
 	16, // 13: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
 	20, // 14: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
 	16, // 15: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
-	10, // 16: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
-	0,  // 17: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
-	21, // 18: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	22, // 19: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	18, // 16: tutti.rows.FleetShare.folder:type_name -> tutti.v1.Script
+	10, // 17: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
+	0,  // 18: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
+	21, // 19: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	22, // 20: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }

@@ -194,7 +194,7 @@ func (x ShareState_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ShareState_Phase.Descriptor instead.
 func (ShareState_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33, 0}
 }
 
 // ToAgent is an order from the child. Repeating one changes nothing.
@@ -213,6 +213,7 @@ type ToAgent struct {
 	//	*ToAgent_Check
 	//	*ToAgent_Signal
 	//	*ToAgent_Knock
+	//	*ToAgent_FindReceipt
 	//	*ToAgent_Prepare
 	//	*ToAgent_Dismiss
 	//	*ToAgent_ScriptPart
@@ -362,6 +363,15 @@ func (x *ToAgent) GetKnock() *Knock {
 	return nil
 }
 
+func (x *ToAgent) GetFindReceipt() *Receipt {
+	if x != nil {
+		if x, ok := x.Body.(*ToAgent_FindReceipt); ok {
+			return x.FindReceipt
+		}
+	}
+	return nil
+}
+
 func (x *ToAgent) GetPrepare() *PrepareNodes {
 	if x != nil {
 		if x, ok := x.Body.(*ToAgent_Prepare); ok {
@@ -482,6 +492,10 @@ type ToAgent_Knock struct {
 	Knock *Knock `protobuf:"bytes,95,opt,name=knock,proto3,oneof"`
 }
 
+type ToAgent_FindReceipt struct {
+	FindReceipt *Receipt `protobuf:"bytes,96,opt,name=find_receipt,json=findReceipt,proto3,oneof"`
+}
+
 type ToAgent_Prepare struct {
 	Prepare *PrepareNodes `protobuf:"bytes,180,opt,name=prepare,proto3,oneof"`
 }
@@ -535,6 +549,8 @@ func (*ToAgent_Check) isToAgent_Body() {}
 func (*ToAgent_Signal) isToAgent_Body() {}
 
 func (*ToAgent_Knock) isToAgent_Body() {}
+
+func (*ToAgent_FindReceipt) isToAgent_Body() {}
 
 func (*ToAgent_Prepare) isToAgent_Body() {}
 
@@ -2234,6 +2250,7 @@ type FromAgent struct {
 	Shares   []*ShareState `protobuf:"bytes,5,rep,name=shares,proto3" json:"shares,omitempty"`
 	Checked  *Checked      `protobuf:"bytes,71,opt,name=checked,proto3" json:"checked,omitempty"`
 	Opened   *Knock        `protobuf:"bytes,95,opt,name=opened,proto3" json:"opened,omitempty"`
+	Receipt  *Receipt      `protobuf:"bytes,96,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	Troubles []*Trouble    `protobuf:"bytes,250,rep,name=troubles,proto3" json:"troubles,omitempty"`
 	// Steps come before the shares. An inventory has those of all nodes that are not idle.
 	Steps      []*NodeSteps `protobuf:"bytes,180,rep,name=steps,proto3" json:"steps,omitempty"`
@@ -2323,6 +2340,13 @@ func (x *FromAgent) GetChecked() *Checked {
 func (x *FromAgent) GetOpened() *Knock {
 	if x != nil {
 		return x.Opened
+	}
+	return nil
+}
+
+func (x *FromAgent) GetReceipt() *Receipt {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -2594,6 +2618,86 @@ func (x *Checked) GetMounts() uint64 {
 	return 0
 }
 
+// Receipt is word of a script's exit with 0, left in its working folder because no scheduler had saved it.
+// An agent is asked to look for one from a silent machine, and sends it back if it is there.
+type Receipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Share uint64                 `protobuf:"fixed64,1,opt,name=share,proto3" json:"share,omitempty"`
+	Job   uint64                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	// Agent is the silent one.
+	Agent int32 `protobuf:"varint,3,opt,name=agent,proto3" json:"agent,omitempty"`
+	// Task has only the owner, and what names the folder.
+	Task          *Task       `protobuf:"bytes,4,opt,name=task,proto3" json:"task,omitempty"`
+	Exit          *ShareState `protobuf:"bytes,5,opt,name=exit,proto3" json:"exit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Receipt) Reset() {
+	*x = Receipt{}
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Receipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Receipt) ProtoMessage() {}
+
+func (x *Receipt) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
+func (*Receipt) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *Receipt) GetShare() uint64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
+func (x *Receipt) GetJob() uint64 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Receipt) GetAgent() int32 {
+	if x != nil {
+		return x.Agent
+	}
+	return 0
+}
+
+func (x *Receipt) GetTask() *Task {
+	if x != nil {
+		return x.Task
+	}
+	return nil
+}
+
+func (x *Receipt) GetExit() *ShareState {
+	if x != nil {
+		return x.Exit
+	}
+	return nil
+}
+
 // Knock asks an agent to try the endpoint of a share that stood by for a script, and whose own
 // agent is silent. If that opens, the knock is sent back without its endpoint.
 type Knock struct {
@@ -2609,7 +2713,7 @@ type Knock struct {
 
 func (x *Knock) Reset() {
 	*x = Knock{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2621,7 +2725,7 @@ func (x *Knock) String() string {
 func (*Knock) ProtoMessage() {}
 
 func (x *Knock) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[28]
+	mi := &file_tutti_wire_agent_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2634,7 +2738,7 @@ func (x *Knock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Knock.ProtoReflect.Descriptor instead.
 func (*Knock) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{28}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Knock) GetShare() uint64 {
@@ -2676,7 +2780,7 @@ type SignalShare struct {
 
 func (x *SignalShare) Reset() {
 	*x = SignalShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2792,7 @@ func (x *SignalShare) String() string {
 func (*SignalShare) ProtoMessage() {}
 
 func (x *SignalShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[29]
+	mi := &file_tutti_wire_agent_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2805,7 @@ func (x *SignalShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignalShare.ProtoReflect.Descriptor instead.
 func (*SignalShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{29}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SignalShare) GetShare() uint64 {
@@ -2732,7 +2836,7 @@ type CueShare struct {
 
 func (x *CueShare) Reset() {
 	*x = CueShare{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2848,7 @@ func (x *CueShare) String() string {
 func (*CueShare) ProtoMessage() {}
 
 func (x *CueShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[30]
+	mi := &file_tutti_wire_agent_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2861,7 @@ func (x *CueShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CueShare.ProtoReflect.Descriptor instead.
 func (*CueShare) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{30}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CueShare) GetShare() uint64 {
@@ -2801,7 +2905,7 @@ type Greeting struct {
 
 func (x *Greeting) Reset() {
 	*x = Greeting{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2813,7 +2917,7 @@ func (x *Greeting) String() string {
 func (*Greeting) ProtoMessage() {}
 
 func (x *Greeting) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[31]
+	mi := &file_tutti_wire_agent_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2826,7 +2930,7 @@ func (x *Greeting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Greeting.ProtoReflect.Descriptor instead.
 func (*Greeting) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{31}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Greeting) GetIncarnation() uint64 {
@@ -2930,6 +3034,8 @@ type ShareState struct {
 	Exit *End `protobuf:"bytes,98,opt,name=exit,proto3" json:"exit,omitempty"`
 	// Inferred says that no watchdog recorded this end: the agent found none, and nothing of the script, on its own machine.
 	Inferred bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
+	// Unreached says that some other node of its script gave no word at all as that exited, not even a refusal.
+	Unreached bool `protobuf:"varint,100,opt,name=unreached,proto3" json:"unreached,omitempty"`
 	// Shed lists the simulated nodes that failed while the rest of it ran on.
 	Shed []*Shed `protobuf:"bytes,220,rep,name=shed,proto3" json:"shed,omitempty"`
 	// Begun says that a task that waits has been let go.
@@ -2954,7 +3060,7 @@ type ShareState struct {
 
 func (x *ShareState) Reset() {
 	*x = ShareState{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3072,7 @@ func (x *ShareState) String() string {
 func (*ShareState) ProtoMessage() {}
 
 func (x *ShareState) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[32]
+	mi := &file_tutti_wire_agent_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3085,7 @@ func (x *ShareState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState.ProtoReflect.Descriptor instead.
 func (*ShareState) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShareState) GetShare() uint64 {
@@ -3206,6 +3312,13 @@ func (x *ShareState) GetInferred() bool {
 	return false
 }
 
+func (x *ShareState) GetUnreached() bool {
+	if x != nil {
+		return x.Unreached
+	}
+	return false
+}
+
 func (x *ShareState) GetShed() []*Shed {
 	if x != nil {
 		return x.Shed
@@ -3288,7 +3401,7 @@ type Shed struct {
 
 func (x *Shed) Reset() {
 	*x = Shed{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[33]
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3300,7 +3413,7 @@ func (x *Shed) String() string {
 func (*Shed) ProtoMessage() {}
 
 func (x *Shed) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[33]
+	mi := &file_tutti_wire_agent_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3313,7 +3426,7 @@ func (x *Shed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shed.ProtoReflect.Descriptor instead.
 func (*Shed) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Shed) GetNode() int32 {
@@ -3354,7 +3467,7 @@ type ShareState_Origin struct {
 
 func (x *ShareState_Origin) Reset() {
 	*x = ShareState_Origin{}
-	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3479,7 @@ func (x *ShareState_Origin) String() string {
 func (*ShareState_Origin) ProtoMessage() {}
 
 func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_agent_proto_msgTypes[34]
+	mi := &file_tutti_wire_agent_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3492,7 @@ func (x *ShareState_Origin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareState_Origin.ProtoReflect.Descriptor instead.
 func (*ShareState_Origin) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{32, 0}
+	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{33, 0}
 }
 
 func (x *ShareState_Origin) GetAttempt() uint32 {
@@ -3429,7 +3542,7 @@ var File_tutti_wire_agent_proto protoreflect.FileDescriptor
 const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/wire/agent.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xe9\a\n" +
+	"tutti.wire\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\x1a\x16tutti/wire/visit.proto\"\xa3\b\n" +
 	"\aToAgent\x12(\n" +
 	"\x03arm\x18\x01 \x01(\v2\x14.tutti.wire.ArmShareH\x00R\x03arm\x12.\n" +
 	"\x05start\x18\x02 \x01(\v2\x16.tutti.wire.StartShareH\x00R\x05start\x121\n" +
@@ -3442,7 +3555,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05renew\x18( \x01(\v2\x17.tutti.wire.RenewFencesH\x00R\x05renew\x120\n" +
 	"\x05check\x18F \x01(\v2\x18.tutti.wire.CheckMachineH\x00R\x05check\x121\n" +
 	"\x06signal\x18G \x01(\v2\x17.tutti.wire.SignalShareH\x00R\x06signal\x12)\n" +
-	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x125\n" +
+	"\x05knock\x18_ \x01(\v2\x11.tutti.wire.KnockH\x00R\x05knock\x128\n" +
+	"\ffind_receipt\x18` \x01(\v2\x13.tutti.wire.ReceiptH\x00R\vfindReceipt\x125\n" +
 	"\aprepare\x18\xb4\x01 \x01(\v2\x18.tutti.wire.PrepareNodesH\x00R\aprepare\x125\n" +
 	"\adismiss\x18\xb5\x01 \x01(\v2\x18.tutti.wire.DismissNodesH\x00R\adismiss\x12:\n" +
 	"\vscript_part\x18\xb6\x01 \x01(\v2\x16.tutti.wire.ScriptPartH\x00R\n" +
@@ -3587,7 +3701,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\aat_once\x18( \x01(\bR\x06atOnce\"&\n" +
 	"\fForgetShares\x12\x16\n" +
 	"\x06shares\x18\x01 \x03(\x06R\x06shares\"\v\n" +
-	"\tReadClock\"\xaa\x04\n" +
+	"\tReadClock\"\xd9\x04\n" +
 	"\tFromAgent\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x120\n" +
 	"\bgreeting\x18\x02 \x01(\v2\x14.tutti.wire.GreetingR\bgreeting\x12\x12\n" +
@@ -3595,7 +3709,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x02up\x18\x04 \x03(\x05R\x02up\x12.\n" +
 	"\x06shares\x18\x05 \x03(\v2\x16.tutti.wire.ShareStateR\x06shares\x12-\n" +
 	"\achecked\x18G \x01(\v2\x13.tutti.wire.CheckedR\achecked\x12)\n" +
-	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\x120\n" +
+	"\x06opened\x18_ \x01(\v2\x11.tutti.wire.KnockR\x06opened\x12-\n" +
+	"\areceipt\x18` \x01(\v2\x13.tutti.wire.ReceiptR\areceipt\x120\n" +
 	"\btroubles\x18\xfa\x01 \x03(\v2\x13.tutti.wire.TroubleR\btroubles\x12,\n" +
 	"\x05steps\x18\xb4\x01 \x03(\v2\x15.tutti.wire.NodeStepsR\x05steps\x127\n" +
 	"\vchore_times\x18\xb5\x01 \x03(\v2\x15.tutti.wire.ChoreTimeR\n" +
@@ -3617,7 +3732,13 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x16\n" +
 	"\x06mounts\x18\x04 \x01(\x06R\x06mountsB\b\n" +
-	"\x06_share\"{\n" +
+	"\x06_share\"\x99\x01\n" +
+	"\aReceipt\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05agent\x18\x03 \x01(\x05R\x05agent\x12$\n" +
+	"\x04task\x18\x04 \x01(\v2\x10.tutti.wire.TaskR\x04task\x12*\n" +
+	"\x04exit\x18\x05 \x01(\v2\x16.tutti.wire.ShareStateR\x04exit\"{\n" +
 	"\x05Knock\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x120\n" +
 	"\bendpoint\x18\x02 \x01(\v2\x14.tutti.wire.EndpointR\bendpoint\x12\x14\n" +
@@ -3638,7 +3759,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\xd6\v\n" +
+	"unconfined\"\xf4\v\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3674,7 +3795,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\fwhole_pieces\x18` \x03(\x05R\vwholePieces\x12\x1b\n" +
 	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
 	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12\x1a\n" +
-	"\binferred\x18c \x01(\bR\binferred\x12%\n" +
+	"\binferred\x18c \x01(\bR\binferred\x12\x1c\n" +
+	"\tunreached\x18d \x01(\bR\tunreached\x12%\n" +
 	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\x12\x15\n" +
 	"\x05begun\x18\xc8\x01 \x01(\bR\x05begun\x12\x15\n" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1a\n" +
@@ -3727,7 +3849,7 @@ func file_tutti_wire_agent_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_agent_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_tutti_wire_agent_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_tutti_wire_agent_proto_goTypes = []any{
 	(NodeStep)(0),             // 0: tutti.wire.NodeStep
 	(Chore_Kind)(0),           // 1: tutti.wire.Chore.Kind
@@ -3760,22 +3882,23 @@ var file_tutti_wire_agent_proto_goTypes = []any{
 	(*TroublesSaved)(nil),     // 28: tutti.wire.TroublesSaved
 	(*CheckMachine)(nil),      // 29: tutti.wire.CheckMachine
 	(*Checked)(nil),           // 30: tutti.wire.Checked
-	(*Knock)(nil),             // 31: tutti.wire.Knock
-	(*SignalShare)(nil),       // 32: tutti.wire.SignalShare
-	(*CueShare)(nil),          // 33: tutti.wire.CueShare
-	(*Greeting)(nil),          // 34: tutti.wire.Greeting
-	(*ShareState)(nil),        // 35: tutti.wire.ShareState
-	(*Shed)(nil),              // 36: tutti.wire.Shed
-	(*ShareState_Origin)(nil), // 37: tutti.wire.ShareState.Origin
-	(*Visit)(nil),             // 38: tutti.wire.Visit
-	(*Task)(nil),              // 39: tutti.wire.Task
-	(*Meeting)(nil),           // 40: tutti.wire.Meeting
-	(*NodeList)(nil),          // 41: tutti.wire.NodeList
-	(*Place)(nil),             // 42: tutti.wire.Place
-	(Outcome)(0),              // 43: tutti.wire.Outcome
-	(*Signals)(nil),           // 44: tutti.wire.Signals
-	(*End)(nil),               // 45: tutti.wire.End
-	(Wish)(0),                 // 46: tutti.wire.Wish
+	(*Receipt)(nil),           // 31: tutti.wire.Receipt
+	(*Knock)(nil),             // 32: tutti.wire.Knock
+	(*SignalShare)(nil),       // 33: tutti.wire.SignalShare
+	(*CueShare)(nil),          // 34: tutti.wire.CueShare
+	(*Greeting)(nil),          // 35: tutti.wire.Greeting
+	(*ShareState)(nil),        // 36: tutti.wire.ShareState
+	(*Shed)(nil),              // 37: tutti.wire.Shed
+	(*ShareState_Origin)(nil), // 38: tutti.wire.ShareState.Origin
+	(*Visit)(nil),             // 39: tutti.wire.Visit
+	(*Task)(nil),              // 40: tutti.wire.Task
+	(*Meeting)(nil),           // 41: tutti.wire.Meeting
+	(*NodeList)(nil),          // 42: tutti.wire.NodeList
+	(*Place)(nil),             // 43: tutti.wire.Place
+	(Outcome)(0),              // 44: tutti.wire.Outcome
+	(*Signals)(nil),           // 45: tutti.wire.Signals
+	(*End)(nil),               // 46: tutti.wire.End
+	(Wish)(0),                 // 47: tutti.wire.Wish
 }
 var file_tutti_wire_agent_proto_depIdxs = []int32{
 	12, // 0: tutti.wire.ToAgent.arm:type_name -> tutti.wire.ArmShare
@@ -3787,59 +3910,63 @@ var file_tutti_wire_agent_proto_depIdxs = []int32{
 	18, // 6: tutti.wire.ToAgent.roster:type_name -> tutti.wire.Roster
 	21, // 7: tutti.wire.ToAgent.renew:type_name -> tutti.wire.RenewFences
 	29, // 8: tutti.wire.ToAgent.check:type_name -> tutti.wire.CheckMachine
-	32, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
-	31, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
-	4,  // 11: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
-	7,  // 12: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
-	6,  // 13: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
-	28, // 14: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
-	38, // 15: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
-	33, // 16: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
-	20, // 17: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
-	5,  // 18: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
-	14, // 19: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
-	0,  // 20: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
-	35, // 21: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
-	1,  // 22: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
-	14, // 23: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
-	35, // 24: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
-	1,  // 25: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
-	4,  // 26: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
-	39, // 27: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
-	13, // 28: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
-	15, // 29: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
-	40, // 30: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
-	16, // 31: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
-	17, // 32: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
-	41, // 33: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
-	42, // 34: tutti.wire.Roster.places:type_name -> tutti.wire.Place
-	22, // 35: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
-	43, // 36: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
-	34, // 37: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
-	35, // 38: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
-	30, // 39: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
-	31, // 40: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
-	27, // 41: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
-	8,  // 42: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
-	11, // 43: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
-	9,  // 44: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
-	6,  // 45: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
-	14, // 46: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
-	17, // 47: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
-	44, // 48: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
-	2,  // 49: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
-	43, // 50: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
-	17, // 51: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
-	45, // 52: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
-	36, // 53: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
-	46, // 54: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
-	37, // 55: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
-	13, // 56: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	33, // 9: tutti.wire.ToAgent.signal:type_name -> tutti.wire.SignalShare
+	32, // 10: tutti.wire.ToAgent.knock:type_name -> tutti.wire.Knock
+	31, // 11: tutti.wire.ToAgent.find_receipt:type_name -> tutti.wire.Receipt
+	4,  // 12: tutti.wire.ToAgent.prepare:type_name -> tutti.wire.PrepareNodes
+	7,  // 13: tutti.wire.ToAgent.dismiss:type_name -> tutti.wire.DismissNodes
+	6,  // 14: tutti.wire.ToAgent.script_part:type_name -> tutti.wire.ScriptPart
+	28, // 15: tutti.wire.ToAgent.troubles_saved:type_name -> tutti.wire.TroublesSaved
+	39, // 16: tutti.wire.ToAgent.visit:type_name -> tutti.wire.Visit
+	34, // 17: tutti.wire.ToAgent.cue:type_name -> tutti.wire.CueShare
+	20, // 18: tutti.wire.ToAgent.prolong:type_name -> tutti.wire.ProlongShare
+	5,  // 19: tutti.wire.ToAgent.renew_stage_ins:type_name -> tutti.wire.RenewStageIns
+	14, // 20: tutti.wire.PrepareNodes.job:type_name -> tutti.wire.StartShare
+	0,  // 21: tutti.wire.NodeSteps.step:type_name -> tutti.wire.NodeStep
+	36, // 22: tutti.wire.NodeSteps.failure:type_name -> tutti.wire.ShareState
+	1,  // 23: tutti.wire.Chore.kind:type_name -> tutti.wire.Chore.Kind
+	14, // 24: tutti.wire.Chore.job:type_name -> tutti.wire.StartShare
+	36, // 25: tutti.wire.Chore.end:type_name -> tutti.wire.ShareState
+	1,  // 26: tutti.wire.ChoreTime.kind:type_name -> tutti.wire.Chore.Kind
+	4,  // 27: tutti.wire.ArmShare.prepare:type_name -> tutti.wire.PrepareNodes
+	40, // 28: tutti.wire.StartShare.task:type_name -> tutti.wire.Task
+	13, // 29: tutti.wire.StartShare.window:type_name -> tutti.wire.Window
+	15, // 30: tutti.wire.StartShare.setting:type_name -> tutti.wire.Setting
+	41, // 31: tutti.wire.Setting.meeting:type_name -> tutti.wire.Meeting
+	16, // 32: tutti.wire.Setting.slices:type_name -> tutti.wire.Slices
+	17, // 33: tutti.wire.Roster.endpoints:type_name -> tutti.wire.Endpoint
+	42, // 34: tutti.wire.Roster.groups:type_name -> tutti.wire.NodeList
+	43, // 35: tutti.wire.Roster.places:type_name -> tutti.wire.Place
+	22, // 36: tutti.wire.RenewFences.renewals:type_name -> tutti.wire.Renewal
+	44, // 37: tutti.wire.KillShare.outcome:type_name -> tutti.wire.Outcome
+	35, // 38: tutti.wire.FromAgent.greeting:type_name -> tutti.wire.Greeting
+	36, // 39: tutti.wire.FromAgent.shares:type_name -> tutti.wire.ShareState
+	30, // 40: tutti.wire.FromAgent.checked:type_name -> tutti.wire.Checked
+	32, // 41: tutti.wire.FromAgent.opened:type_name -> tutti.wire.Knock
+	31, // 42: tutti.wire.FromAgent.receipt:type_name -> tutti.wire.Receipt
+	27, // 43: tutti.wire.FromAgent.troubles:type_name -> tutti.wire.Trouble
+	8,  // 44: tutti.wire.FromAgent.steps:type_name -> tutti.wire.NodeSteps
+	11, // 45: tutti.wire.FromAgent.chore_times:type_name -> tutti.wire.ChoreTime
+	9,  // 46: tutti.wire.FromAgent.programs:type_name -> tutti.wire.NodePrograms
+	6,  // 47: tutti.wire.FromAgent.scripts:type_name -> tutti.wire.ScriptPart
+	14, // 48: tutti.wire.CheckMachine.launch:type_name -> tutti.wire.StartShare
+	40, // 49: tutti.wire.Receipt.task:type_name -> tutti.wire.Task
+	36, // 50: tutti.wire.Receipt.exit:type_name -> tutti.wire.ShareState
+	17, // 51: tutti.wire.Knock.endpoint:type_name -> tutti.wire.Endpoint
+	45, // 52: tutti.wire.SignalShare.signals:type_name -> tutti.wire.Signals
+	2,  // 53: tutti.wire.ShareState.phase:type_name -> tutti.wire.ShareState.Phase
+	44, // 54: tutti.wire.ShareState.outcome:type_name -> tutti.wire.Outcome
+	17, // 55: tutti.wire.ShareState.endpoint:type_name -> tutti.wire.Endpoint
+	46, // 56: tutti.wire.ShareState.exit:type_name -> tutti.wire.End
+	37, // 57: tutti.wire.ShareState.shed:type_name -> tutti.wire.Shed
+	47, // 58: tutti.wire.ShareState.wish:type_name -> tutti.wire.Wish
+	38, // 59: tutti.wire.ShareState.origin:type_name -> tutti.wire.ShareState.Origin
+	13, // 60: tutti.wire.ShareState.Origin.window:type_name -> tutti.wire.Window
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_agent_proto_init() }
@@ -3862,6 +3989,7 @@ func file_tutti_wire_agent_proto_init() {
 		(*ToAgent_Check)(nil),
 		(*ToAgent_Signal)(nil),
 		(*ToAgent_Knock)(nil),
+		(*ToAgent_FindReceipt)(nil),
 		(*ToAgent_Prepare)(nil),
 		(*ToAgent_Dismiss)(nil),
 		(*ToAgent_ScriptPart)(nil),
@@ -3878,7 +4006,7 @@ func file_tutti_wire_agent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_agent_proto_rawDesc), len(file_tutti_wire_agent_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

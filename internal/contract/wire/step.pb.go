@@ -1498,7 +1498,9 @@ type FromTasks struct {
 	//	*FromTasks_Done
 	//	*FromTasks_Refusal
 	//	*FromTasks_WireUp
-	Body          isFromTasks_Body `protobuf_oneof:"body"`
+	Body isFromTasks_Body `protobuf_oneof:"body"`
+	// Wish comes with done. It is the most that the job has asked for on the supervisor's machine.
+	Wish          Wish `protobuf:"varint,830,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1608,6 +1610,13 @@ func (x *FromTasks) GetWireUp() *WireUp {
 		}
 	}
 	return nil
+}
+
+func (x *FromTasks) GetWish() Wish {
+	if x != nil {
+		return x.Wish
+	}
+	return Wish_WISH_UNSPECIFIED
 }
 
 type isFromTasks_Body interface {
@@ -2089,7 +2098,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\x05R\x04port\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\tR\tsignature\x12\x16\n" +
-	"\x06socket\x18\x04 \x01(\tR\x06socket\"\xfc\x01\n" +
+	"\x06socket\x18\x04 \x01(\tR\x06socket\"\xa3\x02\n" +
 	"\tFromTasks\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x18\n" +
 	"\x06output\x18\x02 \x01(\fH\x00R\x06output\x12\x16\n" +
@@ -2099,7 +2108,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"wantsInput\x12\x14\n" +
 	"\x04done\x18\x06 \x01(\bH\x00R\x04done\x12\x1a\n" +
 	"\arefusal\x18\a \x01(\tH\x00R\arefusal\x12-\n" +
-	"\awire_up\x18\b \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUpB\x06\n" +
+	"\awire_up\x18\b \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUp\x12%\n" +
+	"\x04wish\x18\xbe\x06 \x01(\x0e2\x10.tutti.wire.WishR\x04wishB\x06\n" +
 	"\x04bodyB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
@@ -2173,11 +2183,12 @@ var file_tutti_wire_step_proto_depIdxs = []int32{
 	24, // 21: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
 	12, // 22: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
 	15, // 23: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	29, // 24: tutti.wire.FromTasks.wish:type_name -> tutti.wire.Wish
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
