@@ -49,6 +49,7 @@ func afterRefusals(spec *tuttiv1.JobSpec, stale *tuttiv1.StaleTry) *tuttiv1.JobS
 
 // Recall looks on the named schedulers for the job that a request's key has made, and submits nothing.
 // Each keeps its own keys. The response lacks a job only if all have said that there is none.
+// If some are silent, what the others said comes with the error.
 func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, schedulers []string) (*tuttiv1.SubmitResponse, error) {
 	ctx, found := context.WithCancel(ctx)
 	defer found()
@@ -76,14 +77,12 @@ func (c *Client) Recall(ctx context.Context, request *tuttiv1.SubmitRequest, sch
 		if response.Job != nil {
 			return response, nil
 		}
-		none.Elsewhere = append(none.Elsewhere, response.Elsewhere...)
+		none.Elsewhere, none.Tried = append(none.Elsewhere, response.Elsewhere...), append(none.Tried, response.Tried...)
 	}
 	if different.Load() != nil {
 		return nil, *different.Load()
-	} else if err != nil {
-		return nil, err
 	}
-	return none, nil
+	return none, err
 }
 
 // keyed returns a spec or request, or a copy with a new key if it has none.

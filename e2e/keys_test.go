@@ -111,3 +111,42 @@ func TestALoopOfSbatchWhoseReaderWasCutOffEndsWithOneJob(t *testing.T) {
 		t.Errorf("the tries, and then the queue, gave %q", got)
 	}
 }
+
+func TestAKeyIsRefusedForAnyEditOfItsJob(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	array := strings.TrimSpace(sh.run(0, "submit", "-q", "-M", "ash", "-t", "1m", "--hold", "--array", "1-2"))
+	edits := [][2]string{
+		{"-M ash", "-M birch"}, {"-M ash", "-M ash -N 1-2"}, {"--piece ash:1 --piece birch:1", "-M ash"},
+		{"-M ash --deadline 2090-01-01", "-M ash --deadline 2091-01-01"}, {"-M ash --env TMPDIR=/a", "-M ash --env TMPDIR=/b"},
+		{"-M ash -a 1-2 --after aftercorr:" + array, "-M ash -a 1-2 --after afterok:" + array},
+	}
+	for key, edit := range edits {
+		usual := fmt.Sprint("submit -t 1m --hold --command true --key ", key, " ")
+		sh.run(0, strings.Fields(usual+edit[0])...)
+		sh.shows(sh.run(2, strings.Fields(usual+edit[1])...), "a different job")
+	}
+	sh.run(0, strings.Fields("submit -t 1m --hold --key silent -M birch")...)
+	s.signalBirch(syscall.SIGSTOP)
+	defer s.signalBirch(syscall.SIGCONT)
+	sh.shows(sh.run(5, strings.Fields("submit -t 1m --hold --key silent -M ash --timeout 8s")...), "may have gone there")
+	sh.run(0, strings.Fields("submit -t 1m --hold --key new -M ash")...)
+}
+
+func TestAKeyIsRefusedForEditedInputs(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	input := writeFile(t, "settings", "steps = 10")
+	file := writeFile(t, "run.toml", fmt.Sprintf("key = 'k'\nlimit = '1m'\n[[piece]]\ncluster = 'ash'\nnodes = 1\ncommand = 'true'\ninputs = [%q]", input))
+	if first, again := sh.run(0, "submit", "-q", file), sh.run(0, "submit", "-q", file); first != again {
+		t.Errorf("one key made %s and %s", first, again)
+	}
+	check(t, os.WriteFile(input, []byte("steps = 20"), 0o600))
+	sh.shows(sh.run(2, "submit", file), "a different job")
+}
+
+func TestARepeatFromAnotherLoginNodeFindsItsJob(t *testing.T) {
+	got, _ := newSite(t).slurmShell()("{ until [ -e gone ]; do sleep 0.05; done; HOST=one sbatch --parsable -p ash job.sh; } | { exec <&-; touch gone; }\n" +
+		"ulimit -St 5000; HOST=two sbatch --repeat --parsable -p ash job.sh; squeue -h -o %i")
+	if got != "1000001001\n1000001001\n" {
+		t.Errorf("the repeat, and then the queue, gave %q", got)
+	}
+}

@@ -2786,7 +2786,9 @@ type SubmitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Summary               `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Elsewhere, in place of a job, has the site's other schedulers. Any to which a try may have gone must be asked.
-	Elsewhere     []string `protobuf:"bytes,2,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	Elsewhere []string `protobuf:"bytes,2,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`
+	// Tried, in place of a job or of NotFound, has the other schedulers for which recalls of this key were bound.
+	Tried         []string `protobuf:"bytes,3,rep,name=tried,proto3" json:"tried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2831,6 +2833,13 @@ func (x *SubmitResponse) GetJob() *Summary {
 func (x *SubmitResponse) GetElsewhere() []string {
 	if x != nil {
 		return x.Elsewhere
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetTried() []string {
+	if x != nil {
+		return x.Tried
 	}
 	return nil
 }
@@ -7282,10 +7291,11 @@ const file_tutti_v1_api_proto_rawDesc = "" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x16\n" +
 	"\x06origin\x18\x02 \x01(\x06R\x06origin\x12\x16\n" +
 	"\x06recall\x18\x03 \x01(\bR\x06recall\x12\x1b\n" +
-	"\tbound_for\x18\x04 \x01(\tR\bboundFor\"S\n" +
+	"\tbound_for\x18\x04 \x01(\tR\bboundFor\"i\n" +
 	"\x0eSubmitResponse\x12#\n" +
 	"\x03job\x18\x01 \x01(\v2\x11.tutti.v1.SummaryR\x03job\x12\x1c\n" +
-	"\telsewhere\x18\x02 \x03(\tR\telsewhere\"=\n" +
+	"\telsewhere\x18\x02 \x03(\tR\telsewhere\x12\x14\n" +
+	"\x05tried\x18\x03 \x03(\tR\x05tried\"=\n" +
 	"\x12SubmitBatchRequest\x12'\n" +
 	"\x05specs\x18\x01 \x03(\v2\x11.tutti.v1.JobSpecR\x05specs\"\xd9\x01\n" +
 	"\x13SubmitBatchResponse\x12>\n" +

@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/frontend/once"
@@ -44,11 +46,12 @@ func (f *specFlags) origin(args []string) uint64 {
 	return once.Origin(slices.Concat(words, given, []string{fmt.Sprint(len(args))})...)
 }
 
-// noteScripts adds to the origin some pieces' scripts, and the text that named them.
+// noteScripts adds to the origin some pieces' scripts, with all the files that were read for them, and the text that named them.
 func (f *specFlags) noteScripts(text string, pieces ...*tuttiv1.Piece) {
-	words := []string{text}
+	sum := sha256.New()
 	for option := range jobspec.EveryOption(pieces) {
-		words = append(words, option.Script.GetText())
+		script, _ := proto.MarshalOptions{Deterministic: true}.Marshal(option.Script) // One that cannot be encoded cannot be sent.
+		fmt.Fprintf(sum, "%d %s", len(script), script)
 	}
-	f.given = append(f.given, fmt.Sprintf("%q", words))
+	f.given = append(f.given, fmt.Sprintf("%q %x", text, sum.Sum(nil)))
 }

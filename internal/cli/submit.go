@@ -43,7 +43,7 @@ A script's #SBATCH lines mean what they do to Slurm, and flags override them.
 	check := cmd.Flags().Bool("check", false, "print the job as it is understood, and submit nothing")
 	asUserVerb(cmd, usualTimeout, func(ctx context.Context, v *userVerb, args []string) error {
 		spec, err := flags.spec(ctx, v, args)
-		try := once.Try{Spec: spec, Trail: flags.trail}
+		try := once.Try{Spec: spec, Trail: flags.trail, ShowsKey: true}
 		switch slurm := &flags.slurm; {
 		case err != nil && (exitCodeOf(err) != exitBadInput || len(try.Trail.Schedulers) == 0 || flags.job.Key == "" || *check || slurm.TestOnly):
 			return err

@@ -36,8 +36,13 @@ type UsedKey struct {
 	Origin uint64 `protobuf:"fixed64,8,opt,name=origin,proto3" json:"origin,omitempty"`
 	// Home is the account that the job was given, if it named none.
 	Home *string `protobuf:"bytes,9,opt,name=home,proto3,oneof" json:"home,omitempty"`
-	// Refusals is all that a key has which has made no job here.
-	Refusals      uint32 `protobuf:"varint,10,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	// Deadline is the job's, if it has one. At is then set too.
+	Deadline float64 `protobuf:"fixed64,11,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// Details is a digest of what may change by itself between two tries of one command, but tells two commands apart.
+	Details uint64 `protobuf:"fixed64,12,opt,name=details,proto3" json:"details,omitempty"`
+	// A key that has made no job here has only its refusals, and the other schedulers for which its tries were bound.
+	Refusals      uint32   `protobuf:"varint,10,opt,name=refusals,proto3" json:"refusals,omitempty"`
+	Tried         []string `protobuf:"bytes,13,rep,name=tried,proto3" json:"tried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -121,6 +126,20 @@ func (x *UsedKey) GetHome() string {
 	return ""
 }
 
+func (x *UsedKey) GetDeadline() float64 {
+	if x != nil {
+		return x.Deadline
+	}
+	return 0
+}
+
+func (x *UsedKey) GetDetails() uint64 {
+	if x != nil {
+		return x.Details
+	}
+	return 0
+}
+
 func (x *UsedKey) GetRefusals() uint32 {
 	if x != nil {
 		return x.Refusals
@@ -128,12 +147,19 @@ func (x *UsedKey) GetRefusals() uint32 {
 	return 0
 }
 
+func (x *UsedKey) GetTried() []string {
+	if x != nil {
+		return x.Tried
+	}
+	return nil
+}
+
 var File_tutti_rows_key_proto protoreflect.FileDescriptor
 
 const file_tutti_rows_key_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/rows/key.proto\x12\n" +
-	"tutti.rows\"\xdd\x01\n" +
+	"tutti.rows\"\xa9\x02\n" +
 	"\aUsedKey\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bsettings\x18\x03 \x01(\x06R\bsettings\x12\x14\n" +
@@ -142,8 +168,11 @@ const file_tutti_rows_key_proto_rawDesc = "" +
 	"\tvariables\x18\a \x01(\x06R\tvariables\x12\x16\n" +
 	"\x06origin\x18\b \x01(\x06R\x06origin\x12\x17\n" +
 	"\x04home\x18\t \x01(\tH\x00R\x04home\x88\x01\x01\x12\x1a\n" +
+	"\bdeadline\x18\v \x01(\x01R\bdeadline\x12\x18\n" +
+	"\adetails\x18\f \x01(\x06R\adetails\x12\x1a\n" +
 	"\brefusals\x18\n" +
-	" \x01(\rR\brefusalsB\a\n" +
+	" \x01(\rR\brefusals\x12\x14\n" +
+	"\x05tried\x18\r \x03(\tR\x05triedB\a\n" +
 	"\x05_homeJ\x04\b\x02\x10\x03J\x04\b\x04\x10\x05B\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (

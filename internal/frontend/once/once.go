@@ -3,7 +3,7 @@
 //
 // Each scheduler keeps its own keys, and what a command comes to depends on the site and the time.
 // So a job is known by a digest of the command, and a key that may have been used is first looked
-// for on every other scheduler that the command could have led to.
+// for on every scheduler.
 package once
 
 import (
@@ -11,12 +11,12 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
 
 	"connectrpc.com/connect/v2"
-	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -26,12 +26,11 @@ import (
 )
 
 // Origin digests a command's words and files, with all else that this process passes on to a job.
+// Its resource limits are left out, since each login node has its own.
 func Origin(words ...string) uint64 {
 	dir, _ := os.Getwd() // A command that needs it has failed already.
-	process := &tuttiv1.Script{}
-	jobenv.Self().Give(process, jobspec.LimitNames)
-	inherited, _ := proto.MarshalOptions{Deterministic: true}.Marshal(process) // It has only numbers and our own names.
-	return jobspec.Origin(append(slices.Clip(words), dir, string(inherited), sbatch.UmaskIn(os.Environ())), sbatch.Inheritable(os.Environ()))
+	self := jobenv.Self()
+	return jobspec.Origin(append(slices.Clip(words), dir, fmt.Sprint(self.Umask, self.Gid), sbatch.UmaskIn(os.Environ())), sbatch.Inheritable(os.Environ()))
 }
 
 // A Try is one run of a command that submits.
@@ -44,6 +43,8 @@ type Try struct {
 	// Trail has the schedulers to which the command could lead.
 	Trail sbatch.Trail
 	Past  Past
+	// ShowsKey says that a try with no answer gives its key to the user, who may then use it for another command.
+	ShowsKey bool
 }
 
 // A Past is what is known of a key's earlier use.
@@ -69,6 +70,9 @@ func (t Try) Submit(ctx context.Context, c *client.Client) (*tuttiv1.Summary, er
 	}
 	if job != nil {
 		return job, nil
+	}
+	if t.Past == Unused && t.ShowsKey && errors.Is(err, client.ErrUnknown) {
+		_, _ = t.canvass(context.WithoutCancel(ctx), c) // It only tells the others where the key has gone.
 	}
 	failure, ok := errors.AsType[*client.Error](err)
 	if !ok || t.Past < Unanswered || !t.leavesOpen(failure) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -12,31 +13,58 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// recall returns the job that an earlier try has made, unless submitting this one would find it and that will do.
-// Every scheduler to which that try may have gone must answer, and the others take it no more once they have.
+// canvassPatience is the longest wait for a scheduler that is not thought to have the job.
+const canvassPatience = 2 * time.Second
+
+// recall returns the job that an earlier try has made. Every scheduler is asked, and those that this try is not bound for
+// note where it is. One must answer if this command could have led to it, or another says that a try was bound for it.
 func (t Try) recall(ctx context.Context, c *client.Client) (*tuttiv1.Summary, error) {
 	if t.Past == Unused {
 		return nil, nil
 	}
-	request, asked := &tuttiv1.SubmitRequest{Spec: t.Spec, Origin: t.Origin}, slices.Clone(t.Trail.Schedulers)
-	if len(t.Spec.Pieces) > 1 || t.Spec.Book || t.Spec.Reservation != "" || t.Spec.Urgent {
-		asked = nil
+	found, err := t.canvass(ctx, c)
+	if found != nil && found.Job == nil {
+		found, err = c.Recall(ctx, t.question(), t.suspects(found.Tried))
 	}
-	if t.Misfit == nil {
-		request.BoundFor = schedulerOf(t.Spec)
-		asked = slices.DeleteFunc(asked, func(name string) bool { return name == request.BoundFor })
-		if t.Past == Inherited {
-			asked = append(asked, request.BoundFor)
-		}
-	}
-	found, err := c.Recall(ctx, request, asked)
 	switch {
 	case errors.Is(err, client.ErrUnavailable):
-		return nil, fmt.Errorf("%w\nAn earlier try with this key may have gone there. A job that names one cluster and one size needs only that cluster", err)
+		return nil, fmt.Errorf("%w\nAn earlier try with this key may have gone there. A new key needs only its own cluster, if its job names one cluster and one size", err)
 	case found.GetJob() != nil && t.Past == Inherited:
 		return nil, &AmbiguousError{found.Job}
 	}
 	return found.GetJob(), err
+}
+
+func (t Try) question() *tuttiv1.SubmitRequest {
+	request := &tuttiv1.SubmitRequest{Spec: t.Spec, Origin: t.Origin}
+	if t.Misfit == nil {
+		request.BoundFor = schedulerOf(t.Spec)
+	}
+	return request
+}
+
+// canvass asks every scheduler, and leaves the command most of its time.
+func (t Try) canvass(ctx context.Context, c *client.Client) (*tuttiv1.SubmitResponse, error) {
+	patience := canvassPatience
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/4)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return c.Recall(ctx, t.question(), append(c.ClusterNames(), site.ParentName))
+}
+
+// suspects returns the schedulers that must answer. Submitting the job asks the one for which it is bound.
+func (t Try) suspects(tried []string) []string {
+	if len(t.Spec.Pieces) <= 1 && !t.Spec.Book && t.Spec.Reservation == "" && !t.Spec.Urgent {
+		tried = slices.Concat(tried, t.Trail.Schedulers)
+	}
+	bound := t.question().BoundFor
+	tried = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(tried))), func(name string) bool { return name == bound })
+	if bound != "" && t.Past == Inherited {
+		tried = append(tried, bound)
+	}
+	return tried
 }
 
 // An AmbiguousError has the job of an equal command, which a try may or may not be meant to repeat.

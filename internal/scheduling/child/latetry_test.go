@@ -75,3 +75,14 @@ func TestAFloodOfRefusedKeysCannotFillTheDisk(t *testing.T) {
 	want(false, connect.CodeResourceExhausted, true)
 	want(false, connect.CodeUnavailable, false)
 }
+
+func TestKeysThatAreBoundElsewhereAreNotCountedAsRefused(t *testing.T) {
+	r := newRig(t)
+	for key := range lobby.MaxBarred + 1 {
+		spec := keyedSpec()
+		spec.Key = strconv.Itoa(key)
+		if got := r.send(&core.Call{}, &tuttiv1.SubmitRequest{Spec: spec, Recall: true, BoundFor: "parent"}); got.err != nil {
+			t.Fatalf("key %d got %v", key, got.err)
+		}
+	}
+}

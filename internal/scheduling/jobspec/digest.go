@@ -18,7 +18,7 @@ const beginSlack = 30
 
 // digested returns what a key remembers of its job.
 func digested(spec *tuttiv1.JobSpec) *rows.UsedKey {
-	return &rows.UsedKey{Settings: settingsDigest(spec, spec.Account), Variables: environmentDigest(spec)}
+	return &rows.UsedKey{Settings: settingsDigest(spec, spec.Account), Variables: environmentDigest(spec), Details: detailsDigest(spec)}
 }
 
 // settingsDigest covers every field but the environments and those that only describe the job,
@@ -56,8 +56,23 @@ func environmentDigest(spec *tuttiv1.JobSpec) uint64 {
 	return digest(text)
 }
 
+// detailsDigest covers what the other two leave out, though a command can ask for it.
+func detailsDigest(spec *tuttiv1.JobSpec) uint64 {
+	var text []byte
+	for _, d := range spec.After {
+		if d.GetKind() == tuttiv1.Dependency_KIND_AFTER_CORR {
+			text = fmt.Appendln(text, d.Job)
+		}
+	}
+	for piece := range EveryOption(spec.Pieces) {
+		text = append(appendVariables(text, lastEntries(piece.Script.GetEnv(), func(entry string) bool { return startsAs(entry, settable) })), 0)
+	}
+	return digest(text)
+}
+
 // Origin digests a command for a SubmitRequest: its words, among which are the files that it read, and its environment.
 func Origin(words, env []string) uint64 {
+	env = slices.DeleteFunc(slices.Clone(env), func(entry string) bool { return startsAs(entry, ofLoginHost) })
 	return digest(appendVariables(fmt.Appendf(nil, "%q", words), ownVariables(env)))
 }
 
@@ -75,13 +90,18 @@ func difference(first, again *rows.UsedKey, spec *tuttiv1.JobSpec) string {
 		return "script or settings"
 	case first.Variables != again.Variables:
 		return "environment"
-	case first.Begin != again.Begin && !sameOffset(first, again):
+	case !sameTime(first.Begin, again.Begin, again.At-first.At):
 		return "begin time"
+	case first.Details == 0: // Format 6 saved no more.
+	case !sameTime(first.Deadline, again.Deadline, again.At-first.At):
+		return "deadline"
+	case first.Origin != 0 && again.Origin != 0 && first.Details != again.Details:
+		return "environment or dependencies"
 	}
 	return ""
 }
 
-// sameOffset reports whether two begin times come from one offset, such as "+2h".
-func sameOffset(first, again *rows.UsedKey) bool {
-	return 0 < first.Begin && first.Begin < again.Begin && math.Abs(again.Begin-again.At-(first.Begin-first.At)) <= beginSlack
+// sameTime reports whether two times are equal, or come from one offset, such as "+2h", that was given so much later.
+func sameTime(first, again, later float64) bool {
+	return first == again || 0 < first && first < again && math.Abs(again-first-later) <= beginSlack
 }

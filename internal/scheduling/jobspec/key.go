@@ -2,6 +2,7 @@ package jobspec
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
@@ -23,7 +24,7 @@ func (s *Submission) Earlier(env core.SchedulerEnv) (uint64, error) {
 	var why string
 	switch what := difference(used, s.usedAt(env.Now()), s.Spec); {
 	case used.Job == 0:
-		s.refusals = used.Refusals
+		s.refusals, s.Tried = used.Refusals, slices.Compact(slices.Sorted(slices.Values(append(s.Tried, used.Tried...))))
 		return 0, nil
 	case used.Variables == 0:
 		why = "and an older version saved too little to tell whether this is the same job"
@@ -51,8 +52,8 @@ func (s *Submission) Made(env core.SchedulerEnv, id uint64) {
 // usedAt returns what the key would remember if it made a job now.
 func (s *Submission) usedAt(now core.Time) *rows.UsedKey {
 	used := proto.CloneOf(s.digests)
-	if s.Spec.Begin != 0 {
-		used.Begin, used.At = s.Spec.Begin, now.Seconds()
+	if s.Spec.Begin != 0 || s.Spec.Deadline != 0 {
+		used.Begin, used.Deadline, used.At = s.Spec.Begin, s.Spec.Deadline, now.Seconds()
 	}
 	return used
 }

@@ -25,6 +25,8 @@ type Submission struct {
 	recall  bool
 	// Elsewhere is set for a recall that is bound for another scheduler. It names the site's others, which may have the job.
 	Elsewhere []string
+	// Tried has the other schedulers for which the key's tries were bound. Earlier adds those before this one.
+	Tried []string
 	// stated is how many refusals the try knows of, and refusals how many there have been.
 	stated, refusals uint32
 	// fresh is the spec's FreshKey.
@@ -59,7 +61,8 @@ func Prepare(s *site.Site, group int, call *core.Call) *Submission {
 	done.Refusal, done.recall, done.stated, done.fresh = refusal, request.Recall, stated, fresh
 	if request.Recall {
 		done.Refusal = connect.NewError(connect.CodeNotFound, "the key has made no job here")
-		if name := request.BoundFor; name != "" && name != s.GroupName(group) {
+		if name := request.BoundFor; name != s.GroupName(group) && (name == site.ParentName || slices.Contains(s.ClusterNames(), name)) {
+			done.Tried = []string{name}
 			done.Elsewhere = slices.DeleteFunc(append(s.ClusterNames(), site.ParentName), func(other string) bool { return other == s.GroupName(group) })
 		}
 	}

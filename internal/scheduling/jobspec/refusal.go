@@ -20,7 +20,15 @@ func (s *Submission) WasRefused() bool { return s.refusals > 0 }
 
 // Refuse makes sure that no try which has been sent so far makes a job here. It follows Earlier.
 func (s *Submission) Refuse(env core.SchedulerEnv) {
-	env.Put(s.row, &rows.UsedKey{Refusals: s.refusals + 1})
+	env.Put(s.row, &rows.UsedKey{Refusals: s.refusals + 1, Tried: s.Tried})
+}
+
+// Directions returns the answer to a recall that has found no job, if there is more to say than that. It follows Earlier.
+func (s *Submission) Directions() *tuttiv1.SubmitResponse {
+	if !s.recall || len(s.Tried) == 0 {
+		return nil
+	}
+	return &tuttiv1.SubmitResponse{Elsewhere: s.Elsewhere, Tried: s.Tried}
 }
 
 // Stale returns the answer to a try that may be older than a refusal, or else nil. It follows Earlier.

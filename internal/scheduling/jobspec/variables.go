@@ -27,11 +27,23 @@ var (
 		"SLURM_JOB_START_TIME=", "SLURM_JOB_END_TIME=", "SLURM_TASK_PID=", "SLURM_TOPOLOGY_ADDR=",
 	}
 	incidental = slices.Concat(ofLogin, ofRun)
+	// settable starts those of a run that a user may also give.
+	settable = []string{"TMPDIR=", "CUDA_VISIBLE_DEVICES=", "ROCR_VISIBLE_DEVICES=", "HIP_VISIBLE_DEVICES=", "NVIDIA_VISIBLE_DEVICES=", "GPU_DEVICE_ORDINAL=", "ZE_AFFINITY_MASK="}
 )
+
+// ofLoginHost starts further entries that a shell or a desktop sets by itself. They are no part of a command's origin.
+var ofLoginHost = []string{
+	"HOST=", "REMOTEHOST=", "HOSTTYPE=", "MACHTYPE=", "OSTYPE=", "VENDOR=", "CPU=", "TTY=", "MAIL=", "MOTD_SHOWN=", "LS_COLORS=", "XAUTHORITY=", "XDG_RUNTIME_DIR=",
+	"SESSION_MANAGER=", "TERM_PROGRAM", "TERM_SESSION_ID=", "VSCODE_", "SSH_USER_AUTH=", "SSH_ORIGINAL_COMMAND=",
+}
+
+func startsAs(entry string, starts []string) bool {
+	return slices.ContainsFunc(starts, func(start string) bool { return strings.HasPrefix(entry, start) })
+}
 
 // ownVariables returns, by name, the entries of an environment that do not change by themselves between two tries.
 func ownVariables(env []string) map[string]string {
-	entries := lastEntries(env)
+	entries := lastEntries(env, func(entry string) bool { return !startsAs(entry, incidental) })
 	// A job's PATH begins with the folder in which its machine has Tutti's srun.
 	if first, rest, ok := strings.Cut(entries["PATH"], ":"); ok && (strings.HasSuffix(first, "/links/plain") || strings.HasSuffix(first, "/links/slurm")) {
 		entries["PATH"] = "PATH=" + rest
@@ -39,10 +51,10 @@ func ownVariables(env []string) map[string]string {
 	return entries
 }
 
-func lastEntries(env []string) map[string]string {
+func lastEntries(env []string, counts func(entry string) bool) map[string]string {
 	entries := make(map[string]string, len(env))
 	for _, entry := range env {
-		if !slices.ContainsFunc(incidental, func(start string) bool { return strings.HasPrefix(entry, start) }) {
+		if counts(entry) {
 			name, _, _ := strings.Cut(entry, "=")
 			entries[name] = entry
 		}

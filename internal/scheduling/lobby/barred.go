@@ -36,6 +36,15 @@ func (l *Lobby) bar(s *jobspec.Submission) bool {
 	return true
 }
 
+// cede is bar for a try that is bound for another scheduler. That is to make a job, so it counts only while the disk is full.
+func (l *Lobby) cede(s *jobspec.Submission, full bool) bool {
+	if full || !s.MayBeARepeat() {
+		return l.bar(s)
+	}
+	s.Refuse(l.env)
+	return true
+}
+
 // turnAway returns the answer to a try for which there is no room now. It is a refusal only if that is final.
 func (l *Lobby) turnAway(s *jobspec.Submission, why error) error {
 	if l.bar(s) {

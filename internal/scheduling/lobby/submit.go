@@ -29,11 +29,11 @@ func (l *Lobby) Submit(call *core.Call) (uint64, error) {
 			return 0, err
 		}
 	}
-	if submission.Elsewhere != nil {
-		if !l.bar(submission) {
-			return 0, unbarred("the job is bound for another scheduler")
-		}
-		l.env.Reply(call, &tuttiv1.SubmitResponse{Elsewhere: submission.Elsewhere}, nil)
+	if submission.Elsewhere != nil && !l.cede(submission, call.NoRoom != nil) {
+		return 0, unbarred("the job is bound for another scheduler")
+	}
+	if directions := submission.Directions(); directions != nil {
+		l.env.Reply(call, directions, nil)
 		return 0, nil
 	}
 	if submission.Refusal == nil && call.NoRoom != nil {
