@@ -32,6 +32,9 @@ const (
 // SharedNodes is a setting that also gives each node four cores, for small jobs to share.
 const SharedNodes = "SelectTypeParameters=CR_Core"
 
+// CloudNode is a setting that also adds one more node, which is in the cloud and powered down until it is revived.
+const CloudNode = "SuspendTime=3600"
+
 // Controller names the controller among a cluster's daemons. The others have their nodes' names.
 const Controller = "slurmctld"
 
@@ -133,7 +136,7 @@ func await(ctx context.Context, done func() bool) error {
 func (c *Cluster) path(name string) string { return filepath.Join(c.dir, name) }
 
 func (c *Cluster) configure(nodes int, settings []string) error {
-	port := freePorts(nodes + 1)
+	port := freePorts(nodes + 2)
 	controller, _ := c.hosts(Controller)
 	addresses := make([]string, nodes)
 	for n := range addresses {
@@ -163,6 +166,9 @@ PartitionName=batch Default=YES Nodes=ALL OverSubscribe=EXCLUSIVE MaxTime=24:00:
 	}
 	if slices.Contains(settings, SharedNodes) {
 		text = strings.NewReplacer("CPUs=1", "CPUs=4", " OverSubscribe=EXCLUSIVE", "").Replace(text)
+	}
+	if slices.Contains(settings, CloudNode) {
+		text += fmt.Sprintf("NodeName=%s%d NodeHostname=localhost NodeAddr=127.0.0.1 Port=%d CPUs=1 RealMemory=100 State=CLOUD\n", c.Name, nodes+1, port+nodes+1)
 	}
 	return errors.Join(
 		os.WriteFile(c.path("cgroup.conf"), []byte(cgroups), 0o644),

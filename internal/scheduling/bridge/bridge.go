@@ -24,8 +24,9 @@ import (
 
 const (
 	// StateKey is that of a bridge's row about itself.
-	StateKey   = core.Key("b")
-	tableHolds = 'r'
+	StateKey      = core.Key("b")
+	tableHolds    = 'r'
+	tableAdmitted = 'a'
 )
 
 // A Bridge is the core.Scheduler of a Slurm cluster.
@@ -64,6 +65,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int, slurm Slurm) *Bridge {
 	b := &Bridge{shared: &shared{env: env, site: s, cluster: s.Group(group)}}
 	b.book = book{shared: b.shared, line: &b.line, holds: map[uplink.Attempt]*hold{}, standing: map[uint64]*hold{}, pilots: map[string]*piece{}}
 	b.line = line{shared: b.shared, book: &b.book, parts: map[uint64]*part{}, probes: map[string]*probe{}}
+	b.line.admitted = admitted{env: env, byID: map[core.Key]*admission{}}
 	b.link = uplink.New(env, &b.timers, &b.line, &b.book)
 	b.clerk = clerk{shared: b.shared, slurm: slurm, line: &b.line, book: &b.book, scanned: b.scanned}
 	return b
@@ -78,6 +80,11 @@ func (b *Bridge) Load(key core.Key, value []byte) error {
 		row := &rows.BridgeHold{}
 		b.book.loaded = append(b.book.loaded, row)
 		return proto.Unmarshal(value, row)
+	case tableAdmitted:
+		part := &wire.Part{}
+		err := proto.Unmarshal(value, part)
+		b.line.admitted.load(key, part.Job)
+		return err
 	}
 	return fmt.Errorf("a bridge has no table %q", key.Table())
 }

@@ -33,11 +33,12 @@ func (p *piece) slurmsRecord() *Job {
 
 // slurmsVerdict returns how the piece's job was ended from outside, or nil.
 func (p *piece) slurmsVerdict() *wire.RunStatus {
-	switch h, j := p.hold, p.slurmsRecord(); {
+	switch j := p.slurmsRecord(); {
 	case j == nil:
 	case j.Killed && !p.row.Explained:
 		return unclear(fmt.Sprintf("the batch script of its Slurm job %d died of signal %d, which may be from scancel, or for lack of memory", j.ID, j.ExitCode-128))
-	case j.Verdict == wire.Outcome_OUTCOME_TIMEOUT && h.gaveLimit(j) && j.End < h.start().Add(h.limit()):
+	case j.Verdict == wire.Outcome_OUTCOME_TIMEOUT && p.gaveLimit(j) && j.End < p.limitEnd() && j.End >= j.Start.Add(j.Limit):
+		// An earlier end is for a budget that is spent, and another run would fare no better.
 		return lost(fmt.Sprintf("Slurm ended its job %d within the piece's limit, as it does after a suspension", j.ID))
 	case j.Verdict != wire.Outcome_OUTCOME_UNSPECIFIED:
 		return &wire.RunStatus{Outcome: j.Verdict, Detail: fmt.Sprintf("Slurm ended its job %d (%s)", j.ID, j.Reason)}
@@ -49,7 +50,7 @@ func (p *piece) slurmsVerdict() *wire.RunStatus {
 // passed. That did nothing to the script: its pilot was dead, or waited for a silent node or for Slurm.
 func (p *piece) overstayed() bool {
 	j := p.slurmsRecord()
-	return j != nil && j.Verdict == wire.Outcome_OUTCOME_TIMEOUT && j.End > p.hold.start().Add(p.hold.limit()+core.StartDeadline)
+	return j != nil && j.Verdict == wire.Outcome_OUTCOME_TIMEOUT && j.End > p.limitEnd().Add(core.StartDeadline)
 }
 
 // noteSilence saves that the pilot has just stopped calling, though Slurm answers.

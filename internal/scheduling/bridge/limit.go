@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
@@ -16,8 +17,28 @@ import (
 // roundingTime is how long Slurm's side may take to be ready for that.
 const roundingTime = 20 * time.Second
 
-// lastEnd is the first whole second at which the limit and the grace of every piece are surely over.
-func (h *hold) lastEnd() core.Time { return ceil(h.start().Add(h.limit() + tailOf(h.row.Part))) }
+// limitOf returns the time limit of one of a part's pieces. The part's own is the longest of those.
+func limitOf(spec *wire.Part, piece *tuttiv1.Piece) time.Duration {
+	if len(spec.Limits) == 0 {
+		return time.Duration(spec.Limit)
+	}
+	return time.Duration(spec.Limits[slices.Index(spec.Pieces, piece)])
+}
+
+func (p *piece) limit() time.Duration {
+	return limitOf(p.hold.row.Part, p.hold.row.Part.Pieces[p.index])
+}
+
+// limitEnd is when the piece's limit runs out.
+func (p *piece) limitEnd() core.Time { return p.hold.start().Add(p.limit()) }
+
+// lastEnd is the first whole second at which its limit and its grace are surely over.
+func (p *piece) lastEnd() core.Time { return ceil(p.limitEnd().Add(tailOf(p.hold.row.Part))) }
+
+// reservedEnd is when the reservation would end if it had no longer piece.
+func (p *piece) reservedEnd() core.Time {
+	return core.Time(p.hold.row.Committed.Reservation.Until).Add(wholeMinutes(p.limit()) - wholeMinutes(p.hold.limit()))
+}
 
 // tailOf returns how long after its limit a part may still be running.
 func tailOf(part *wire.Part) time.Duration { return tail + jobspec.ExtraGrace(part.Grace) }
@@ -39,19 +60,19 @@ func (j *Job) LimitFor(end, now core.Time) (_ time.Duration, short bool) {
 }
 
 // gaveLimit reports whether a pilot's job has a limit that the bridge gives.
-func (h *hold) gaveLimit(j *Job) bool {
-	down := j.limitUpTo(h.lastEnd())
-	return j.Limit == wholeMinutes(h.limit()) || j.Limit == down || j.Limit == down+time.Minute
+func (p *piece) gaveLimit(j *Job) bool {
+	down := j.limitUpTo(p.lastEnd())
+	return j.Limit == wholeMinutes(p.limit()) || j.Limit == down || j.Limit == down+time.Minute
 }
 
 // endsTooSoon reports whether the wait at the gate would eat into the piece's limit.
-func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.hold.lastEnd() }
+func (p *piece) endsTooSoon(j *Job) bool { return j.End < p.lastEnd() }
 
 // endsTooLate reports whether Slurm would tell the script of time that it does not have, as when its start was brought forward.
 func (p *piece) endsTooLate(j *Job) bool {
 	h := p.hold
-	asked := j.End == core.Time(h.row.Committed.Reservation.Until) || h.gaveLimit(j)
-	return asked && j.End > h.lastEnd() && h.near() && h.env.Now() < h.start().Add(h.limit())
+	asked := j.End == p.reservedEnd() || p.gaveLimit(j)
+	return asked && j.End > p.lastEnd() && h.near() && h.env.Now() < p.limitEnd()
 }
 
 // trimDue is when the start stops waiting for Slurm to shorten its pilots' jobs.
@@ -66,12 +87,12 @@ func (h *hold) awaitsTrim() bool {
 func (p *piece) adjustLimit(j *Job) []errand {
 	switch h := p.hold; {
 	case j.Suspended:
-	case p.endsTooSoon(j) && (h.row.Phase == launched || h.gaveLimit(j)):
+	case p.endsTooSoon(j) && (h.row.Phase == launched || p.gaveLimit(j)):
 		// After go this only repairs a crash of Slurm, or a suspension.
-		end := core.Time(h.row.Committed.Reservation.Until)
+		end := p.reservedEnd()
 		return []errand{{name: "prolong " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }}}
 	case p.endsTooLate(j):
-		end := h.lastEnd()
+		end := p.lastEnd()
 		return []errand{{name: "trim " + j.Label, do: func(s Slurm) error { return s.Prolong(j, end) }, pause: refusalPause}}
 	}
 	return nil

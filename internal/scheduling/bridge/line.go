@@ -22,6 +22,8 @@ type line struct {
 	// due has the jobs to look at before the next scan.
 	due    []uint64
 	quotes uint64
+
+	admitted admitted
 }
 
 // A part is a workflow's pieces on this cluster.
@@ -119,6 +121,7 @@ func (l *line) AskEstimates(m *wire.AskEstimates) {
 // scanned lists the parts to look at: all that have holds, the first that the parent waits to
 // hear about, and the next few of all that wait.
 func (l *line) scanned() {
+	l.sweepAdmitted()
 	l.due = slices.AppendSeq(l.due[:0], maps.Keys(l.book.standing))
 	slices.Sort(l.due)
 	if len(l.order) > 2*len(l.parts) {

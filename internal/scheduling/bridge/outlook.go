@@ -2,7 +2,6 @@ package bridge
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -73,11 +72,16 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 	}
 	now, err := l.env.Now(), l.view.admit(spec)
 	if err == nil {
-		err = cmp.Or(l.probeFailure(spec), l.book.withinLimitsNow(spec))
+		err = l.probeFailure(spec)
 	}
 	if err != nil {
-		_, final := errors.AsType[Refusal](err)
-		return outlook{reason: err.Error(), refused: final && now.Sub(core.Time(spec.Submitted)) < refusalWindow}
+		return outlook{reason: err.Error(), refused: isRefusal(err) && l.admitted.refuse(spec)}
+	}
+	if l.parts[spec.Job] != nil && l.probeJob(spec) != nil {
+		l.admitted.add(spec)
+	}
+	if err := l.book.withinLimitsNow(spec); err != nil {
+		return outlook{reason: err.Error()}
 	}
 	o := l.lookAtRank(spec)
 	wait := func(reason string) outlook { return outlook{steps: o.steps, start: o.start, reason: reason} }

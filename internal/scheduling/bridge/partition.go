@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
@@ -56,7 +55,7 @@ func (v *view) partitionOf(piece *tuttiv1.Piece) *partition {
 var unscanned = &partition{cluster: &site.Cluster{}}
 
 func (v *view) covers(spec *wire.Part) bool {
-	return !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return v.partitionOf(piece) == unscanned })
+	return !v.Partial && !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return v.partitionOf(piece) == unscanned })
 }
 
 // namedPartitions returns those that the next scan is to cover.
@@ -123,7 +122,7 @@ func (v *view) admitPiece(spec *wire.Part, piece *tuttiv1.Piece) error {
 		return Refusal(p.Obstacles[0])
 	case len(p.Obstacles) > 0:
 		return errors.New(p.Obstacles[0])
-	case p.MaxLimit != 0 && time.Duration(spec.Limit) > p.MaxLimit:
+	case p.MaxLimit != 0 && limitOf(spec, piece) > p.MaxLimit:
 		return Refusal("its time limit is over the partition's, which is " + units.FormatDuration(p.MaxLimit))
 	case p.MaxNodes != 0 && int(piece.Nodes) > p.MaxNodes:
 		return Refusal("the partition takes no job of over " + units.Count(p.MaxNodes, "node"))

@@ -48,9 +48,8 @@ const (
 	apartRest = 15 * time.Second
 	// openingsPeriod is the least time between two lists of one part's openings.
 	openingsPeriod = 5 * time.Second
-	// refusalWindow is how long after its submission a workflow may be failed for what it
-	// asks. Later it waits, since the cluster may become as it was.
-	refusalWindow = time.Minute
+	// refusalPatience is how long a part that Slurm would once have run waits for the cluster to become as it was.
+	refusalPatience = 24 * time.Hour
 	// suspectLife is how long a node is avoided after a pilot has failed on it.
 	suspectLife = time.Hour
 

@@ -6,7 +6,6 @@ import (
 	"hash/fnv"
 	"slices"
 	"strings"
-	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
@@ -29,7 +28,7 @@ type probe struct {
 func jobFor(spec *wire.Part, piece *tuttiv1.Piece) Submission {
 	return Submission{
 		User: spec.User, Account: cmp.Or(piece.Account, spec.Account), Partition: piece.Partition, QOS: piece.Qos,
-		Size: piece.Nodes, GPUs: piece.Gpus, Limit: wholeMinutes(time.Duration(spec.Limit)),
+		Size: piece.Nodes, GPUs: piece.Gpus, Limit: wholeMinutes(limitOf(spec, piece)),
 	}
 }
 
@@ -82,20 +81,22 @@ func (l *line) dropProbe(spec *wire.Part) {
 	}
 }
 
-// wantedProbes returns those that Slurm should have. It gives out places as they come free.
+// wantedProbes returns those that Slurm should have. It gives out places as they come free. One that
+// Slurm refuses has no job, so it is tried again without a place.
 func (l *line) wantedProbes() (wanted []*probe) {
 	all, places := inOrder(l.probes), map[string]int{}
 	for _, p := range all {
+		p.wanted = p.wanted && !isRefusal(p.failure)
 		if p.wanted {
 			places[p.job.User]++
 		}
 	}
 	for _, p := range all {
-		if !p.wanted && places[p.job.User] < maxProbes {
+		if !p.wanted && !isRefusal(p.failure) && places[p.job.User] < maxProbes {
 			p.wanted = true
 			places[p.job.User]++
 		}
-		if p.wanted {
+		if p.wanted || isRefusal(p.failure) {
 			wanted = append(wanted, p)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/text/units"
 )
 
 // Slurm takes a job that a limit of its accounting will never let start, and has no way to ask about one. So the bridge
@@ -24,11 +25,19 @@ func (v *view) limitsOf(spec *wire.Part, piece *tuttiv1.Piece) []Limit {
 	return v.limits[jobFor(spec, piece).payer()+spec.User]
 }
 
+// timeCounted returns how long a piece's job is to a limit. One that Slurm applies as the job runs counts its wait at the gate too.
+func (v *view) timeCounted(l Limit, spec *wire.Part, piece *tuttiv1.Piece) time.Duration {
+	if l.EndsJobs {
+		return wholeMinutes(v.lead(spec) + limitOf(spec, piece) + tailOf(spec))
+	}
+	return wholeMinutes(limitOf(spec, piece))
+}
+
 // barredBy returns a limit that a piece would pass by itself on some class, or nil.
 func (v *view) barredBy(spec *wire.Part, piece *tuttiv1.Piece, class int32) *Limit {
 	limits := v.limitsOf(spec, piece)
 	for i, l := range limits {
-		if l.Need(int(class), v.least(piece), wholeMinutes(time.Duration(spec.Limit))) > l.Most {
+		if l.Need(int(class), v.least(piece), v.timeCounted(l, spec, piece)) > l.Most {
 			return &limits[i]
 		}
 	}
@@ -57,7 +66,7 @@ func (v *view) demands(spec *wire.Part, sizes []int32) (all []demand) {
 		for _, l := range limits {
 			var needs []float64
 			for _, class := range classes {
-				needs = append(needs, l.Need(int(class), sizes[i], wholeMinutes(time.Duration(spec.Limit))))
+				needs = append(needs, l.Need(int(class), sizes[i], v.timeCounted(l, spec, piece)))
 			}
 			switch same := slices.IndexFunc(all, func(d demand) bool { return d.Shared && d.Name == l.Name }); {
 			case needs == nil:
@@ -94,7 +103,12 @@ func (v *view) everWithinLimits(spec *wire.Part) error {
 	for _, piece := range spec.Pieces {
 		if classes := v.classesOf(piece); len(classes) > 0 && len(v.classesWithin(spec, piece)) == 0 {
 			l := v.barredBy(spec, piece, classes[0])
-			return Refusal(l.against(l.Need(int(classes[0]), v.least(piece), wholeMinutes(time.Duration(spec.Limit)))))
+			counted := v.timeCounted(*l, spec, piece)
+			why := l.against(l.Need(int(classes[0]), v.least(piece), counted))
+			if l.EndsJobs {
+				why += fmt.Sprintf(", since its job may have its nodes for %s beyond its time limit", units.FormatDuration(counted-limitOf(spec, piece)))
+			}
+			return Refusal(why)
 		}
 	}
 	for _, d := range v.demands(spec, v.leastSizes(spec)) {

@@ -13,6 +13,7 @@ import (
 func (r *rig) limited(part *wire.Part, most, used float64) []Limit {
 	limits := []Limit{{Name: "GrpTRES node", Most: most, Used: used, Shared: true, Need: func(_ int, nodes int32, _ time.Duration) float64 { return float64(nodes) }}}
 	r.quote(part)
+	clear(r.line.admitted.byID) // Slurm never shows a probe without its limits.
 	for i, j := range r.slurm.state.Jobs {
 		if strings.HasPrefix(j.Label, "rank-") {
 			r.slurm.state.Jobs[i].Limits = limits

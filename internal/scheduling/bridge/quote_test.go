@@ -77,13 +77,15 @@ func TestOneOwnerHasOnlyOneReservationFarAhead(t *testing.T) {
 	r.wantQuote(other, true, 3675)
 }
 
-func TestOnlyANewWorkflowIsRefused(t *testing.T) {
+func TestOnlyAWorkflowThatNeverFittedIsRefused(t *testing.T) {
 	r := newRig(t)
 	if q := r.quote(partOf(1000, 5)); !q.Refused || !strings.Contains(q.Reason, "a has 4") {
 		t.Errorf("a new part that is too wide got %v", q)
 	}
+	r.quote(partOf(2000, 4))
+	r.slurm.state.MaxNodes = 3
 	r.until(61)
-	if q := r.quote(partOf(1000, 5)); q.Refused || q.Turn {
+	if q := r.quote(partOf(2000, 4)); q.Refused || q.Turn {
 		t.Errorf("an old one got %v", q)
 	}
 }

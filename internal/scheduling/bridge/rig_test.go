@@ -33,6 +33,8 @@ type stillSlurm struct {
 	away, lingers bool
 	// mostJobs, unless it is zero, is how many a user may have.
 	mostJobs int
+	// longest, unless it is zero, is the limit beyond which it refuses a job.
+	longest time.Duration
 	// did lists the changes that it was asked for, but for the pulse and probes.
 	did []string
 }
@@ -78,6 +80,8 @@ func (s *stillSlurm) Submit(job Submission) error {
 	others := slices.DeleteFunc(slices.Clone(s.state.Jobs), func(j Job) bool { return j.User != job.User || j.State == Over })
 	if s.mostJobs != 0 && len(others) >= s.mostJobs {
 		return ErrTooManyJobs
+	} else if s.longest != 0 && job.Limit > s.longest {
+		return Refusal("too long")
 	}
 	s.state.Jobs = append(s.state.Jobs, Job{ID: uint64(9000 + len(s.state.Jobs)), Label: job.Label, User: job.User, Priority: probePriority})
 	if job.Ticket != nil {

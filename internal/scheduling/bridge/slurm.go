@@ -49,6 +49,11 @@ type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
 
+func isRefusal(err error) bool {
+	_, is := errors.AsType[Refusal](err)
+	return is
+}
+
 // A Scan is what Slurm says of itself. Nodes are given by their places in Nodes, and
 // those outside its partitions are left out. It never changes.
 type Scan struct {
@@ -63,6 +68,8 @@ type Scan struct {
 	Members [][]string
 	// Islands, if there are any, are sets of nodes that no switch joins. No job spans two, and one on a node of none has only that.
 	Islands [][]int32
+	// Partial is set while Slurm has yet to be asked about some nodes that it hides.
+	Partial bool
 	// LongestGrace is the most that any job's Grace can be.
 	LongestGrace time.Duration
 	// Warnings name the states that the bridge does not know, and say what it does about them.
@@ -188,6 +195,8 @@ type Limit struct {
 	Most, Used float64
 	// Shared is set if it bounds a sum over jobs, and Spent if they give nothing back as they end.
 	Shared, Spent bool
+	// EndsJobs is set if Slurm ends a job that has by itself used so much since it got its nodes.
+	EndsJobs bool
 	// Need returns what a job takes of it, on some nodes of a class.
 	Need func(class int, nodes int32, limit time.Duration) float64
 }

@@ -27,12 +27,12 @@ func TestOnlyAnEndThatTheBridgeAskedForIsBroughtForward(t *testing.T) {
 
 func TestAnEndThatAResumeHasBroughtForwardIsPutBack(t *testing.T) {
 	f := started(t)
-	h, j := f.book.find(1000, 1), f.slurm.job(f.pilot)
+	p, j := f.book.find(1000, 1).pieces[0], f.slurm.job(f.pilot)
 	j.Start = j.Start.Add(-2 * time.Minute) // It waited long at the gate.
-	j.Limit = j.limitUpTo(h.lastEnd())
+	j.Limit = j.limitUpTo(p.lastEnd())
 	j.End = j.Start.Add(j.Limit)
-	if f.pass(5); j.End < h.lastEnd() {
-		t.Errorf("it ends at %v, before %v", j.End, h.lastEnd())
+	if f.pass(5); j.End < p.lastEnd() {
+		t.Errorf("it ends at %v, before %v", j.End, p.lastEnd())
 	}
 }
 
@@ -44,7 +44,7 @@ func TestAStartIsNotReadyWhileSlurmWouldTellItsScriptOfTooMuchTime(t *testing.T)
 	for f.report().GetPhase() < wire.Phase_PHASE_READY {
 		f.pass(1)
 	}
-	if end := f.slurm.job(f.pilot).End; f.report().Phase != wire.Phase_PHASE_READY || end != h.lastEnd() {
-		t.Errorf("its job ends %v late, and the report is %v", end.Sub(h.lastEnd()), f.report())
+	if end := f.slurm.job(f.pilot).End; f.report().Phase != wire.Phase_PHASE_READY || end != h.pieces[0].lastEnd() {
+		t.Errorf("its job ends %v late, and the report is %v", end.Sub(h.pieces[0].lastEnd()), f.report())
 	}
 }

@@ -83,10 +83,10 @@ func (c *Client) Submit(s bridge.Submission) error {
 	}
 	_, err = c.submit(cmd)
 	switch {
-	case err != nil && isFinal(err):
-		return bridge.Refusal(err.Error())
-	case err != nil && strings.Contains(err.Error(), "job submit limit"):
+	case says(err, "SubmitJob", "job submit limit"):
 		return fmt.Errorf("%w: %w", bridge.ErrTooManyJobs, err)
+	case isFinal(err), says(err, passesLimit): // Slurm checks any other limit against the job alone.
+		return bridge.Refusal(err.Error())
 	}
 	return err
 }
@@ -161,8 +161,13 @@ func slurmList(list string) string {
 
 // isFinal reports whether sbatch would refuse the job later too.
 func isFinal(err error) bool {
-	return slices.ContainsFunc([]string{"Invalid account", "Invalid qos", "Invalid partition name", "not permitted to use this partition", "Requested time limit is invalid"},
-		func(words string) bool { return strings.Contains(err.Error(), words) })
+	return says(err, "Invalid account", "Invalid qos", "Invalid partition name", "not permitted to use this partition", "Requested time limit is invalid",
+		"Access/permission denied")
+}
+
+// says reports whether there is an error, with any of some phrases.
+func says(err error, phrases ...string) bool {
+	return err != nil && slices.ContainsFunc(phrases, func(words string) bool { return strings.Contains(err.Error(), words) })
 }
 
 // sbatch returns the command that submits a job which does nothing.

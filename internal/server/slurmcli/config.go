@@ -274,5 +274,5 @@ func (c *Client) lacks() (lacks []string) {
 
 // isRefusalOfRoot tells a lack of rights from a lack of nodes, for which --test-only fails too.
 func isRefusalOfRoot(err error) bool {
-	return isFinal(err) || strings.Contains(err.Error(), "Access/permission denied") || strings.Contains(err.Error(), "Invalid user")
+	return isFinal(err) || says(err, "Invalid user")
 }

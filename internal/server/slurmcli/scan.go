@@ -46,8 +46,9 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 	var nodes, jobs []record
 	var reservations string
 	var asking errgroup.Group
+	var partial bool
 	asking.Go(func() (err error) {
-		nodes, err = c.list("sinfo", nodeFields, "--Node", "--partition="+strings.Join(append(others, config.partition), ","))
+		nodes, partial, err = c.listNodes(config, slices.Concat(others, []string{config.partition}))
 		return err
 	})
 	asking.Go(func() (err error) {
@@ -65,7 +66,7 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 	if err := asking.Wait(); err != nil {
 		return nil, err
 	}
-	s := &bridge.Scan{Settings: config.Settings, Jobs: triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
+	s := &bridge.Scan{Settings: config.Settings, Partial: partial, Jobs: triggers.jobs, LongestGrace: config.longestGrace, Warnings: slices.Clone(config.warnings)}
 	nodes = config.addPartitions(s, nodes, named)
 	places := addNodes(s, nodes, config.overheads, lastEnd(jobs))
 	home := &partition{

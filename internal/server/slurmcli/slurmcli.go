@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,6 +27,12 @@ import (
 // commandTimeout outlasts the retries of a command whose controller is down.
 const commandTimeout = 20 * time.Second
 
+// namedLimit matches what sbatch says of any limit of the accounting. Only the first of the two lines tells which.
+var namedLimit = regexp.MustCompile(`error: (\w+)\n.*Job violates accounting/QOS policy`)
+
+// passesLimit goes before the name of that limit in an error.
+const passesLimit = "the job would pass "
+
 // A Client is one cluster's bridge.Slurm.
 type Client struct {
 	site.Slurm
@@ -35,6 +42,9 @@ type Client struct {
 	ticket *wire.PilotTicket
 	// refusesRoot is set if Check has found that Slurm takes no job of root's.
 	refusesRoot bool
+
+	// sleepers is for one scan at a time.
+	sleepers sleepers
 
 	mu sync.Mutex
 	// config is the last that was read, or nil.
@@ -65,7 +75,7 @@ type command struct {
 	input string
 }
 
-// run returns what a command printed. An error is the last line of its complaint.
+// run returns what a command printed. An error is the last line of its complaint, with any limit that the one before names.
 func (c *Client) run(cmd command) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), commandTimeout)
 	defer cancel()
@@ -84,6 +94,9 @@ func (c *Client) run(cmd command) (string, error) {
 	}
 	lines := strings.Split(strings.TrimSpace(complaint.String()), "\n")
 	cause := strings.TrimPrefix(lines[len(lines)-1], cmd.name+": error: ")
+	if limit := namedLimit.FindStringSubmatch(complaint.String()); limit != nil {
+		cause = passesLimit + limit[1]
+	}
 	return "", fmt.Errorf("%s: %.300s", cmd.name, strings.ToValidUTF8(cmp.Or(cause, cmp.Or(ctx.Err(), err).Error()), "?"))
 }
 

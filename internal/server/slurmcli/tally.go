@@ -124,6 +124,8 @@ func (t tally) limit(kind kindOfLimit, h holder, field, resource string, most, u
 	switch {
 	case kind.measure == inLeastResources:
 		l.Most = -most
+	case kind.measure == inResourceMinutes && !kind.shared:
+		l.EndsJobs = !t.safe
 	case kind.measure == inSubmissions:
 		l.Used = max(0, used-t.probes)
 	case field == "GrpTRESMins" && t.safe:
