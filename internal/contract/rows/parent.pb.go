@@ -379,7 +379,9 @@ type ParentProgress struct {
 	// Evicted says that jobs were preempted for an earlier attempt.
 	Evicted bool `protobuf:"varint,420,opt,name=evicted,proto3" json:"evicted,omitempty"`
 	// Retries marks a booking that has had its start, and has lost that attempt.
-	Retries       bool `protobuf:"varint,450,opt,name=retries,proto3" json:"retries,omitempty"`
+	Retries bool `protobuf:"varint,450,opt,name=retries,proto3" json:"retries,omitempty"`
+	// Parted has this attempt's pieces that had completed at a partner when the partnership ended.
+	Parted        []*wire.RunStatus `protobuf:"bytes,460,rep,name=parted,proto3" json:"parted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -671,6 +673,13 @@ func (x *ParentProgress) GetRetries() bool {
 		return x.Retries
 	}
 	return false
+}
+
+func (x *ParentProgress) GetParted() []*wire.RunStatus {
+	if x != nil {
+		return x.Parted
+	}
+	return nil
 }
 
 // ParentLien is the part of an account's urgent right that a cancelled workflow keeps in use.
@@ -1351,7 +1360,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xeb\v\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\x9b\f\n" +
 	"\x0eParentProgress\x12\x1d\n" +
 	"\tlingering\x18\xbe\x06 \x03(\x05R\tlingering\x12,\n" +
 	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x10\n" +
@@ -1393,7 +1402,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\rpiece_signals\x18\xc9\x01 \x03(\v2\x13.tutti.wire.SignalsR\fpieceSignals\x12\x15\n" +
 	"\x05noted\x18\xdc\x01 \x03(\rR\x05noted\x12\x19\n" +
 	"\aevicted\x18\xa4\x03 \x01(\bR\aevicted\x12\x19\n" +
-	"\aretries\x18\xc2\x03 \x01(\bR\aretries\x1ap\n" +
+	"\aretries\x18\xc2\x03 \x01(\bR\aretries\x12.\n" +
+	"\x06parted\x18\xcc\x03 \x03(\v2\x15.tutti.wire.RunStatusR\x06parted\x1ap\n" +
 	"\aCulprit\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12%\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12(\n" +
@@ -1514,18 +1524,19 @@ var file_tutti_rows_parent_proto_depIdxs = []int32{
 	20, // 10: tutti.rows.ParentProgress.chosen:type_name -> tutti.v1.Piece
 	21, // 11: tutti.rows.ParentProgress.earlier:type_name -> tutti.v1.ClusterUse
 	19, // 12: tutti.rows.ParentProgress.piece_signals:type_name -> tutti.wire.Signals
-	17, // 13: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
-	15, // 14: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
-	22, // 15: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
-	20, // 16: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
-	23, // 17: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
-	15, // 18: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
-	24, // 19: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 13: tutti.rows.ParentProgress.parted:type_name -> tutti.wire.RunStatus
+	17, // 14: tutti.rows.ParentDying.ticket:type_name -> tutti.rows.Ticket
+	15, // 15: tutti.rows.ParentDying.state:type_name -> tutti.v1.State
+	22, // 16: tutti.rows.ParentLoss.runs:type_name -> tutti.wire.RunStatus
+	20, // 17: tutti.rows.ParentLoss.chosen:type_name -> tutti.v1.Piece
+	23, // 18: tutti.rows.ParentReservation.spec:type_name -> tutti.v1.Reservation
+	15, // 19: tutti.rows.ParentProgress.Culprit.state:type_name -> tutti.v1.State
+	24, // 20: tutti.rows.ParentProgress.Culprit.payer:type_name -> tutti.wire.Payer
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_parent_proto_init() }

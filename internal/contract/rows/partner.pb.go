@@ -35,7 +35,9 @@ type Partnership struct {
 	Terms   *tuttiv1.Terms        `protobuf:"bytes,6,opt,name=terms,proto3" json:"terms,omitempty"`
 	Remotes []*Partnership_Remote `protobuf:"bytes,7,rep,name=remotes,proto3" json:"remotes,omitempty"`
 	// Revoked has the latest revocation of each replica of its parent.
-	Revoked       []*wire.Revocation `protobuf:"bytes,480,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Revoked []*wire.Revocation `protobuf:"bytes,480,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	// OnceOffered has the clusters of earlier offers, for which its workflows may still ask.
+	OnceOffered   []string `protobuf:"bytes,8,rep,name=once_offered,json=onceOffered,proto3" json:"once_offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *Partnership) GetRevoked() []*wire.Revocation {
 	return nil
 }
 
+func (x *Partnership) GetOnceOffered() []string {
+	if x != nil {
+		return x.OnceOffered
+	}
+	return nil
+}
+
 // Guest is a partner's workflow on one of this site's clusters. Its attempts are not here: the cluster's inventory has them.
 type Guest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -147,7 +156,11 @@ type Guest struct {
 	State    tuttiv1.State       `protobuf:"varint,11,opt,name=state,proto3,enum=tutti.v1.State" json:"state,omitempty"`
 	ExitCode int32               `protobuf:"varint,12,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	// Archived is set once the history has it, so that what follows is a correction.
-	Archived      bool `protobuf:"varint,480,opt,name=archived,proto3" json:"archived,omitempty"`
+	Archived bool `protobuf:"varint,480,opt,name=archived,proto3" json:"archived,omitempty"`
+	// Idle is set while one that has run has nothing queued, held or running.
+	Idle bool `protobuf:"varint,13,opt,name=idle,proto3" json:"idle,omitempty"`
+	// Underway is the last report of an attempt that has started and has no charge yet. A restore may erase that from the cluster.
+	Underway      *wire.Report `protobuf:"bytes,14,opt,name=underway,proto3" json:"underway,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +286,20 @@ func (x *Guest) GetArchived() bool {
 	return false
 }
 
+func (x *Guest) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
+func (x *Guest) GetUnderway() *wire.Report {
+	if x != nil {
+		return x.Underway
+	}
+	return nil
+}
+
 // Remote is a cluster that the partner has offered at some time.
 type Partnership_Remote struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -385,7 +412,7 @@ var File_tutti_rows_partner_proto protoreflect.FileDescriptor
 const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\n" +
 	"\x18tutti/rows/partner.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x1btutti/wire/revocation.proto\"\xa1\x03\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x1btutti/wire/revocation.proto\"\xc4\x03\n" +
 	"\vPartnership\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x05R\x06number\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12-\n" +
@@ -394,10 +421,11 @@ const file_tutti_rows_partner_proto_rawDesc = "" +
 	"\x05offer\x18\x05 \x01(\v2\x0f.tutti.v1.OfferR\x05offer\x12%\n" +
 	"\x05terms\x18\x06 \x01(\v2\x0f.tutti.v1.TermsR\x05terms\x128\n" +
 	"\aremotes\x18\a \x03(\v2\x1e.tutti.rows.Partnership.RemoteR\aremotes\x121\n" +
-	"\arevoked\x18\xe0\x03 \x03(\v2\x16.tutti.wire.RevocationR\arevoked\x1aQ\n" +
+	"\arevoked\x18\xe0\x03 \x03(\v2\x16.tutti.wire.RevocationR\arevoked\x12!\n" +
+	"\fonce_offered\x18\b \x03(\tR\vonceOffered\x1aQ\n" +
 	"\x06Remote\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x05R\x05group\x121\n" +
-	"\acluster\x18\x02 \x01(\v2\x17.tutti.v1.Terms.ClusterR\acluster\"\xe1\x03\n" +
+	"\acluster\x18\x02 \x01(\v2\x17.tutti.v1.Terms.ClusterR\acluster\"\xa5\x04\n" +
 	"\x05Guest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\apartner\x18\x02 \x01(\x05R\apartner\x12\x14\n" +
@@ -412,7 +440,9 @@ const file_tutti_rows_partner_proto_rawDesc = "" +
 	" \x03(\v2\x12.tutti.v1.PieceRunR\x04runs\x12%\n" +
 	"\x05state\x18\v \x01(\x0e2\x0f.tutti.v1.StateR\x05state\x12\x1b\n" +
 	"\texit_code\x18\f \x01(\x05R\bexitCode\x12\x1b\n" +
-	"\barchived\x18\xe0\x03 \x01(\bR\barchived\x1aE\n" +
+	"\barchived\x18\xe0\x03 \x01(\bR\barchived\x12\x12\n" +
+	"\x04idle\x18\r \x01(\bR\x04idle\x12.\n" +
+	"\bunderway\x18\x0e \x01(\v2\x12.tutti.wire.ReportR\bunderway\x1aE\n" +
 	"\x06Charge\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12!\n" +
 	"\fnode_seconds\x18\x02 \x01(\x01R\vnodeSecondsB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
@@ -443,7 +473,8 @@ var file_tutti_rows_partner_proto_goTypes = []any{
 	(*wire.Part)(nil),             // 9: tutti.wire.Part
 	(*tuttiv1.PieceRun)(nil),      // 10: tutti.v1.PieceRun
 	(tuttiv1.State)(0),            // 11: tutti.v1.State
-	(*tuttiv1.Terms_Cluster)(nil), // 12: tutti.v1.Terms.Cluster
+	(*wire.Report)(nil),           // 12: tutti.wire.Report
+	(*tuttiv1.Terms_Cluster)(nil), // 13: tutti.v1.Terms.Cluster
 }
 var file_tutti_rows_partner_proto_depIdxs = []int32{
 	4,  // 0: tutti.rows.Partnership.state:type_name -> tutti.v1.Partner.State
@@ -456,12 +487,13 @@ var file_tutti_rows_partner_proto_depIdxs = []int32{
 	3,  // 7: tutti.rows.Guest.charges:type_name -> tutti.rows.Guest.Charge
 	10, // 8: tutti.rows.Guest.runs:type_name -> tutti.v1.PieceRun
 	11, // 9: tutti.rows.Guest.state:type_name -> tutti.v1.State
-	12, // 10: tutti.rows.Partnership.Remote.cluster:type_name -> tutti.v1.Terms.Cluster
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 10: tutti.rows.Guest.underway:type_name -> tutti.wire.Report
+	13, // 11: tutti.rows.Partnership.Remote.cluster:type_name -> tutti.v1.Terms.Cluster
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_partner_proto_init() }

@@ -1594,8 +1594,10 @@ func (x *Aim) GetDistant() bool {
 
 // Withdraw takes a part that has no hold out of the queue.
 type Withdraw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Job   uint64                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Final tells a host that the workflow has finished. Otherwise it may come back, as after a hold.
+	Final         bool `protobuf:"varint,2,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1635,6 +1637,13 @@ func (x *Withdraw) GetJob() uint64 {
 		return x.Job
 	}
 	return 0
+}
+
+func (x *Withdraw) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
 }
 
 // Rank gives a part that the child queues or holds a new priority. It is repeated
@@ -4921,9 +4930,10 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\vslips_until\x18\x04 \x01(\x03R\n" +
 	"slipsUntil\x12\x14\n" +
 	"\x05reach\x18\x05 \x01(\x03R\x05reach\x12\x18\n" +
-	"\adistant\x18\a \x01(\bR\adistantJ\x04\b\x03\x10\x04\"\x1c\n" +
+	"\adistant\x18\a \x01(\bR\adistantJ\x04\b\x03\x10\x04\"2\n" +
 	"\bWithdraw\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\x04R\x03job\"N\n" +
+	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x14\n" +
+	"\x05final\x18\x02 \x01(\bR\x05final\"N\n" +
 	"\x04Rank\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x03R\bpriority\x12\x18\n" +

@@ -16,7 +16,7 @@ var fields = map[protoreflect.FullName]string{
 	"tutti.wire.Rank":         `job:job priority attempt`,
 	"tutti.wire.Watch":        `part`,
 	"tutti.wire.Watched":      ``,
-	"tutti.wire.Withdraw":     `job:job`,
+	"tutti.wire.Withdraw":     `job:job final`,
 	"tutti.wire.Aims":         `parts number settled:stays read:stays`,
 	"tutti.wire.Aim":          `job:job start:time tier slips_until:time reach:span distant`,
 	"tutti.wire.Ask":          `id part dry precise unsurveyed unwatched firm:stays`,
