@@ -54,6 +54,6 @@ func TestBridgeWakesACloudNodeThatSlurmHides(t *testing.T) {
 	}
 	s.eventually("Slurm to wake the node", func() bool { return syscall.Access(resume+"-called", syscall.F_OK) == nil })
 	s.slurm(ash, "scontrol", "update", "NodeName=ash4", "NodeAddr=127.0.0.1", "NodeHostname=localhost")
-	check(t, s.slurms[ash].Revive("ash4"))
+	check(t, s.slurms[ash].Wake("ash4"))
 	s.wantJointStart(s.finish(id, tuttiv1.State_STATE_COMPLETED))
 }

@@ -32,7 +32,7 @@ const (
 // SharedNodes is a setting that also gives each node four cores, for small jobs to share.
 const SharedNodes = "SelectTypeParameters=CR_Core"
 
-// CloudNode is a setting that also adds one more node, which is in the cloud and powered down until it is revived.
+// CloudNode is a setting that also adds one more node, which is in the cloud and powered down until it is woken.
 const CloudNode = "SuspendTime=3600"
 
 // Controller names the controller among a cluster's daemons. The others have their nodes' names.
@@ -229,6 +229,11 @@ func (c *Cluster) Revive(name string) error {
 		return c.spawn(name, enter, Controller, "-D")
 	}
 	return c.spawn(name, enter, "slurmd", "-D", "-N", name)
+}
+
+// Wake starts a node's daemon as if its machine had just booted.
+func (c *Cluster) Wake(node string) error {
+	return c.spawn(node, nil, "slurmd", "-D", "-b", "-N", node)
 }
 
 // Signal signals a daemon. After SIGKILL it waits for its end.

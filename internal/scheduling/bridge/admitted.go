@@ -3,14 +3,13 @@ package bridge
 import (
 	"cmp"
 	"hash/fnv"
-	"slices"
 
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
 
 // mostSwept bounds the admissions that are looked at after one scan.
-const mostSwept = 64
+const mostSwept = 512
 
 // admitted has the parts that Slurm would have run at some time. Any other fails as soon as it is refused, however
 // late the bridge first hears of it. These wait, as Slurm's own jobs do when a partition is narrowed for a while.
@@ -24,6 +23,8 @@ type admitted struct {
 type admission struct {
 	key core.Key
 	job uint64
+	// saved is set while it has a row, which is while its workflow is here.
+	saved bool
 	// seen is when its workflow was last known to be here, and refused since when Slurm would not have it, or zero.
 	seen, refused core.Time
 }
@@ -38,7 +39,7 @@ func admissionKey(spec *wire.Part) core.Key {
 }
 
 func (all *admitted) load(key core.Key, job uint64) {
-	a := &admission{key: key, job: job}
+	a := &admission{key: key, job: job, saved: true}
 	all.byID[key], all.turns = a, append(all.turns, a)
 }
 
@@ -47,9 +48,17 @@ func (all *admitted) add(spec *wire.Part) {
 	key := admissionKey(spec)
 	if all.byID[key] == nil {
 		all.load(key, spec.Job)
-		all.env.Put(key, &wire.Part{Job: spec.Job})
+		all.keep(all.byID[key], true)
 	}
 	all.byID[key].refused = 0
+}
+
+func (all *admitted) keep(a *admission, saved bool) {
+	if a.saved = saved; saved {
+		all.env.Put(a.key, &wire.Part{Job: a.job})
+	} else {
+		all.env.Delete(a.key)
+	}
 }
 
 // refuse notes that it would not, and reports whether that fails the part.
@@ -68,22 +77,24 @@ func (all *admitted) sweep(here func(job uint64) bool) {
 	for range min(len(all.turns), mostSwept) {
 		a := all.turns[0]
 		all.turns = all.turns[1:]
-		if a.seen == 0 || here(a.job) {
+		if here(a.job) != a.saved {
+			all.keep(a, !a.saved)
+		}
+		if a.seen == 0 || a.saved {
 			a.seen = now
 		}
 		if now.Sub(a.seen) < refusalPatience {
 			all.turns = append(all.turns, a)
 		} else {
 			delete(all.byID, a.key)
-			all.env.Delete(a.key)
 		}
 	}
 }
 
 func (l *line) sweepAdmitted() {
-	var held []uint64
+	held := map[uint64]bool{}
 	for _, h := range l.book.inOrder() {
-		held = append(held, h.id.Job)
+		held[h.id.Job] = true
 	}
-	l.admitted.sweep(func(job uint64) bool { return !l.link.Up() || l.parts[job] != nil || slices.Contains(held, job) })
+	l.admitted.sweep(func(job uint64) bool { return !l.link.Up() || l.parts[job] != nil || held[job] })
 }
