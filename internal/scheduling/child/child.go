@@ -130,6 +130,7 @@ func (c *Child) Receive(peer core.Peer, msg *wire.Message) {
 
 // Advance implements core.StateMachine.
 func (c *Child) Advance() core.Time {
+	defer c.planner.EndBatch()
 	now := c.env.Now()
 	c.fleet.CatchUp()
 	c.planner.Age(now)

@@ -26,7 +26,8 @@ const (
 // nodes, or in the middle of a move, goes to the back of the line and is tried again.
 func (b *book) armDue(now core.Time) {
 	left := b.arming.Len()
-	for tried := 0; left > 0 && tried < armsInBatch && b.fleet.MayName(); tried++ {
+	b.planner.NextStage()
+	for tried := 0; left > 0 && tried < armsInBatch && b.fleet.MayName() && b.planner.MayStep(); tried++ {
 		first := b.arming.Front()
 		b.arming.MoveToBack(first)
 		b.tryToArm(first.Value.(*hold), now)

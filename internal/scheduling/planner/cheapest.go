@@ -71,29 +71,32 @@ func (g gap) soonest(lifted []Span, last int64) int64 {
 const mostTries = 4096
 
 // cheapest returns the victims that fill the gap with the least loss of work, and the nodes that it then has.
-// Those are nil if all are too few. It leaves the line as it was.
+// Those are nil if all are too few. It takes them by price, and leaves the line as it was.
 func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
 	s := selection{gap: g, tries: mostTries}
-	for _, v := range victims {
-		if slices.ContainsFunc(v.Spans, g.gainsFrom) {
-			s.victims = append(s.victims, v)
+	lacks := g.lacks()
+	filled := lacks == 0
+	for ; !filled && len(victims) > 0; victims = victims[1:] {
+		if v := victims[0]; slices.ContainsFunc(v.Spans, g.gainsFrom) {
+			swap(g.line, v.Spans, nil)
+			s.victims, lacks, filled = append(s.victims, v), lacks-v.nodes(), g.lacks() == 0
 		}
 	}
-	slices.SortStableFunc(s.victims, func(a, b Victim) int {
-		return cmp.Or(cmp.Compare(a.price(), b.price()), cmp.Compare(b.Loss, a.Loss))
-	})
-	enough := 0
-	for ; g.lacks() > 0 && enough < len(s.victims); enough++ {
-		swap(g.line, s.victims[enough].Spans, nil)
-	}
-	filled := g.lacks() == 0
-	swap(g.line, nil, toldIn(0, s.victims[:enough]))
+	swap(g.line, nil, toldIn(0, s.victims))
 	if !filled {
 		return nil, nil
 	}
-	s.best, _ = g.spareSome(s.victims[:enough])
+	if s.best, take = g.spareSome(s.victims); lacks >= 0 {
+		return s.best, take // The cheapest nodes were just enough.
+	}
 	for _, v := range s.best {
 		s.least += v.Loss
+	}
+	// One node of any later victim costs as much as all of the best.
+	for ; len(victims) > 0 && victims[0].price() < s.least; victims = victims[1:] {
+		if slices.ContainsFunc(victims[0].Spans, g.gainsFrom) {
+			s.victims = append(s.victims, victims[0])
+		}
 	}
 	s.extend(nil, 0, 0)
 	return g.spareSome(s.best)
@@ -101,6 +104,10 @@ func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
 
 // price is the loss for each node that is freed here.
 func (v Victim) price() float64 { return v.Loss / float64(v.nodes()) }
+
+func byPrice(a, b Victim) int {
+	return cmp.Or(cmp.Compare(a.price(), b.price()), cmp.Compare(b.Loss, a.Loss), cmp.Compare(a.Job(), b.Job()))
+}
 
 // spareSome takes victims that fill the gap, and leaves out those that it can do without, the dearest first.
 func (g gap) spareSome(victims []Victim) (needed []Victim, take []int32) {

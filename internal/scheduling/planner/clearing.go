@@ -23,6 +23,8 @@ type clearing struct {
 	// due is set when some hold's next look has come.
 	due   bool
 	timer timers.Timer
+	// resume is the place in parts at which a long batch stopped.
+	resume int
 }
 
 // LetEvict takes the parent's word that every cluster has committed a revision of a hold. The caller saves it.
@@ -76,12 +78,19 @@ func (p *Planner) ClearHolds(now core.Time) {
 	if !c.due {
 		return
 	}
-	for _, pt := range c.parts {
-		h := pt.hold
+	p.NextStage()
+	parts, first := c.parts, c.resume
+	c.resume = 0
+	for i := range parts {
+		at := (first + i) % len(parts)
+		h := parts[at].hold
 		if h == nil || h.Row.Tentative != nil || h.Uncleared() && h.Row.EvictsFor != h.Row.Committed.Revision {
 			continue
 		}
-		if h.nextLook <= now {
+		if h.nextLook <= now && !p.MayStep() {
+			c.resume, next = at, p.env.Now().Add(time.Millisecond)
+			break
+		} else if h.nextLook <= now {
 			h.nextLook = now.Add(max(clearingPause, p.clearHold(h, int64(now))))
 		}
 		next = min(next, h.nextLook)
@@ -98,15 +107,19 @@ func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 	if wait = time.Duration(own.from-now) - p.policy.MaxGrace - p.LongestTail() - 2*tellingTime; wait > 0 {
 		return wait
 	}
-	defer p.AsTenant(h.part.ID)()
-	defer lift(p.base, overbooked(p.reservations.list[:p.reservations.housing(h.part.ID)], held.Take))()
-	if take := p.takeWithoutVictims(h, own); take != nil {
+	take := p.takeWithoutVictims(h, own)
+	if !slices.Equal(take, held.Take) {
+		defer p.AsTenant(h.part.ID)()
+		defer lift(p.base, overbooked(p.reservations.list[:p.reservations.housing(h.part.ID)], held.Take))()
+		take = p.takeWithoutVictims(h, own)
+	}
+	if take != nil {
 		if !claim.Cleared || !slices.Equal(take, held.Take) {
 			p.clearing.evictor.Clear(h, take, nil)
 		}
 		return 0
 	}
-	victims := p.clearing.evictor.Victims(now)
+	victims := p.listVictims(now)
 	own.line = p.clearingLine(h, now)
 	chosen, take := p.chooseVictims(h, own, victims)
 	if take != nil && claim.ClearBy == 0 {
@@ -116,8 +129,21 @@ func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 	}
 	if news := chosen != nil || !claim.Cleared; take != nil && wait <= 0 && news {
 		p.clearing.evictor.Clear(h, take, chosen)
+		p.memo = memo{victims: allBut(victims, chosen)}
 	}
 	return wait
+}
+
+// allBut takes some out of a list that is by price, in its own memory.
+func allBut(victims, gone []Victim) []Victim {
+	slices.SortFunc(gone, byPrice)
+	return slices.DeleteFunc(victims, func(v Victim) bool {
+		found := len(gone) > 0 && gone[0].Job() == v.Job()
+		if found {
+			gone = gone[1:]
+		}
+		return found
+	})
 }
 
 // takeWithoutVictims returns the nodes that a hold has as things are, or nil. Those that come a moment late are still in time.
@@ -217,7 +243,7 @@ func (p *Planner) refitOverVictims(holds []*Hold, down []int32, changed func(*Ho
 	if len(holds) == 0 {
 		return nil
 	}
-	spans := toldIn(0, p.clearing.evictor.Victims(int64(p.env.Now())))
+	spans := toldIn(0, p.listVictims(int64(p.env.Now())))
 	swap(p.base, spans, nil)
 	defer swap(p.base, nil, spans)
 	return slices.DeleteFunc(holds, func(h *Hold) bool { return p.refit(h, down, changed, p.anyNodes) })

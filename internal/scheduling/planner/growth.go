@@ -15,15 +15,15 @@ const mostSizings = 1 << 14
 // growth returns how far a part's ranges can grow, for starts in [first, last]. It is nil if the steps of its room say that.
 func (p *pass) growth(pt *part, room []plan.Step, first, last int64) (steps []plan.Growth) {
 	line, extras := &p.line.Timeline, pt.extras()
-	if p.lifted == nil {
+	if !p.lifted.any() {
 		return line.Growth(pt.Needs, extras, first, last, pt.Length)
 	}
-	changes := []int64{first}
-	for _, s := range p.lifted {
+	changes, lifted := []int64{first}, slices.Concat(p.lifted.spans, p.lifted.victims.spans)
+	for _, s := range lifted {
 		changes = append(changes, s.From-pt.Length+1, s.Until)
 	}
-	swap(line, nil, p.lifted)
-	defer swap(line, p.lifted, nil)
+	swap(line, nil, lifted)
+	defer swap(line, lifted, nil)
 	for _, step := range slices.Concat(room, line.RoomFor(pt.Needs, Total(extras), first, last, pt.Length)) {
 		changes = append(changes, step.From)
 	}

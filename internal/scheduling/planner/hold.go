@@ -112,8 +112,10 @@ func (p *Planner) AddHold(h *Hold) {
 
 // Lay makes the plan agree with the hold's claims.
 func (p *Planner) Lay(h *Hold) {
+	had, before := h.spans, p.memo
 	p.lift(h)
 	p.laySpans(h)
+	p.keepMemo(h, had, before)
 	p.holds.note(h)
 	h.reachedAt = int64(p.env.Now())
 	if h.Row.Committed != nil {
@@ -202,8 +204,14 @@ func without(holds []*Hold, h *Hold) []*Hold {
 //
 // The quote has kept the start clear of higher jobs' reserved starts, so it is
 // refused only for nodes that are really taken. Lower holds that have those are displaced.
+// Or it is refused in a long batch, and the parent asks again.
 func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
-	p.layReservations()
+	if !spec.Booked && !p.MayStep() {
+		return nil
+	}
+	if !p.memo.laid && (h != nil || p.memo.rooms[roomKey{spec.Reservation, false}] == nil) {
+		p.layReservations()
+	}
 	view := p.quotedView(spec)
 	pt := p.partFor(spec)
 	if p.admit(); pt.hold != h || pt.capped() {
@@ -288,20 +296,13 @@ func (p *Planner) hasSpare(line *plan.Timeline, from int64, c *Claim) bool {
 func (p *Planner) NodesToArm(h *Hold, idle []int32, now core.Time) [][]int32 {
 	held, needs := h.Committed(), p.lots.Needs(h.part.Needs)
 	early := int64(now) < held.From
-	if h.Uncleared() || p.robsAnother(h, int64(now)) || early && h.part.isTenant() && !p.hasRoomBefore(h, int64(now)) {
-		return nil
-	}
-	defer p.AsTenant(h.part.ID)()
-	line := p.padded
-	if h.Row.Committed.ClearBy != 0 || h.part.isTenant() {
-		line = p.base // It keeps those nodes itself.
-	}
-	if early && !within(held.Take, line.Free(int64(now), held.From, nil)) {
+	if h.Uncleared() || !plan.Enough(needs, idle) || p.robsAnother(h, int64(now)) || early && !p.hasRoomBefore(h, int64(now)) {
 		return nil
 	}
 	if takes, ok := plan.Assign(needs, lesser(slices.Clone(held.Take), idle)); ok {
 		return takes
 	}
+	defer p.AsTenant(h.part.ID)()
 	room := p.base.Free(int64(now), held.Until, nil)
 	for lot, n := range held.Take {
 		room[lot] = max(0, room[lot]) + n

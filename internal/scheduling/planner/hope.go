@@ -71,7 +71,7 @@ func (p *pass) keepHopeBeside(pt *part, claimed []Span) {
 		claimed = nil
 	}
 	kept := len(p.extra)
-	p.without(p.lifted, func() { p.keepHope(pt, claimed) })
+	p.over(p.lifted, func() { p.keepHope(pt, claimed) })
 	for _, s := range p.vetoes.withdraw(pt.ID) {
 		p.keepUndecided(s.beyond(p.extra[kept:]...)...)
 	}

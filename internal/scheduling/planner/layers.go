@@ -26,6 +26,8 @@ type layers struct {
 	forRuns []Span
 	// yielding has only the preemptible runs, as free nodes.
 	yielding *plan.Timeline
+
+	memo memo
 }
 
 func newLayers(count int, lots plan.Lots, closed []Span) layers {
@@ -58,7 +60,7 @@ func (p *Planner) Resize(lot int, nodes int32) {
 	if delta == 0 {
 		return
 	}
-	p.capacity[lot] = nodes
+	p.capacity[lot], p.memo = nodes, memo{}
 	for _, layer := range p.everyLayer() {
 		layer.Resize(lot, delta)
 	}
@@ -71,6 +73,7 @@ func (p *Planner) Occupy(take []int32, until int64) {
 		layer.Reserve(0, until, take)
 	}
 	p.version++
+	p.memo = memo{}
 }
 
 // Vacate undoes Occupy.
@@ -78,6 +81,7 @@ func (p *Planner) Vacate(take []int32, until int64) {
 	for _, layer := range p.everyLayer() {
 		layer.Release(0, until, take)
 	}
+	p.memo = memo{}
 	for lot, n := range take {
 		if n > 0 {
 			p.replanLot(int32(lot))
@@ -145,7 +149,8 @@ func (p *Planner) IdleForHolds(now int64) (idle int32) {
 func (l *layers) setSpans(h *Hold, spans []Span) {
 	swap(l.base, h.spans, spans)
 	swap(l.padded, h.spans, spans)
-	h.spans = spans
+	h.spans, l.memo.rooms = spans, nil
+	l.memo.laid = l.memo.laid && h.Row.Part.Reservation == ""
 }
 
 // setSpare replaces what a hold keeps idle.

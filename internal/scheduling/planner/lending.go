@@ -37,6 +37,7 @@ func (p *Planner) layReservations() {
 	if !all.stale && (!inUse || all.laidAt == p.version) {
 		return
 	}
+	p.memo = memo{victims: p.memo.victims, laid: true}
 	uncounted := p.yielding.Clone()
 	for _, r := range all.list {
 		r.accrue(now)

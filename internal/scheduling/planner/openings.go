@@ -115,7 +115,7 @@ func (s *survey) list() (all bool) {
 func (s *survey) planPart(index int) {
 	f := &s.found[index]
 	w := waiterOf(f.item)
-	s.without(s.yieldingTo(w), func() {
+	s.over(s.yieldingTo(w), func() {
 		distant := s.parts >= s.exact && s.isDistant(w)
 		if distant && f.item.Quiet && !s.refresh {
 			s.skipped = true
@@ -154,14 +154,14 @@ func (s *survey) reserve(w waiter) Span {
 	return reserved
 }
 
-func (s *survey) yieldingTo(w waiter) []Span {
+func (s *survey) yieldingTo(w waiter) overlooked {
 	if w.part.spec.Evicts && s.planned < frontDepth {
-		return s.evictable
+		return overlooked{victims: s.evictable}
 	}
 	if s.planned < mostDisplacers {
-		return s.lowerThan(w.clout)
+		return overlooked{spans: s.lowerThan(w.clout)}
 	}
-	return nil
+	return overlooked{}
 }
 
 func (s *survey) visitHeld(w waiter) {
@@ -170,17 +170,19 @@ func (s *survey) visitHeld(w waiter) {
 	if !ok {
 		return
 	}
-	lifted := slices.Concat(s.yieldingTo(w), m.room)
+	lifted := s.yieldingTo(w)
+	lifted.spans = slices.Concat(lifted.spans, m.room)
 	if m.hope != nil {
 		o := &wire.Openings{Job: w.ID, Held: true}
-		s.without(lifted, func() { s.findOpenings(w.Entry, o) })
+		s.over(lifted, func() { s.findOpenings(w.Entry, o) })
 		s.hoped = append(s.hoped, o)
 	}
-	swap(&s.line.Timeline, lifted, nil)
-	if _, _, ok := s.earlierStart(w, m.room[0]); ok {
-		s.moves = append(s.moves, w.part)
-	}
-	swap(&s.line.Timeline, nil, lifted)
+	s.overVictims(lifted.victims, func() {
+		defer lift(&s.line.Timeline, lifted.spans)()
+		if _, _, ok := s.earlierStart(w, m.room[0]); ok {
+			s.moves = append(s.moves, w.part)
+		}
+	})
 }
 
 // findOpenings lists a part's possible starts. They count on absent nodes if it would.

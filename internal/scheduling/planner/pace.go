@@ -61,6 +61,7 @@ type pace struct {
 	sparings int
 
 	frontier frontier
+	stride   stride
 	fresh    freshening
 	courtesy courtesy
 

@@ -68,7 +68,7 @@ type pass struct {
 	// stale is set if room or asks have changed since the last review, and open is what that found.
 	stale, open bool
 	// lifted is what would give way to the part that is being visited, and is off the line meanwhile.
-	lifted []Span
+	lifted overlooked
 	// unsure is set once the cutoffs hide whether something is due now. That would take unsureOf.
 	unsure   bool
 	unsureOf []int32

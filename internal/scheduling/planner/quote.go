@@ -142,12 +142,12 @@ func (p *pass) startsWithinHorizon(pt *part) bool {
 }
 
 // yieldingTo returns what a part's quote or move may overlook: lower holds, and lower parts that are about to have one.
-func (p *pass) yieldingTo(pt *part) []Span {
+func (p *pass) yieldingTo(pt *part) overlooked {
 	if pt.spec.Evicts {
 		return p.evictableFor(pt)
 	}
 	if p.stateOf(pt) != asked {
-		return append(p.yieldingToMove(pt), p.planner.overbookedFor(pt)...)
+		return overlooked{spans: append(p.yieldingToMove(pt), p.planner.overbookedFor(pt)...)}
 	}
 	spans := append(p.lowerThan(pt.clout()), p.planner.overbookedFor(pt)...)
 	for _, other := range p.planner.parts.pinned {
@@ -161,7 +161,7 @@ func (p *pass) yieldingTo(pt *part) []Span {
 			spans = append(spans, h.spare...)
 		}
 	}
-	return spans
+	return overlooked{spans: spans}
 }
 
 // answerAsk quotes a waiting part that the pass has reached.
@@ -221,7 +221,7 @@ func (p *pass) quoteAndPin(pt *part, at, last int64) {
 	p.addExactQuote(pt, p.roomFor(pt, at, last))
 	t := p.decide(pt, pinned)
 	p.stale = true
-	if len(pt.family.lots) > 1 || p.lifted != nil || pt.Nodes+Total(pt.extras()) >= spareFrom {
+	if len(pt.family.lots) > 1 || p.lifted.any() || pt.Nodes+Total(pt.extras()) >= spareFrom {
 		t.view = &plan.Timeline{}
 		p.atWorst(pt.family, func() { t.view.CopyFrom(&p.line.Timeline) })
 	}

@@ -46,6 +46,8 @@ type reservations struct {
 	// tenants has the parts of each name, oldest first. A part may come before its reservation.
 	tenants    map[string][]*part
 	reviewedAt uint64
+	// resume is pending while a review has left asks unanswered.
+	resume timers.Timer
 }
 
 type reservation struct {
@@ -101,7 +103,7 @@ func (p *Planner) liftReservations() {
 		swap(p.padded, r.beyond, nil)
 		r.slots, r.beyond, r.owed = nil, nil, 0
 	}
-	all.unfit, all.lent = true, nil
+	all.unfit, all.lent, p.memo = true, nil, memo{}
 }
 
 func (r *reservation) accrue(now int64) {

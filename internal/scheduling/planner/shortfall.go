@@ -108,10 +108,14 @@ func topUp(needs []plan.Need, own, room []int32) []int32 {
 // robsAnother reports whether failures have left too few nodes for both a hold and a firmer one that starts
 // while it runs. Until the first is armed both stay, since the nodes may return.
 func (p *Planner) robsAnother(h *Hold, now int64) bool {
+	held := h.Committed()
+	hasRoom := func() bool { return slices.Min(p.base.Free(now, held.Until, nil)) >= 0 }
+	if hasRoom() || !slices.ContainsFunc(p.holds.placed, func(other *Hold) bool { return other.firmness() > h.firmness() }) {
+		return false
+	}
 	defer p.liftUncleared()()
 	defer lift(p.base, idleOf(p.reservations.list))()
-	held := h.Committed()
-	if slices.Min(p.base.Free(now, held.Until, nil)) >= 0 {
+	if hasRoom() {
 		return false
 	}
 	tried := 0

@@ -34,7 +34,8 @@ type sweep struct {
 	lots     plan.Lots
 	capacity []int32
 	// evictable is the planner's, once it has been needed.
-	evictable []Span
+	evictable evictable
+	overlay   plan.Overlay
 	// lent is the reservations' room that borrowers may have. It is nil while that is off the line.
 	lent []Span
 	// slips is set once room has been kept for a start that may slip.
@@ -50,7 +51,7 @@ func (s *sweep) beginPlan(p *Planner, now int64) {
 	s.walk.Reset(p.Tree)
 	s.loans, s.slips, s.takes = p.newLoans(now), false, p.parts.takes
 	s.obstacles = p.obstaclesFor(p.topClout())
-	s.evictable, s.lent = nil, p.reservations.lentTo(&p.index)
+	s.evictable, s.lent = evictable{}, p.reservations.lentTo(&p.index)
 	s.floor, s.lots, s.capacity = p.holds.floor, p.lots, append(s.capacity[:0], p.capacity...)
 }
 

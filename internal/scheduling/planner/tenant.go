@@ -70,16 +70,17 @@ func (all *reservations) housing(job uint64) int {
 }
 
 // roomIn returns the room that a reservation's tenants have left and could really have, once some runs and a tenant's own spans are lifted.
-func (p *Planner) roomIn(index int, victims, own []Span) *plan.Timeline {
+// It is true only before some end.
+func (p *Planner) roomIn(index int, victims, own []Span, end int64) *plan.Timeline {
 	list, line := p.reservations.list, p.blankLine()
-	defer lift(p.base, slices.Concat(idleOf(list[index:]), victims, own))()
+	defer lift(p.base, begunBy(end, slices.Concat(idleOf(list[index:]), victims, own)))()
 	for _, s := range list[index].slots {
-		swap(line, slices.Concat(s.idle, s.cover), nil)
+		swap(line, begunBy(end, slices.Concat(s.idle, s.cover)), nil)
 		for _, span := range own {
 			line.Release(max(s.From, span.From), min(s.Until, span.Until), span.Take)
 		}
 		for lot := range int32(len(s.Take)) {
-			for from, until := s.From, s.Until; from < s.Until; from, until = until, s.Until {
+			for from, until := s.From, s.Until; from < min(end, s.Until); from, until = until, s.Until {
 				until = min(until, line.StepEnd(lot, from))
 				if left := line.Lowest(lot, from, until); left > max(0, p.base.Lowest(lot, from, until)) {
 					until = min(until, p.base.StepEnd(lot, from))
@@ -91,11 +92,28 @@ func (p *Planner) roomIn(index int, victims, own []Span) *plan.Timeline {
 	return line
 }
 
-// hasRoomBefore reports whether a tenant's reservation has its hold's nodes to spare until its span begins.
+// begunBy leaves out, in place, the spans that begin at a time or later.
+func begunBy(end int64, spans []Span) []Span {
+	return slices.DeleteFunc(spans, func(s Span) bool { return s.From >= end })
+}
+
+// hasRoomBefore reports whether a hold's nodes are to spare until its span begins, in the plan and in any reservation that it names.
 func (p *Planner) hasRoomBefore(h *Hold, now int64) bool {
-	p.layReservations()
-	held, i := h.Committed(), p.reservations.named(h.Row.Part.Reservation)
-	return i >= 0 && within(held.Take, p.roomIn(i, nil, nil).Free(now, held.From, nil))
+	held, line := h.Committed(), p.padded
+	if h.Row.Committed.ClearBy != 0 || h.part.isTenant() {
+		line = p.base // It keeps those nodes itself.
+	}
+	if h.part.isTenant() {
+		if !p.memo.laid {
+			p.layReservations()
+		}
+		i := p.reservations.named(h.Row.Part.Reservation)
+		if i < 0 || !within(held.Take, p.roomIn(i, nil, nil, held.From).Free(now, held.From, nil)) {
+			return false
+		}
+		defer lift(p.base, begunBy(held.From, idleOf(p.reservations.list[i:])))()
+	}
+	return within(held.Take, line.Free(now, held.From, nil))
 }
 
 // A letting is one review of a reservation's tenants.
@@ -112,6 +130,8 @@ type letting struct {
 	line    *plan.Timeline
 	// kept is the room that tenants keep while the parent decides.
 	kept []Span
+	// cutShort is set if some ask was left for the next batch.
+	cutShort bool
 }
 
 func (p *Planner) newLetting(name string) *letting {
@@ -137,14 +157,14 @@ func (l *letting) lineFor(pt *part, overVictims bool) *plan.Timeline {
 	var victims, own []Span
 	if overVictims {
 		if l.victims == nil {
-			l.victims = l.uncovered(toldIn(l.telling, l.clearing.evictor.Victims(l.now)), l.reservations.list[:l.age], l.now)
+			l.victims = l.uncovered(toldIn(l.telling, l.listVictims(l.now)), l.reservations.list[:l.age], l.now)
 		}
 		victims = l.victims
 	}
 	if pt.hold != nil {
 		own = pt.hold.spans
 	}
-	line := l.roomIn(l.age, victims, own)
+	line := l.roomIn(l.age, victims, own, plan.Never)
 	swap(line, nil, l.kept)
 	return line
 }
@@ -174,8 +194,13 @@ func (p *Planner) reviewTenants() {
 		return
 	}
 	wanted := map[*slot]int{}
+	p.NextStage()
 	for _, name := range slices.Sorted(maps.Keys(all.tenants)) {
-		p.newLetting(name).review(slices.Clone(all.tenants[name]), wanted)
+		l := p.newLetting(name)
+		l.review(slices.Clone(all.tenants[name]), wanted)
+		if l.cutShort {
+			p.timers.Set(&all.resume, p.env.Now().Add(time.Millisecond), func() { all.reviewedAt = 0 })
+		}
 	}
 	var lent []Span
 	for _, r := range all.list {
@@ -212,7 +237,10 @@ func (l *letting) review(tenants []*part, wanted map[*slot]int) {
 			wanted[s]++
 		}
 		if pt.state == asked || waits && wanted[s] <= mostTenants && (pt.state == watching || pt.state == offered) {
-			l.serve(pt, s, wanted[s] == 1)
+			if h == nil || l.MayStep() {
+				l.serve(pt, s, wanted[s] == 1)
+			}
+			l.cutShort = l.cutShort || pt.state == asked
 		}
 	}
 }
@@ -298,11 +326,29 @@ func (p *Planner) chooseInRoom(pt *part, start int64) *Claim {
 	span := spanOfClaim(pt.spec, claim)
 	from := max(span.From, int64(p.env.Now()))
 	for _, overVictims := range []bool{false, pt.seeksVictims()} {
-		line := l.lineFor(pt, overVictims)
+		line := l.roomToChoose(pt, overVictims)
 		if claim.Take = takeFrom(p.lots.Needs(pt.Needs), line.Free(from, span.Until, nil)); claim.Take != nil {
 			claim.NoSpare = !p.hasSpare(line, from, claim)
 			return claim
 		}
 	}
 	return nil
+}
+
+// roomToChoose is lineFor, which the first holds of one batch share.
+func (l *letting) roomToChoose(pt *part, overVictims bool) *plan.Timeline {
+	if pt.hold != nil {
+		return l.lineFor(pt, overVictims)
+	}
+	key := roomKey{l.Spec.Name, overVictims}
+	if l.memo.rooms[key] == nil {
+		if !l.memo.laid {
+			l.layReservations()
+		}
+		if l.memo.rooms == nil {
+			l.memo.rooms = map[roomKey]*plan.Timeline{}
+		}
+		l.memo.rooms[key] = l.lineFor(pt, overVictims)
+	}
+	return l.memo.rooms[key]
 }

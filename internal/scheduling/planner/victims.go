@@ -50,6 +50,7 @@ func (p *Planner) EvictWith(e Evictor) { p.clearing.evictor = e }
 
 // VictimsChanged follows news of a preemptible run.
 func (p *Planner) VictimsChanged() {
+	p.memo = memo{}
 	if len(p.reservations.tenants) > 0 || slices.ContainsFunc(p.clearing.parts, (*part).seeksVictims) {
 		p.ReplanSoon()
 	}
@@ -79,25 +80,76 @@ func toldIn(delay time.Duration, victims []Victim) (spans []Span) {
 	return spans
 }
 
-// evictable returns the runs that a quote for a part that evicts may overlook.
-func (p *Planner) evictable(now int64) []Span {
-	return p.uncovered(toldIn(tellingTime, p.clearing.evictor.Victims(now)), p.reservations.list, now)
+// listVictims returns them by price, as they were at the first call of this batch. The caller must not change them.
+func (p *Planner) listVictims(now int64) []Victim {
+	if p.memo.victims == nil {
+		p.memo.victims = append([]Victim{}, p.clearing.evictor.Victims(now)...)
+		slices.SortFunc(p.memo.victims, byPrice)
+	}
+	return p.memo.victims
+}
+
+// evictable is the runs that a quote for a part that evicts may overlook. It never changes.
+type evictable struct {
+	spans []Span
+	// line has them as free nodes.
+	line *plan.Timeline
+}
+
+func (p *Planner) evictable(now int64) evictable {
+	if p.memo.evictable == nil {
+		e := &evictable{p.uncovered(toldIn(tellingTime, p.listVictims(now)), p.reservations.list, now), p.blankLine()}
+		swap(e.line, e.spans, nil)
+		p.memo.evictable = e
+	}
+	return *p.memo.evictable
+}
+
+// overlooked is all that would give way to a part.
+type overlooked struct {
+	spans   []Span
+	victims evictable
+}
+
+func (o overlooked) any() bool { return o.spans != nil || len(o.victims.spans) > 0 }
+
+// over runs look with that off the line.
+func (s *sweep) over(o overlooked, look func()) {
+	s.overVictims(o.victims, func() { s.without(o.spans, look) })
+}
+
+func (s *sweep) overVictims(victims evictable, look func()) {
+	if len(victims.spans) == 0 {
+		look()
+	} else {
+		s.line.With(&s.overlay, victims.line, look)
+	}
 }
 
 // awaitingVictims returns as much of the other holds that have yet to be cleared as victims can make room for.
-func (p *Planner) awaitingVictims(h *Hold) []Span {
+func (p *Planner) awaitingVictims(h *Hold) (spans []Span) {
 	now, others := int64(p.env.Now()), p.unclearedSpans(h)
 	if others == nil {
 		return nil
 	}
-	return p.less(others, p.less(others, p.evictable(now), now), now)
+	wanted, victims := p.blankLine(), p.evictable(now).line
+	swap(wanted, others, nil)
+	for _, s := range clipToFree(wanted, p.everything(now)) {
+		if within(s.Take, victims.Free(s.From, s.Until, nil)) {
+			spans = append(spans, s)
+		} else {
+			spans = append(spans, clipToFree(victims, s)...)
+		}
+	}
+	return spans
 }
 
 // evictableFor is yieldingTo for a part that evicts. It also overlooks endings, and what lower ones keep and have not been promised.
-func (p *pass) evictableFor(pt *part) (spans []Span) {
+func (p *pass) evictableFor(pt *part) overlooked {
+	var spans []Span
 	state := p.stateOf(pt)
 	if looks := state == asked || pt.claimsRoom(p.now) || pt.hold == nil && state.inLine(); !looks {
-		return nil
+		return overlooked{}
 	}
 	if p.quotes {
 		spans = p.planner.endedRoom(p.now)
@@ -115,12 +167,12 @@ func (p *pass) evictableFor(pt *part) (spans []Span) {
 		}
 	}
 	if spans = append(spans, p.planner.forRuns...); !pt.seeksVictims() {
-		return append(spans, p.planner.overbookedFor(pt)...)
+		return overlooked{spans: append(spans, p.planner.overbookedFor(pt)...)}
 	}
-	if p.evictable == nil {
+	if p.evictable.line == nil {
 		p.evictable = p.planner.evictable(p.now)
 	}
-	return append(spans, p.evictable...)
+	return overlooked{spans, p.evictable}
 }
 
 // clearBy is that of a quote, for a part whose span would begin at a time.
@@ -128,7 +180,7 @@ func (p *pass) clearBy(pt *part, at int64) int64 {
 	if !pt.spec.Evicts {
 		return 0
 	}
-	return clearByOf(p.evictable, at, p.now)
+	return clearByOf(p.evictable.spans, at, p.now)
 }
 
 func clearByOf(evictable []Span, at, now int64) int64 {
@@ -150,7 +202,7 @@ func (p *Planner) chooseOverVictims(pt *part, view *plan.Timeline, start int64) 
 	if view != nil {
 		g.most = view.Free(g.from, g.until, nil)
 	}
-	victims := p.clearing.evictor.Victims(now)
+	victims := p.listVictims(now)
 	_, claim.Take = g.cheapest(victims)
 	if g.most = nil; claim.Take == nil {
 		_, claim.Take = g.cheapest(victims)

@@ -98,7 +98,7 @@ func (p *pass) visitJob(e *Entry) (v visit) {
 func (p *pass) visitPart(pt *part) visit {
 	var own []Span
 	p.lifted = p.yieldingTo(pt)
-	p.without(p.lifted, func() {
+	p.over(p.lifted, func() {
 		if pt.hold != nil {
 			own = p.visitHeld(pt)
 		} else if at := p.takeTurn(pt); !p.isShort(p.waiter()) {
@@ -114,7 +114,7 @@ func (p *pass) visitPart(pt *part) visit {
 	if pt.hold != nil {
 		p.keepHopeBeside(pt, own)
 	}
-	p.lifted = nil
+	p.lifted = overlooked{}
 	if pt.hold == nil && pt.From != 0 && pt.From < p.now-int64(overdue) {
 		p.overdue = append(p.overdue, pt)
 	}

@@ -1,0 +1,45 @@
+package plan
+
+// An Overlay is a pass's line with another timeline's counts added. It is made once, and then follows the pass's journal.
+// The zero Overlay is ready for use.
+type Overlay struct {
+	sum   Pass
+	other *Timeline
+	upTo  version
+}
+
+// With runs look while the line has the counts of another timeline added, which must never change. What look reserves or
+// releases stays so. With must not be called within Beside.
+func (p *Pass) With(o *Overlay, other *Timeline, look func()) {
+	sum := &o.sum
+	if o.other == other && o.upTo.era == p.era {
+		sum.redo(p.journal[o.upTo.edits:])
+		sum.forget()
+	} else {
+		sum.Borrow(&p.Timeline, p.start)
+		for class, own := range sum.own[:len(sum.columns)] {
+			own.setToSum(p.columns[class], other.columns[class], p.start)
+			sum.columns[class] = own
+			p.Looks += own.steps() / cellsPerLook
+		}
+	}
+	before := sum.version()
+	p.trade(sum)
+	look()
+	p.trade(sum)
+	p.redo(sum.journal[before.edits:])
+	p.forget()
+	o.other, o.upTo = other, p.version()
+}
+
+// trade exchanges all but the count of looks.
+func (p *Pass) trade(other *Pass) {
+	other.Looks = p.Looks
+	*p, *other = *other, *p
+}
+
+func (t *Timeline) redo(edits []edit) {
+	for _, e := range edits {
+		t.Add(e.class, e.from, e.until, e.delta)
+	}
+}

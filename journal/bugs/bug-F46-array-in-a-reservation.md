@@ -1,0 +1,15 @@
+# F46: an array in a large reservation unseated the cluster's leaders
+
+**Found** by a model that tested under stress, with 20,000 tasks on 5,000 reserved nodes.
+
+**Cause.** Each hold had every tenant counted and the idle room laid afresh, and one message brings 256 holds. So did each hold beside the reservation.
+
+**Fix.** The holds of a batch share one count, in `planner/batch.go`. Each new tenant is taken from the shared room, and any other change drops that.
+
+Whatever else is costly meets one rule. After 16 holds and 100 ms, a batch places, clears, arms or moves no more. The rest wait for the next, or are refused and asked for again.
+Each of those four has a time of its own, and a booking is never refused for it.
+
+**A first try** stopped there. The leader stayed, but each hold that was armed or cleared still lifted all the idle room. Batches took a quarter of a second, gos came late, and another user missed 12 of 50 starts.
+Those steps now lift it only if the plan is short without it.
+
+**Tests:** `TestTheHoldsOfABatchShareOneCountOfTheTenants` and `TestALongBatchRefusesHoldsThatTheNextTakes`.

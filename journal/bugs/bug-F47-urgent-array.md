@@ -1,0 +1,12 @@
+# F47: an urgent array over many small victims hardly started, and unseated leaders
+
+**Found** by a model that tested under stress, with 1,000 tasks over 6,000 preemptible ones.
+
+**Cause.** Each hold had all victims listed and sorted, when it was placed and again when it was cleared. Each quote took them all off the plan and put them back, so a pass reached only a few asks and put off the rest.
+
+**Fix.** A batch lists the victims once. A pass or survey keeps a second line without them, a `plan.Overlay`, which follows the first. The search for cheaper victims is skipped where the cheapest nodes are just enough.
+Clearing is under [the bound on a batch](bug-F46-array-in-a-reservation.md).
+
+**Not chosen.** Rounding the victims' ends would have merged them, but hides room in one direction and invents it in the other.
+
+**Tests:** `TestTheUrgentPartsOfABatchShareOneListOfVictims` and `TestAnOverlayFollowsItsLineAndKeepsWhatIsReservedInIt`.
