@@ -9,8 +9,10 @@ A workflow that takes a step meanwhile is cancelled instead, so none starts. The
 
 The same rule ends the tasks that a large array had yet to make at the end. They used to wait for ever.
 
+A host had the same mistake. It dismissed, dequeued or forgot all of a partner's guests in one batch. It now goes round them 256 at a time, and sees to a guest before it takes any order about it.
+
 **Not chosen.** A sweep would have saved every id in one row, and stopped the clusters' passes while it ran.
 
 **Cost.** The command returns before the last waiting workflow has left the queue.
 
-**Test:** `TestAPartnershipEndsInSlices`.
+**Tests:** `TestAPartnershipEndsInSlices` and `TestGuestsAreDismissedInSlices`.

@@ -44,6 +44,7 @@ type home struct {
 	lapse    timers.Timer
 	toldTime core.Time
 	inbox    inbox
+	round    round
 	// mostPriority is what the offer granted when it was last followed.
 	mostPriority int32
 }
@@ -77,20 +78,13 @@ func (h *Host) Follow(row *rows.Partnership) {
 			l.recount()
 		}
 	}
+	o.tendAll()
 	for _, l := range o.links {
-		for _, g := range sorted(l.guests) {
-			user, account, err := l.grant(g.row.HomeUser)
-			if part := g.row.Part; err != nil || user != part.User || account != part.Account || part.Evicts && row.Offer.UrgentNodeHours == 0 {
-				g.dismiss(o.whyNoLonger())
-			}
-			g.demote()
-		}
 		if l.state == open && o.mostPriority != row.Offer.GetPriority() && row.Offer != nil {
 			l.reopen() // The home then puts its workflows in their new order.
 		}
 	}
 	o.mostPriority = row.Offer.GetPriority()
-	o.forgetIfEnded()
 }
 
 func (o *home) whyNoLonger() string {
@@ -169,13 +163,7 @@ func (o *home) lose(since core.Time) {
 		l.close()
 		l.doubtAll()
 	}
-	o.timers.Set(&o.lapse, since.Add(core.LinkLease), func() {
-		for _, l := range o.links {
-			for _, g := range sorted(l.guests) {
-				g.dequeue()
-			}
-		}
-	})
+	o.timers.Set(&o.lapse, since.Add(core.LinkLease), o.tendAll)
 }
 
 // lapsed reports whether the home has been away for so long that nothing is to be kept for it.
@@ -187,9 +175,7 @@ func (o *home) gone() bool {
 }
 
 func (o *home) forgetIfEnded() {
-	for _, l := range o.links {
-		for _, g := range sorted(l.guests) {
-			g.forgetIfGone()
-		}
+	if o.gone() {
+		o.tendAll()
 	}
 }

@@ -3,7 +3,7 @@
 //
 // It decides nothing about an attempt. It checks each order, and can refuse it or end its own part. The invariants:
 //  1. Only a home's go and leases start a piece or keep it running.
-//  2. A link's orders reach the child in the order in which they came, and no hold before its guest's row is saved.
+//  2. A guest's orders reach the child in the order in which they came, and no hold before its guest's row is saved.
 //  3. A link opens with an inventory that the child made after all earlier orders, and closes with either hop.
 //  4. A guest's user, account, rank and id are the host's own choice, whatever an order says.
 //  5. All that a partner has queued, held or running counts against its quota, and each hold follows a quote whose turn had come.

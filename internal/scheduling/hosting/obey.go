@@ -162,6 +162,11 @@ func (l *link) watched() {
 
 // aim lets no guest have a better place in the order than its own rank here gives it.
 func (l *link) aim(m *wire.Aims) {
+	if len(m.Parts) == 0 {
+		// The child's surveys count only the parent's aims, so the home is not kept waiting for one.
+		l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Heard: m.Number}}})
+		return
+	}
 	l.spend(len(m.Parts) / guestEffort)
 	aims := &wire.Aims{}
 	for _, aim := range m.Parts {
@@ -175,8 +180,6 @@ func (l *link) aim(m *wire.Aims) {
 	if len(aims.Parts) > 0 {
 		l.pass(&wire.ToChild{Body: &wire.ToChild_Aims{Aims: aims}})
 	}
-	// The child's surveys count only the parent's aims, so the home is not kept waiting for one.
-	l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Survey{Survey: &wire.Survey{Heard: m.Number}}})
 }
 
 func (l *link) soon(t int64) int64 { return min(t, int64(l.env.Now().Add(mostSlip))) }
