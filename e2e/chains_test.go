@@ -124,3 +124,26 @@ func TestACircleIsRefusedThroughASingletonOrAnArray(t *testing.T) {
 		tutti after --to ${array}_1 ${array}_2; echo sibling $?
 		tutti exec $array -- true`, "singleton 2", "task 2", "sibling 0", "name one task")
 }
+
+func TestNewDependenciesReplaceAllOfAnArrays(t *testing.T) {
+	sh, _ := newOperatedSite(t, smallSite)
+	submit := func(flags string) string {
+		return strings.TrimSpace(sh.run(0, strings.Fields("submit -q -M ash -t 1m --runtime 0.01s "+flags)...))
+	}
+	old, next := submit("--hold -a 1-300"), submit("--hold")
+	array := submit("-a 1-300 --after aftercorr:" + old + ",afterok:" + next)
+	sh.shows(sh.run(1, "after", "--to", "afterok:"+next, array+"_1"), "the whole array")
+	sh.run(0, "after", "--to", "afterok:"+next, array)
+	sh.run(0, "cancel", old)
+	sh.run(0, "release", next)
+	sh.run(0, "wait", array)
+}
+
+func TestScontrolChangesADependencyAndALimitTogether(t *testing.T) {
+	s := newSite(t)
+	out, code := s.slurmShell()(`id=$(sbatch --parsable -p ash -d afterok:$(sbatch --parsable -p ash --hold job.sh) job.sh) &&
+scontrol update JobId=$id Dependency= TimeLimit=+20 && squeue -h -j $id -o '%l %E'`)
+	if out != "30:00 (null)\n" || code != 0 {
+		t.Errorf("it exited with %d and said %q", code, out)
+	}
+}

@@ -152,3 +152,17 @@ func TestALimitThatChangesDuringTheAgreementIsTheOneThatIsHeld(t *testing.T) {
 		})
 	}
 }
+
+func TestAWorkflowThatHasJustBeenGivenMoreTimeOutlastsAnOutage(t *testing.T) {
+	s := machines(t)
+	w := job("w", "ann", 900, on("a", 2), on("b", 2))
+	w.Limit = 130
+	s.send(0, w)
+	s.RunUntil(122)
+	if err := s.setLimit(s.Number("w"), hour); err != nil {
+		t.Fatal(err)
+	}
+	s.Inject(fault(trace.Kill, parent, trace.AllReplicas, 10*minute))
+	s.RunUntil(1000)
+	s.wantRun(s.Number("w"), tuttiv1.State_STATE_COMPLETED, 0, 900)
+}

@@ -3743,6 +3743,7 @@ type UpdateRequest struct {
 	// Rerun goes with a release. Without it, a no_requeue job that may have completed stays held.
 	Rerun bool `protobuf:"varint,112,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	// After replaces all the dependencies of a job or task that has not started, or of an array that still waits.
+	// It is refused for a task of such an array. Only a limit may go with it.
 	After *Dependencies `protobuf:"bytes,240,opt,name=after,proto3" json:"after,omitempty"`
 	// Requeue stops a running job, or an array's running tasks, to run again. It goes with no other change but a hold.
 	Requeue       bool `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`

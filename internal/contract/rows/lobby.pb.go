@@ -569,10 +569,12 @@ type Change struct {
 	Priority *int32         `protobuf:"varint,4,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	Limit    *float64       `protobuf:"fixed64,5,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
 	// These are as in an UpdateRequest.
-	Settle        tuttiv1.State `protobuf:"varint,10,opt,name=settle,proto3,enum=tutti.v1.State" json:"settle,omitempty"`
-	FreeTurn      bool          `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
-	Rerun         bool          `protobuf:"varint,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
-	Requeue       bool          `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
+	Settle   tuttiv1.State `protobuf:"varint,10,opt,name=settle,proto3,enum=tutti.v1.State" json:"settle,omitempty"`
+	FreeTurn bool          `protobuf:"varint,11,opt,name=free_turn,json=freeTurn,proto3" json:"free_turn,omitempty"`
+	Rerun    bool          `protobuf:"varint,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Requeue  bool          `protobuf:"varint,280,opt,name=requeue,proto3" json:"requeue,omitempty"`
+	// Drop after ends the dependencies that a task has apart from its array's.
+	DropAfter     bool `protobuf:"varint,13,opt,name=drop_after,json=dropAfter,proto3" json:"drop_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -666,6 +668,13 @@ func (x *Change) GetRerun() bool {
 func (x *Change) GetRequeue() bool {
 	if x != nil {
 		return x.Requeue
+	}
+	return false
+}
+
+func (x *Change) GetDropAfter() bool {
+	if x != nil {
+		return x.DropAfter
 	}
 	return false
 }
@@ -979,7 +988,7 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\vKIND_CREATE\x10\x01\x12\x0f\n" +
 	"\vKIND_RESEAT\x10\x02\x12\x0f\n" +
 	"\vKIND_CHANGE\x10\x03\x12\x0f\n" +
-	"\vKIND_CANCEL\x10\x04\"\xab\x02\n" +
+	"\vKIND_CANCEL\x10\x04\"\xca\x02\n" +
 	"\x06Change\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12(\n" +
 	"\x04hold\x18\x02 \x01(\x0e2\x0f.tutti.v1.CauseH\x00R\x04hold\x88\x01\x01\x12\x14\n" +
@@ -990,7 +999,9 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	" \x01(\x0e2\x0f.tutti.v1.StateR\x06settle\x12\x1b\n" +
 	"\tfree_turn\x18\v \x01(\bR\bfreeTurn\x12\x14\n" +
 	"\x05rerun\x18\f \x01(\bR\x05rerun\x12\x19\n" +
-	"\arequeue\x18\x98\x02 \x01(\bR\arequeueB\a\n" +
+	"\arequeue\x18\x98\x02 \x01(\bR\arequeue\x12\x1d\n" +
+	"\n" +
+	"drop_after\x18\r \x01(\bR\tdropAfterB\a\n" +
 	"\x05_holdB\v\n" +
 	"\t_priorityB\b\n" +
 	"\x06_limit\"~\n" +

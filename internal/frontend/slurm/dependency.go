@@ -11,7 +11,7 @@ import (
 	"tutti/internal/frontend/sbatch"
 )
 
-// updateJobs is scontrol update. A new Dependency comes before any other change.
+// updateJobs is scontrol update. A job's new Dependency and TimeLimit take effect together.
 func (c *command) updateJobs(ctx context.Context, s *selection, words []string) error {
 	keyed := func(want string) func(string) bool {
 		return func(word string) bool {
@@ -29,14 +29,17 @@ func (c *command) updateJobs(ctx context.Context, s *selection, words []string) 
 	_, text, _ := strings.Cut(words[change], "=")
 	_, ids, _ := strings.Cut(words[jobs], "=")
 	s.jobs = splitList(ids)
-	err := c.update(ctx, s, func(ids []uint64) error { return c.setAfter(ctx, ids, text) })
-	if rest := slices.Delete(slices.Clone(words), change, change+1); err == nil && len(rest) > 1 {
-		return c.updateLimits(ctx, s, rest)
+	var limit limitChange
+	if rest := slices.Delete(slices.Clone(words), change, change+1); len(rest) > 1 {
+		var err error
+		if _, limit, err = parseUpdate(rest); err != nil {
+			return err
+		}
 	}
-	return err
+	return c.update(ctx, s, func(ids []uint64) error { return c.setAfter(ctx, ids, text, limit) })
 }
 
-func (c *command) setAfter(ctx context.Context, ids []uint64, text string) error {
+func (c *command) setAfter(ctx context.Context, ids []uint64, text string, change limitChange) error {
 	resolving, _, stop := timed(ctx)
 	defer stop()
 	after, err := sbatch.ParseDependency(text, func(word string) (uint64, error) { return c.Resolve(resolving, word) })
@@ -44,7 +47,15 @@ func (c *command) setAfter(ctx context.Context, ids []uint64, text string) error
 		return err
 	}
 	_, err = client.ChangeAll(ctx, patience, func(ctx context.Context, id uint64) (*tuttiv1.Summary, error) {
-		job, err := c.Update(ctx, &tuttiv1.UpdateRequest{Id: id, After: &tuttiv1.Dependencies{After: after}})
+		request := &tuttiv1.UpdateRequest{Id: id, After: &tuttiv1.Dependencies{After: after}}
+		if change.amount != 0 {
+			limit, err := change.limitFor(ctx, c.Client, id)
+			if err != nil {
+				return nil, updateError(id, err)
+			}
+			request.Limit = &limit
+		}
+		job, err := c.Update(ctx, request)
 		return job, updateError(id, err)
 	}, ids)
 	return err

@@ -111,8 +111,8 @@ func CheckNewAfter(request *tuttiv1.UpdateRequest) error {
 	switch {
 	case len(after) > maxChanged:
 		return fmt.Errorf("a change may give a job at most %d dependencies, not %d", maxChanged, len(after))
-	case request.Held != nil || request.Priority != nil || request.Limit != nil || request.Settle != 0:
-		return errors.New("new dependencies go with no other change")
+	case request.Held != nil || request.Priority != nil || request.Settle != 0:
+		return errors.New("new dependencies go with no other change but a limit")
 	case slices.ContainsFunc(after, func(d *tuttiv1.Dependency) bool {
 		return d.GetKind() > tuttiv1.Dependency_KIND_AFTER_NOT_OK || d.GetIndices() != ""
 	}):

@@ -44,6 +44,8 @@ func (l *Lobby) checkAfter(request *tuttiv1.UpdateRequest) error {
 		}
 	} else if job, ok := l.changeable(request.Id); !ok || job.Begun || job.Fenced {
 		return connect.Errorf(connect.CodeFailedPrecondition, "job %d is starting, running or finished, so it is too late to change what it waits for", request.Id)
+	} else if a := l.arrays[job.Ticket.GetArray()]; a != nil && len(a.row.After) > 0 {
+		return connect.Errorf(connect.CodeFailedPrecondition, "job %d waits with the rest of array %d: change what the whole array waits for", request.Id, a.row.Id)
 	}
 	return l.affords(l.ownerOf(request.Id), afterWeight(request.After))
 }
@@ -54,7 +56,7 @@ func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
 	unmet := l.unmet(after)
 	if a := l.arrays[id]; a != nil {
 		a.spec = proto.CloneOf(l.specOf(a))
-		a.spec.After = append(slices.DeleteFunc(a.spec.After, func(d *tuttiv1.Dependency) bool { return !jobspec.TaskByTask(a.spec, d) }), after...)
+		a.spec.After = after
 		l.saveSpec(a)
 		l.setArrayAfter(a, unmet)
 	} else {
@@ -66,6 +68,16 @@ func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
 		l.retick(id, job)
 	}
 	l.awaitAll(id, unmet)
+}
+
+// dropAfter leaves a task with only its array's dependencies. It is seated once those are met.
+func (l *Lobby) dropAfter(id uint64) {
+	if job, _ := l.host.Live(id); len(job.Ticket.After) > 0 || job.Ticket.Asked != nil {
+		t := revised(job.Ticket)
+		t.After, t.Asked = nil, nil
+		delete(l.names, id)
+		l.host.SetTicket(id, t)
+	}
 }
 
 // retick saves a job's ticket after a change of its dependencies.

@@ -46,9 +46,8 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 		return nil, err
 	}
 	return func() {
-		if request.After != nil {
-			l.setAfter(request.Id, request.After.After, by.user)
-		} else if a := l.arrays[request.Id]; a != nil {
+		if a := l.arrays[request.Id]; a != nil {
+			change.DropAfter = request.After != nil
 			l.setArrayLimit(a, request.Limit)
 			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: change})
 		} else if job, ok := l.changeable(request.Id); ok {
@@ -56,6 +55,9 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 			if a := l.arrays[job.Ticket.GetArray()]; a != nil {
 				l.fill(a)
 			}
+		}
+		if request.After != nil {
+			l.setAfter(request.Id, request.After.After, by.user)
 		}
 	}, nil
 }
@@ -90,6 +92,9 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 		l.setHold(id, *c.Hold, c.By)
 	}
 	l.takeWord(id, c)
+	if c.DropAfter {
+		l.dropAfter(id)
+	}
 	if c.Limit != nil && !job.Placed && job.Limit != *c.Limit {
 		l.host.Note(id, jobspec.LimitNote(*c.Limit, c.By))
 		l.host.SetLimit(id, *c.Limit)

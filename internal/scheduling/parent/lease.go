@@ -15,11 +15,7 @@ import (
 // any piece is known to hold. So wherever a cut falls, the pieces die within
 // that time of each other.
 func (r *runner) extendLeases(w *workflow, runs []*wire.RunStatus) {
-	whole := core.StartWindow + w.limit() + core.KillGrace + jobspec.ExtraGrace(jobspec.GraceOf(w.spec))
-	shortest := whole
-	for _, run := range runs {
-		shortest = min(shortest, leaseOf(run, whole))
-	}
+	shortest, whole := w.leases(runs)
 	grant := min(shortest+core.LeaseStep, whole)
 	if r.env.Faultless() || w.ordinary() || evicts(w.spec) && len(runs) == 1 {
 		grant = whole
@@ -42,6 +38,25 @@ func (r *runner) extendLeases(w *workflow, runs []*wire.RunStatus) {
 		next = r.beats.book(next, sent)
 	}
 	w.nextExtend = max(w.nextExtend, core.Time(next)*core.Time(leasePeriod))
+}
+
+// leases returns the shortest that any piece is known to hold, and the one that would last to the end.
+func (w *workflow) leases(runs []*wire.RunStatus) (shortest, whole time.Duration) {
+	whole = core.StartWindow + w.limit() + core.KillGrace + jobspec.ExtraGrace(jobspec.GraceOf(w.spec))
+	shortest = whole
+	for _, run := range runs {
+		shortest = min(shortest, leaseOf(run, whole))
+	}
+	return shortest, whole
+}
+
+// leasedAhead reports whether a workflow would outlast the outage that one of its age should: ten minutes after
+// two, with some to spare. Leases stop growing at the limit, so they fall short just after that is raised.
+func (w *workflow) leasedAhead(now core.Time) bool {
+	const pace, mature = 6, 2 * time.Minute
+	shortest, whole := w.leases(w.runs())
+	age := now.Sub(core.Time(w.row.ShownStart))
+	return shortest >= min(whole, age+pace*min(age, mature))
 }
 
 // All workflows share one beat, so that their extensions travel together. A beat takes piecesInBeat, or the leases

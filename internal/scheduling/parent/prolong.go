@@ -22,7 +22,7 @@ import (
 // roomPause is the least time between two such orders, unless there is news.
 const roomPause = time.Second
 
-// prolong takes an admin's request, and calls reply once every node has the limit.
+// prolong takes an admin's request, and calls reply once every node has the limit, and a lease to match.
 func (p *Parent) prolong(w *workflow, call *core.Call, limit float64, reply func()) error {
 	wanted := core.DurationOf(limit)
 	if err := p.mayProlong(w, limit); err != nil {
@@ -42,11 +42,14 @@ func (p *Parent) prolong(w *workflow, call *core.Call, limit float64, reply func
 		switch {
 		case room != nil && w.wanted == room:
 			err = p.decideLimit(w, limit, call.User, stopped, late)
-		case !stopped && w.enforces(wanted):
+		case !stopped && w.enforces(wanted) && w.leasedAhead(p.env.Now()):
 			reply()
 			return
 		case stopped || late:
 			err = jobspec.Unconfirmed(w.id, stopped)
+		default:
+			w.nextExtend = 0 // Its leases need not wait for the beat.
+			p.wake(w)
 		}
 		if err != nil {
 			p.env.Reply(call, nil, err)
