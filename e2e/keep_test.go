@@ -50,6 +50,7 @@ func TestJobsAreExportedAndExpireAndTheirBillsStay(t *testing.T) {
 		sh.shows(sh.run(7, submit...), fmt.Sprint("the key belongs to job ", plain, ", which has expired"))
 		sh.shows(sh.run(0, "history", dir), "have expired")
 		sh.shows(sh.run(7, "export", dir, "--since", "1h"), "have expired")
+		sh.shows(sh.run(7, "export", dir), "have expired")
 		sh.shows(sh.run(7, "usage", dir, "--name", "x"), "have expired")
 	}
 	check(dir)
@@ -65,4 +66,16 @@ func TestJobsAreExportedAndExpireAndTheirBillsStay(t *testing.T) {
 	sh.shows(sh.run(0, "export", "--help"), "default 2m")
 	sh.up()
 	check("--dir=" + filepath.Join(sh.home, ".tutti"))
+}
+
+func TestAnExportHasArraysAndUnchosenAlternativesInFull(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	file := writeFile(t, "run.toml", "limit = '1m'\n[[piece]]\ncluster = 'ash'\nnodes = 1\ncommand = ': on-ash'\n[[piece.or]]\ncluster = 'birch'\nnodes = 1\ncommand = ': on-birch'")
+	first := strings.TrimSpace(sh.run(0, "submit", "-q", "--wait", file))
+	sh.shows(sh.run(0, "export"), "on-ash", "on-birch")
+	sh.run(0, "submit", "--wait", "--key", "sweep", "--after", first, "--array", "1-3%2", file)
+	sh.shows(sh.run(0, "export"), `"array_spec":.*"key":"sweep"`, `"throttle":2`, `"job":`+first)
+	if seen := sh.run(0, "export", "--credential", must(s.IssueUser("stranger", false))(t)); strings.Contains(seen, ": on-") || strings.Contains(seen, "sweep") || seen == "" {
+		t.Errorf("a stranger got %s", seen)
+	}
 }

@@ -2331,8 +2331,8 @@ type Job struct {
 	// FalseStarts counts the earlier attempts in which it is certain that no script ran. The
 	// other earlier ones are restarts, and a script's TUTTI_ATTEMPT is attempt less this.
 	FalseStarts uint32 `protobuf:"varint,8,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
-	// Asked is set if the summary has choices. It has the pieces as they were submitted, less
-	// their scripts, and the spec has the present choice.
+	// Asked is set if the summary has choices. It has the pieces as they were submitted, with
+	// their scripts for the owner or an admin, and the spec has the present choice.
 	Asked         []*Piece `protobuf:"bytes,80,rep,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -27,6 +27,8 @@ type exportJSON struct {
 	NodeHours   float64               `json:"node_hours"`
 	Uses        []*tuttiv1.ClusterUse `json:"uses"`
 	Corrections []*tuttiv1.Correction `json:"corrections,omitempty"`
+	// ArraySpec is on the first of an array's tasks that is printed.
+	ArraySpec *tuttiv1.JobSpec `json:"array_spec,omitempty"`
 }
 
 func newExportCommand() *cobra.Command {
@@ -34,7 +36,8 @@ func newExportCommand() *cobra.Command {
 		Use:   "export",
 		Short: "Print finished jobs in full, one JSON object on each line",
 		Long: `Print all that is known of finished jobs, with their charges, as JSON Lines. Scripts
-and environments are included for their owner and for admins. Adjoining periods have
+and environments are included for their owner and for admins. The first task of an
+array has array_spec, with its key, dependencies and throttle. Adjoining periods have
 each job once. If jobs of the period have expired, it prints the rest and exits with 7.
 The timeout is for each answer, and not for the whole export.`,
 		Example: `  tutti export --since 2027-03-01 --until 2027-04-01 | gzip > march.jsonl.gz`,
@@ -51,9 +54,9 @@ The timeout is for each answer, and not for the whole export.`,
 		patience := time.AfterFunc(v.timeout, func() { cancel(fmt.Errorf("nothing came for %v", v.timeout)) })
 		defer patience.Stop()
 		out := bufio.NewWriter(v.stdout)
-		e := &export{userVerb: v, lines: json.NewEncoder(out), patience: patience}
+		e := &export{userVerb: v, lines: json.NewEncoder(out), patience: patience, arrays: map[uint64]bool{}}
 		err := v.HistoryPages(ctx, wanted.search, func(page *tuttiv1.HistoryResponse) error { return e.print(ctx, page) })
-		if e.expiredUntil != 0 && wanted.since != "" {
+		if e.expiredUntil != 0 {
 			err = errors.Join(err, exitError{errors.New(expiredUntil(e.expiredUntil)), exitExpired})
 		}
 		return errors.Join(out.Flush(), err)
@@ -65,6 +68,8 @@ type export struct {
 	lines        *json.Encoder
 	patience     *time.Timer
 	expiredUntil float64
+	// arrays has those whose specs have been printed.
+	arrays map[uint64]bool
 }
 
 func (e *export) print(ctx context.Context, page *tuttiv1.HistoryResponse) error {
@@ -80,10 +85,10 @@ func (e *export) print(ctx context.Context, page *tuttiv1.HistoryResponse) error
 		})
 		e.patience.Stop() // The reader may be slow.
 		for i := 0; i < len(jobs) && err == nil; i++ {
-			if s := jobs[i].GetSummary(); s == nil {
+			if jobs[i] == nil {
 				e.expiredUntil = max(e.expiredUntil, jobspec.Recorded(listed[i]))
 			} else {
-				err = e.lines.Encode(exportJSON{jobAsJSON(jobs[i]), s.Account, jobspec.Recorded(s), s.NodeSeconds / 3600, jobspec.UsesByCluster(s), s.Corrections})
+				err = e.printJob(ctx, jobs[i])
 			}
 		}
 		if err != nil {
@@ -92,4 +97,21 @@ func (e *export) print(ctx context.Context, page *tuttiv1.HistoryResponse) error
 		e.patience.Reset(e.timeout)
 	}
 	return nil
+}
+
+func (e *export) printJob(ctx context.Context, job *tuttiv1.Job) error {
+	s := job.Summary
+	line := exportJSON{jobAsJSON(job), s.Account, jobspec.Recorded(s), s.NodeSeconds / 3600, jobspec.UsesByCluster(s), s.Corrections, nil}
+	if s.ArrayId != 0 && !e.arrays[s.ArrayId] {
+		e.patience.Reset(e.timeout)
+		array, err := e.Peek(ctx, s.ArrayId)
+		e.patience.Stop()
+		if exitCodeOf(err) == exitExpired {
+			e.expiredUntil = max(e.expiredUntil, jobspec.Recorded(s))
+		} else if err != nil {
+			return err
+		}
+		line.ArraySpec, e.arrays[s.ArrayId] = array.GetSpec(), true
+	}
+	return e.lines.Encode(line)
 }

@@ -116,6 +116,9 @@ func (p *Parent) get(call *core.Call, id uint64, o *outlook) error {
 		return p.lobby.Get(call, id)
 	}
 	job.Spec = p.lobby.WithScripts(p.lobby.Scripts.FillChosen(id, job.Spec), job.Summary.ArrayId)
+	if job.Asked != nil && jobspec.MaySee(job.Spec, call.User, call.Admin) {
+		job.Asked = p.lobby.Scripts.Fill(cmp.Or(job.Summary.ArrayId, id), &tuttiv1.JobSpec{Pieces: job.Asked}).Pieces
+	}
 	jobspec.Conceal(job, call.User, call.Admin)
 	if w != nil {
 		job.Summary = w.outlookOr(*cmp.Or(o, &outlook{})).shownWith(p.explained(w))
