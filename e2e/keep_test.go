@@ -69,13 +69,14 @@ func TestJobsAreExportedAndExpireAndTheirBillsStay(t *testing.T) {
 }
 
 func TestAnExportHasArraysAndUnchosenAlternativesInFull(t *testing.T) {
-	sh, s := newOperatedSite(t, smallSite)
+	sh, _ := newOperatedSite(t, smallSite)
 	file := writeFile(t, "run.toml", "limit = '1m'\n[[piece]]\ncluster = 'ash'\nnodes = 1\ncommand = ': on-ash'\n[[piece.or]]\ncluster = 'birch'\nnodes = 1\ncommand = ': on-birch'")
 	first := strings.TrimSpace(sh.run(0, "submit", "-q", "--wait", file))
 	sh.shows(sh.run(0, "export"), "on-ash", "on-birch")
 	sh.run(0, "submit", "--wait", "--key", "sweep", "--after", first, "--array", "1-3%2", file)
 	sh.shows(sh.run(0, "export"), `"array_spec":.*"key":"sweep"`, `"throttle":2`, `"job":`+first)
-	if seen := sh.run(0, "export", "--credential", must(s.IssueUser("stranger", false))(t)); strings.Contains(seen, ": on-") || strings.Contains(seen, "sweep") || seen == "" {
+	sh.run(0, "credential", "stranger")
+	if seen := sh.run(0, "export", "--credential", "stranger.pem"); strings.Contains(seen, ": on-") || strings.Contains(seen, "sweep") || seen == "" {
 		t.Errorf("a stranger got %s", seen)
 	}
 }

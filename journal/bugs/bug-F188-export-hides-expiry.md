@@ -8,4 +8,4 @@
 
 **Fix.** It exits with 7, as its help says.
 
-**Test.** The test of expiry in `e2e/keep_test.go`.
+**Test.** `TestJobsAreExportedAndExpireAndTheirBillsStay`.
