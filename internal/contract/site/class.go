@@ -15,12 +15,14 @@ import (
 func (c *Cluster) Matching(piece *tuttiv1.Piece) []int32 {
 	need := c.Need(piece)
 	var classes []int32
+	var stocked bool
 	for rank := range c.Classes {
 		if i := c.ByScarcity(rank); c.Classes[i].Meets(&need) {
-			classes = append(classes, int32(i))
+			classes, stocked = append(classes, int32(i)), stocked || c.Classes[i].Count > 0
 		}
 	}
-	return classes
+	// A class that an edit has emptied counts only as what a piece waits for, if no other suits it.
+	return slices.DeleteFunc(classes, func(i int32) bool { return stocked && c.Classes[i].Count == 0 })
 }
 
 // ByScarcity returns the index of the class that has a given rank, counting from 0 for

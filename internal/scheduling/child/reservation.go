@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -49,6 +50,7 @@ func (k *keeper) reserve(m *wire.Reserve) {
 		if i := slices.IndexFunc(old, func(r *rows.ChildReservation) bool { return r.Spec.Name == spec.Name }); i >= 0 {
 			was = old[i]
 		}
+		row.Classes = cmp.Or(was.Classes, int32(len(k.cluster.Classes)))
 		for _, begin := range spec.Begins {
 			take := &rows.ChildReservation_Take{}
 			if i := slices.Index(was.Spec.GetBegins(), begin); i >= 0 {

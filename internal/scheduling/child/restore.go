@@ -55,7 +55,7 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 		if job, err := fleet.JobOf(key, value); err != nil || job != 0 && core.GroupOf(job) == core.ParentGroup {
 			return value, false, err
 		}
-		value, err = fleet.Restore(key, value)
+		value, err = fleet.Restore(key, value, r.Now)
 	}
 	return value, true, err
 }
@@ -127,6 +127,8 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 func (c *Child) unwanted(job uint64) bool {
 	return core.GroupOf(job) == core.ParentGroup || jobspec.Finished(c.findJob(job).GetState())
 }
+
+func (c host) LastStart(id uint64) core.Time { return jobspec.LastStart(c.jobs.get(id).spec) }
 
 func (c host) HadScript(id uint64) bool { return c.findJob(id).GetHasScript() }
 

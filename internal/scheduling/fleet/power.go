@@ -106,9 +106,13 @@ func (f *Fleet) mayBeCutOff() bool {
 
 // maySwitchOff reports whether nothing on a silent machine could still come to good. That could work which has not
 // been given up, work which will not run again, and a node which can show that a script's exit with 0 was sound.
+// A node that has been removed is no longer this cluster's to switch off, and nothing says where it is.
 func (f *Fleet) maySwitchOff(p *peer) bool {
 	wanted := func(s *share) bool { return s.mayStart() && !s.row.Kept }
-	spared := func(s *share) bool { return s.run.row.Task.NoRequeue || s.run.Status.ExitedWithZero }
+	removed := func(n int32) bool { return f.cluster.Nodes[n].Removed }
+	spared := func(s *share) bool {
+		return s.run.row.Task.NoRequeue || s.run.Status.ExitedWithZero || slices.ContainsFunc(s.row.Nodes, removed)
+	}
 	fenced := fencedOn(p)
 	return fenced != nil && !p.misplaced && !slices.ContainsFunc(f.sharesOn(p), wanted) && !slices.ContainsFunc(fenced, spared)
 }

@@ -1,20 +1,34 @@
 package fleet
 
 import (
+	"math"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 )
 
 // Restore returns what a row of a backup becomes, if it is kept.
-func Restore(key core.Key, value []byte) ([]byte, error) {
+func Restore(key core.Key, value []byte, now core.Time) ([]byte, error) {
 	row, err := RunOf(key, value)
 	if err != nil || !row.GetScripted() {
 		return value, err
 	}
 	row.Restored = true
+	skipSignals(row, now)
 	return proto.Marshal(row)
+}
+
+// A run is taken to have had no more signals than signalsAtOnce, and signalsEachSecond since its start.
+const signalsAtOnce, signalsEachSecond = 1 << 16, 64
+
+// skipSignals numbers a run's next signal past any that a restore has lost. Its watchdogs would take it for a repeat.
+func skipSignals(row *rows.FleetRun, now core.Time) {
+	most := signalsAtOnce + signalsEachSecond*max(0, now.Sub(core.Time(row.Start)).Seconds())
+	row.Signals = &wire.Signals{Count: max(row.Signals.GetCount(), uint32(min(most, math.MaxUint32-signalsAtOnce)))}
+	row.Status.Signals = row.Signals.Count
 }
 
 // hearRestored takes an agent's account of any share.

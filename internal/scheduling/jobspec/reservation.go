@@ -119,10 +119,18 @@ func MayReserve(s *site.Site, r *tuttiv1.Reservation, booked float64, now core.T
 	}
 }
 
-// SitsIn refuses a checked job that is not the reservation's account's, or for which some of its nodes might not do.
-func SitsIn(s *site.Site, spec *tuttiv1.JobSpec, r *tuttiv1.Reservation) error {
+// MayUse refuses a checked job that is not the reservation's account's.
+func MayUse(spec *tuttiv1.JobSpec, r *tuttiv1.Reservation) error {
 	if spec.Account != r.Account {
 		return denied("the reservation %q is for jobs of the account %q", r.Name, r.Account)
+	}
+	return nil
+}
+
+// SitsIn refuses one for which some of the reservation's nodes might not do, too.
+func SitsIn(s *site.Site, spec *tuttiv1.JobSpec, r *tuttiv1.Reservation) error {
+	if err := MayUse(spec, r); err != nil {
+		return err
 	}
 	needs, counts := make([]plan.Need, len(spec.Pieces)), make([]int32, len(r.Pieces))
 	for i, piece := range spec.Pieces {

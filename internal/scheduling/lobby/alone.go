@@ -108,7 +108,10 @@ func (l *Lobby) Overtaken(id uint64, attempt uint32) *rows.Ticket {
 	}
 	t.Hold, t.After, t.Outside = 0, nil, 0
 	if t.Restored != 0 {
-		return Restoration{}.Ticket(id, t, attempt, job.NoRequeue)
+		t = Restoration{}.Ticket(id, t, attempt, job.NoRequeue)
+	}
+	if l.env.Now() > l.host.LastStart(id) {
+		SetApart(t, noStartLeft)
 	}
 	return t
 }

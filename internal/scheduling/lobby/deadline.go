@@ -38,6 +38,7 @@ func (l *Lobby) MindDeadline(id uint64, spec *tuttiv1.JobSpec) {
 	}
 	d.line.Set(d.byJob[id], jobspec.LastStart(spec)+1, func() {
 		delete(d.byJob, id)
+		l.setApartIfLate(id)
 		l.FailUnlessInDoubt(id, jobspec.WhyLate(spec))
 	})
 	l.timers.Set(&d.next, d.line.Next(), l.failOverdue)

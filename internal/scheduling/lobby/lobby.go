@@ -52,6 +52,8 @@ type Host interface {
 	// Live describes a job that has not ended for good. A cancelled job is live for
 	// as long as any of it may be running.
 	Live(id uint64) (Job, bool)
+	// LastStart returns the time after which a live job cannot begin an attempt, for its deadline, booking or reservation.
+	LastStart(id uint64) core.Time
 	// Silence says why a live job's state is unknown, or returns nil if it is known.
 	Silence(id uint64) *tuttiv1.Silence
 	// Unfinished counts a user's jobs for the site's limit.

@@ -14,8 +14,12 @@ import (
 
 const heldAfterRestore = tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE
 
+const noStartLeft = "its last start has passed since the backup that was restored"
+
 // A Restoration is what a scheduler's rows need to know as they come back from a backup.
 type Restoration struct {
+	// Now is the time of the restore.
+	Now core.Time
 	// Skip is how many job numbers to pass over.
 	Skip uint64
 	// Ended has the jobs and arrays that are unfinished in their own scheduler's copy, though another's shows that they had ended.
@@ -59,6 +63,19 @@ func SetApart(t *rows.Ticket, why string) {
 	}
 }
 
+// setApartIfLate does that, and reports it, for a job that has no start left. A release would fail it, though it may well have completed.
+func (l *Lobby) setApartIfLate(id uint64) bool {
+	job, ok := l.changeable(id)
+	if !ok || job.Ticket.GetRestored() != heldAfterRestore || l.env.Now() <= l.host.LastStart(id) {
+		return false
+	}
+	t := revised(job.Ticket)
+	SetApart(t, noStartLeft)
+	l.host.Note(id, "still held, since "+noStartLeft)
+	l.host.SetTicket(id, t)
+	return true
+}
+
 // Restore returns what one of the lobby's rows becomes, and whether it is kept. No work that it has yet to do lets a job in.
 func Restore(key core.Key, value []byte) (_ []byte, keep bool, _ error) {
 	if key.Table() != arrayTable {
@@ -86,5 +103,5 @@ func holdOn(t *rows.Ticket) tuttiv1.Cause {
 	if hold := t.GetRecall().GetHold(); hold == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN {
 		return hold
 	}
-	return cmp.Or(t.GetHold(), t.GetRestored(), t.GetRecall().GetHold())
+	return cmp.Or(t.GetHold(), t.GetRecall().GetHold(), t.GetRestored())
 }

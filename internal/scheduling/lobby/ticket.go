@@ -31,7 +31,7 @@ func Explain(s *tuttiv1.Summary, t *rows.Ticket) {
 		s.Start = 0
 		s.Cause, s.Reason = why(t)
 	} else if t.GetRestored() != 0 && !jobspec.Finished(s.State) {
-		s.Cause = t.Restored
+		s.Cause = holdOn(t)
 	}
 }
 

@@ -86,6 +86,7 @@ func (l *Lobby) change(id uint64, c *rows.Change) {
 	was := holdOn(job.Ticket)
 	switch {
 	case c.Hold == nil || was == *c.Hold || was == tuttiv1.Cause_CAUSE_HELD_BY_ADMIN && !c.Admin:
+	case releases(c) && !c.Rerun && was == heldAfterRestore && l.setApartIfLate(id):
 	case rerunsUnasked(c, job):
 		l.keepInDoubt(id, job, c.By)
 	default:

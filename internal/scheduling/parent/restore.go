@@ -131,6 +131,20 @@ func (p *Restorer) charge(row *rows.ParentProgress, pieces []*tuttiv1.Piece) {
 	}
 }
 
+// LastStart implements lobby.Host.
+func (p host) LastStart(id uint64) core.Time {
+	w := p.live[id]
+	switch {
+	case w.spec.Book:
+		return core.TimeOf(w.spec.Begin)
+	case w.isTenant():
+		if _, err := p.tenancyOf(w.spec); err != nil {
+			return 0
+		}
+	}
+	return jobspec.LastStart(w.asked)
+}
+
 // SkipNumbers implements core.NumberSkipper.
 func (p *Parent) SkipNumbers() {
 	p.counter.Last = max(p.counter.Last, jobspec.NumberAt(p.env.Now()))

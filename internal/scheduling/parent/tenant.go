@@ -33,7 +33,7 @@ func (g *registry) tenancyOf(spec *tuttiv1.JobSpec) (tenancy, error) {
 	if r == nil || !r.Granted {
 		return tenancy{}, connect.Errorf(connect.CodeFailedPrecondition, "the reservation %q has ended, or does not exist", spec.Reservation)
 	}
-	if err := jobspec.SitsIn(g.site, spec, r.Spec); err != nil {
+	if err := jobspec.MayUse(spec, r.Spec); err != nil {
 		return tenancy{}, err
 	}
 	length := core.DurationOf(spec.Limit) + jobspec.ExtraGrace(jobspec.GraceOf(spec))
@@ -50,7 +50,13 @@ func (g *registry) tenancyOf(spec *tuttiv1.JobSpec) (tenancy, error) {
 	return tenancy{}, connect.NewError(connect.CodeFailedPrecondition, why)
 }
 
+// mayBeTenant is asked only at submission. A tenant whose nodes an edit of the site then takes away waits, like any job.
 func (g *registry) mayBeTenant(spec *tuttiv1.JobSpec) error {
+	if r := g.reservations.named(spec.Reservation); r != nil && r.Granted {
+		if err := jobspec.SitsIn(g.site, spec, r.Spec); err != nil {
+			return err
+		}
+	}
 	_, err := g.tenancyOf(spec)
 	return err
 }

@@ -80,10 +80,26 @@ func (p *Planner) Reserve(all []*rows.ChildReservation) {
 	for _, row := range all {
 		r := &reservation{ChildReservation: row}
 		r.asked.Describe(p.cluster, row.Spec.Pieces, 0, 0, 0)
+		r.preferFirstClasses()
 		list = append(list, r)
 	}
 	p.reservations.list = list
 	p.Replan()
+}
+
+// preferFirstClasses puts last the classes that are newer than the reservation, since its tenants were checked against only the others.
+func (r *reservation) preferFirstClasses() {
+	for i, need := range r.asked.Needs {
+		var first, later []int32
+		for _, class := range need.Classes {
+			if class < r.Classes {
+				first = append(first, class)
+			} else {
+				later = append(later, class)
+			}
+		}
+		r.asked.Needs[i].Classes = slices.Concat(first, later)
+	}
 }
 
 func (all *reservations) named(name string) int {

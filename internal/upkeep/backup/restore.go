@@ -126,10 +126,14 @@ func (b *Backup) restoreChild(key core.Key, value []byte, r lobby.Restoration) (
 			return nil, false, err
 		}
 	}
-	if job, err := child.WorkflowOf(key, value); err != nil || b.underway[job] {
-		return value, true, err
+	job, err := child.WorkflowOf(key, value)
+	if err != nil {
+		return nil, false, err
+	} else if !b.underway[job] {
+		return child.Restore(key, value, r)
 	}
-	return child.Restore(key, value, r)
+	value, err = fleet.Restore(key, value, r.Now)
+	return value, true, err
 }
 
 func (b *Backup) restoreBridge(key core.Key, value []byte, _ lobby.Restoration) (_ []byte, keep bool, _ error) {
@@ -195,11 +199,12 @@ func (b *Backup) Seed(config replica.Config) error {
 	if group != core.ParentGroup && config.Site.Group(group).Slurm == nil {
 		restore = charging(arrears, restore)
 	}
+	restoration := lobby.Restoration{Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
 			for _, row := range batch {
-				value, keep, err := restore(core.Key(row.Key), row.Value, lobby.Restoration{Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone})
+				value, keep, err := restore(core.Key(row.Key), row.Value, restoration)
 				if err != nil {
 					return fmt.Errorf("row %q: %w", row.Key, err)
 				} else if keep {
