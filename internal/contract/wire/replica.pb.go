@@ -555,9 +555,11 @@ func (x *Descent) GetReach() uint64 {
 
 // SnapshotFetch asks for the rows after a key, as they were at a log index.
 type SnapshotFetch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	After         []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	After []byte                 `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Lost says that an empty chunk, which answers a repeat, has come before the real one.
+	Lost          bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -604,6 +606,13 @@ func (x *SnapshotFetch) GetAfter() []byte {
 		return x.After
 	}
 	return nil
+}
+
+func (x *SnapshotFetch) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
 }
 
 // SnapshotChunk answers a fetch, whose fields it repeats.
@@ -785,10 +794,11 @@ const file_tutti_wire_replica_proto_rawDesc = "" +
 	"\arestore\x18\x01 \x01(\x04R\arestore\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\x04R\tcommitted\x12\x19\n" +
 	"\x05reach\x18\x03 \x01(\x04H\x00R\x05reach\x88\x01\x01B\b\n" +
-	"\x06_reach\";\n" +
+	"\x06_reach\"O\n" +
 	"\rSnapshotFetch\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05after\x18\x02 \x01(\fR\x05after\"z\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\"z\n" +
 	"\rSnapshotChunk\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12)\n" +
