@@ -16,6 +16,8 @@
 
 It costs a call to each scheduler and a small row on each, and up to 2 s while one is silent.
 
+**What it broke.** Scripts that probe each cluster with a simulated job, all under one key, were refused from the second cluster on. The manual had allowed that, and a refusal gains such a user nothing, so a job with `--runtime` is looked for as before.
+
 **Still open.** A program that calls `Submit` itself asks only one scheduler. Two different commands with one key can also both pass if they run at the same moment, or if each runs while all that the other reached is silent.
 
 **Test.** `TestAKeyIsRefusedForAnyEditOfItsJob`.

@@ -43,8 +43,11 @@ func (t Try) question() *tuttiv1.SubmitRequest {
 	return request
 }
 
-// canvass asks every scheduler, and leaves the command most of its time.
+// canvass asks every scheduler, and leaves the command most of its time. A simulated job does no work that could be done twice.
 func (t Try) canvass(ctx context.Context, c *client.Client) (*tuttiv1.SubmitResponse, error) {
+	if t.Spec.Runtime != nil {
+		return &tuttiv1.SubmitResponse{}, nil
+	}
 	patience := canvassPatience
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/4)
