@@ -99,7 +99,7 @@ piece = [
 	s.kill(ash, "leader")
 	must(terminal.WriteString("sh -c 'echo > asleep; exec sleep 600'\n"))(t)
 	s.read("asleep")
-	must(terminal.WriteString("\x03srun --pty sh -c 'tty > inner'; exit\n"))(t)
+	must(terminal.WriteString("\x03srun -n1 --pty sh -c 'tty > inner'; exit\n"))(t)
 	check(t, shell.Wait())
 	if job := s.lastJob(); job.State != tuttiv1.State_STATE_COMPLETED || !strings.HasPrefix(s.read("inner"), "/dev/") {
 		t.Errorf("it left %v", job)

@@ -19,6 +19,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/scheduling/jobspec"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -31,7 +32,7 @@ var attendedScript string
 const (
 	// attendant is the visit's command, and idleScript that of a workflow's other pieces.
 	attendant  = `until [ -p "$pipe" ]; do sleep 0.01; done; exec cat > "$pipe"`
-	idleScript = "#!/bin/sh\nPATH=/usr/bin:/bin exec sleep infinity\n"
+	idleScript = "#!/bin/sh\nPATH=/usr/bin:/bin " + jobenv.AsStandIn + " exec sleep infinity\n"
 	// callPatience bounds each call to a scheduler.
 	callPatience = 30 * time.Second
 	// noticeAfter is how long a job may wait before that is mentioned.
@@ -83,6 +84,7 @@ func Allocate(ctx context.Context, c *client.Client, a Allocation) (code int, er
 	}
 	entering, cancel := context.WithTimeout(waiting, callPatience)
 	defer cancel()
+	a.Env = append(a.Env, jobenv.AsCommand)
 	code, err = a.run(entering, c, job.Id, a.Piece)
 	if leave(code); err != nil || code > signalled(0) {
 		err = cmp.Or(whyOver(ctx, c, job.Id, code), err)
@@ -111,7 +113,7 @@ func (a *Allocation) attendSpec(pipe string) error {
 		piece.World, piece.ReadyLimit, piece.ReadyAfter = false, 0, 0
 		for _, option := range jobspec.Options(piece) {
 			if script := option.Script; script != nil && !jobspec.OnlyEnv(script) {
-				script.Text, script.Output, script.Args, script.Warning = text, os.DevNull, nil, nil
+				script.Text, script.Output, script.Args = text, os.DevNull, nil
 				script.Error, script.Input, script.Ready, script.File = "", "", "", ""
 			}
 		}
@@ -169,7 +171,7 @@ func (a *Allocation) attendJob(ctx context.Context, c *client.Client, id uint64,
 	}
 	heard, said := io.Pipe()
 	wait, over := visit.Start(&step.Command{
-		Args: []string{"/bin/sh", "-c", attendant}, Env: []string{"pipe=" + pipe, "PATH=/usr/bin:/bin"}, Stdin: heard, Stdout: io.Discard, Stderr: io.Discard,
+		Args: []string{"/bin/sh", "-c", attendant}, Env: []string{"pipe=" + pipe, "PATH=/usr/bin:/bin", jobenv.AsStandIn}, Stdin: heard, Stdout: io.Discard, Stderr: io.Discard,
 	}), make(chan struct{})
 	go func() {
 		_, _ = wait() // The job may end before cat does.

@@ -17,6 +17,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/contract/core"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -40,6 +41,7 @@ func Run(ctx context.Context, c *client.Client, r Request) (int, error) {
 	if err != nil {
 		return 1, err
 	}
+	r.Env = append(r.Env, jobenv.AsVisitor)
 	return r.run(ctx, c, id, max(piece, 0))
 }
 

@@ -34,6 +34,12 @@ func (c *command) solo(ctx context.Context, line *srun.Solo) error {
 	if err != nil {
 		return err
 	}
+	if pieces := job.Spec.Pieces; line.Terminal {
+		several := len(pieces) > 1 || max(pieces[0].Nodes, pieces[0].MaxNodes) > 1 || jobenv.Count(pieces[0].Script.Env, "SLURM_NTASKS") > 1
+		if err := srun.CheckTerminal(line.Args, several); err != nil {
+			return err
+		}
+	}
 	a := inside.Allocation{Patience: line.Patience, Request: line.Request}
 	a.Stdin, a.Stdout, a.Stderr = c.stdin, c.stdout, c.stderr
 	var waited atomic.Bool

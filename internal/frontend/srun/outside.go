@@ -2,7 +2,6 @@ package srun
 
 import (
 	"cmp"
-	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -49,8 +48,13 @@ func FromOutside(args []string) (*inside.Request, error) {
 	if w.include != "" && err != nil {
 		return nil, err
 	}
-	if w.Tasks > 1 || len(nodes) > 1 || w.nodes != "" && w.nodes != "1" {
-		return nil, errors.New("--pty is for one task, on one node")
+	several := w.Tasks > 1 || w.PerNode > 1 || len(nodes) > 1 || w.nodes != "" && w.nodes != "1"
+	if id == own && w.Tasks == 0 {
+		env := os.Environ()
+		several = several || jobenv.Count(env, "SLURM_NTASKS") > 1 || w.nodes+w.include == "" && jobenv.Count(env, "SLURM_JOB_NUM_NODES") > 1
+	}
+	if err := CheckTerminal(command, several); err != nil {
+		return nil, err
 	}
 	if r.Args = command; len(nodes) == 1 {
 		r.Node = nodes[0]

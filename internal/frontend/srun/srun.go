@@ -4,12 +4,14 @@ package srun
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"strconv"
 	"syscall"
 
 	"golang.org/x/term"
 
 	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -97,7 +99,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 		if line.piece != piece {
 			env = environmentIn(group.Environment, env)
 		}
-		line.Shared = own.SharesWorld()
+		line.Shared = own.SharesWorld() && !slices.Contains(own.Environment, jobenv.AsVisitor)
 		line.Interrupts.First = replyOf(lines[0].flags, term.IsTerminal(syscall.Stdin) || term.IsTerminal(syscall.Stderr))
 		line.SharedDir = "." // As in Slurm, --chdir moves only the files that tasks have to themselves.
 		if line.Umask, err = sbatch.ReadUmask(own.Environment); err != nil {

@@ -9,11 +9,20 @@ import (
 // SlurmsCommands is the variable that has the folder of a real Slurm's commands, in a job of that Slurm.
 const SlurmsCommands = "TUTTI_SLURM_COMMANDS"
 
+// These entries mark the processes that are no part of a user's script.
+const (
+	// AsVisitor is for a command that looks inside a job.
+	AsVisitor = "TUTTI_ROLE=visitor"
+	// AsCommand is for that of an interactive job, and AsStandIn for what only keeps such a job going.
+	AsCommand = "TUTTI_ROLE=command"
+	AsStandIn = "TUTTI_ROLE=stand-in"
+)
+
 // These are the exact names that Slurm or Tutti set. Any other is a user's own, however it begins.
 var (
 	// ofSomeRuns are those that a run may lack, and must then not inherit.
 	ofSomeRuns = slices.Concat(
-		prefixed("TUTTI_", "ARRAY_ID ARRAY_INDEX NODE RANK TASKS RESTARTS WHERE ALTERNATIVE PIECE_NAME HOME_JOB_ID INPUTS"), []string{SlurmsCommands},
+		prefixed("TUTTI_", "ARRAY_ID ARRAY_INDEX NODE RANK TASKS RESTARTS WHERE ALTERNATIVE PIECE_NAME HOME_JOB_ID INPUTS ROLE"), []string{SlurmsCommands},
 		prefixed("SLURM_ARRAY_", "JOB_ID TASK_ID TASK_COUNT TASK_MIN TASK_MAX TASK_STEP"),
 		prefixed("SLURM_STEP_", "ID NODELIST NUM_NODES NUM_TASKS TASKS_PER_NODE GPUS LAUNCHER_PORT RESV_PORTS"),
 		prefixed("SLURM_", "STEPID HET_SIZE PACK_SIZE RESTART_COUNT JOB_ACCOUNT WORKING_CLUSTER"))

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"net"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,12 +17,8 @@ import (
 	"tutti/internal/scripts/step"
 )
 
-const (
-	// visitWord makes the watchdog verb supervise a visitor's command.
-	visitWord = "visit"
-	// visitGrace is all the time that a visitor's command adds to its job's end.
-	visitGrace = 500 * time.Millisecond
-)
+// visitWord makes the watchdog verb supervise a visitor's command.
+const visitWord = "visit"
 
 // admit takes a call at the entrance, which is only for the agent. The supervisor is the
 // watchdog's child, so the job's limit, lease and fence bind the visitor's command.
@@ -72,13 +66,6 @@ func superviseVisit(spec *rows.WatchdogSpec) error {
 	if err = cmp.Or(err, dieWithWatchdog()); err != nil {
 		return refuseVisit(err)
 	}
-	stopped := make(chan os.Signal, 1)
-	signal.Notify(stopped, syscall.SIGTERM)
-	go func() {
-		<-stopped
-		time.Sleep(visitGrace)
-		os.Exit(0)
-	}()
 	if task.Script.Login {
 		task.Script.Env = append(loginEnvironment(spec, owner), task.Script.Env...)
 	}

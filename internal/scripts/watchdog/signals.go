@@ -17,7 +17,7 @@ import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
-	"tutti/internal/scripts/step"
+	"tutti/internal/scripts/jobenv"
 )
 
 const (
@@ -110,12 +110,20 @@ func (s *signaller) sent() *wire.Signals {
 }
 
 // isPending reports whether a process has yet to take a signal.
-func isPending(pid int, number int32) bool {
+func isPending(pid int, number int32) bool { return inSignalSet(pid, "ShdPnd", syscall.Signal(number)) }
+
+// mayBeSaving reports whether a process that has had SIGTERM could be acting on it. A shell at
+// its prompt is not, though it may have a handler. It is known by its job control.
+func mayBeSaving(p stat) bool {
+	return !p.dead() && !inSignalSet(p.pid, "SigIgn", syscall.SIGTERM) && !inSignalSet(p.pid, "SigIgn", syscall.SIGTSTP)
+}
+
+func inSignalSet(pid int, set string, number syscall.Signal) bool {
 	status, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status")) // One that has ended has none.
-	_, rest, _ := strings.Cut(string(status), "\nShdPnd:")
-	var pending uint64
-	_, _ = fmt.Sscanf(rest, "%x", &pending) // The same.
-	return pending>>(number-1)&1 == 1
+	_, rest, _ := strings.Cut(string(status), "\n"+set+":")
+	var members uint64
+	_, _ = fmt.Sscanf(rest, "%x", &members) // The same.
+	return members>>(number-1)&1 == 1
 }
 
 // warn sends the warning of a script with this start and limit if that is due, and returns when it next is.
@@ -140,21 +148,32 @@ func WarningDue(warning *tuttiv1.Warning, started, limit core.Time) core.Time {
 // deliver spares Tutti's own processes. So srun passes on no second copy, and the step goes on.
 func (s *signaller) deliver(signal *tuttiv1.Signal, first int) []stat {
 	// All are chosen first, or what a handler starts to save its work could be signalled too.
-	var chosen []stat
-	if target := signal.GetTarget(); target != tuttiv1.Signal_TARGET_SCRIPT {
-		inStep := map[int]bool{}
-		for _, p := range descendants() {
-			role := roleOf(p.pid)
-			inStep[p.pid] = inStep[p.parent] || role == supervisorRole
-			if role == ownersRole && (inStep[p.pid] || target == tuttiv1.Signal_TARGET_ALL) {
-				chosen = append(chosen, p)
-			}
-		}
-	} else if p, err := statOf(first); err == nil && s.scripted && p.parent == os.Getpid() && roleOf(first) != launcherRole {
-		chosen = []stat{p}
-	}
+	chosen := s.choose(signal.GetTarget(), first)
 	for _, p := range chosen {
 		s.tree.pass(p, syscall.Signal(signal.GetNumber()))
+	}
+	return chosen
+}
+
+// choose takes an interactive job's command for its script, or its steps if that is srun.
+func (s *signaller) choose(target tuttiv1.Signal_Target, first int) (chosen []stat) {
+	if target == tuttiv1.Signal_TARGET_SCRIPT && roleOf(first) != standInRole {
+		if p, err := statOf(first); err == nil && s.scripted && p.parent == os.Getpid() && roleOf(first) != launcherRole {
+			return []stat{p}
+		}
+		return nil
+	}
+	roles, inStep := map[int]role{}, map[int]bool{}
+	for _, p := range descendants() {
+		roles[p.pid] = roleOf(p.pid)
+		inStep[p.pid] = inStep[p.parent] || roles[p.pid] == supervisorRole
+		switch {
+		case roles[p.pid] != ownersRole:
+		case target == tuttiv1.Signal_TARGET_SCRIPT && roles[p.parent] == visitRole && plays(p.pid, jobenv.AsCommand):
+			return []stat{p}
+		case inStep[p.pid] || target == tuttiv1.Signal_TARGET_ALL:
+			chosen = append(chosen, p)
+		}
 	}
 	return chosen
 }
@@ -185,38 +204,4 @@ func firstProcess(saved *rows.WatchdogReport) (first stat, running bool) {
 		}
 	}
 	return first, running
-}
-
-// A role is what a process below a watchdog is there for.
-type role int
-
-const (
-	ownersRole role = iota
-	supervisorRole
-	helperRole   // it calls or serves a step
-	launcherRole // it waits to turn into the script, whose traps are not yet set
-)
-
-func roleOf(pid int) role {
-	var args []string
-	if p, err := procfs.NewProc(pid); err == nil {
-		args, _ = p.CmdLine() // One that has ended has none.
-	}
-	args = append(args, "", "", "")
-	switch program, verb := filepath.Base(args[0]), args[1]; {
-	case program == "tutti" && verb == "watchdog" && args[2] == step.SupervisorWord:
-		return supervisorRole
-	case verb == "watchdog" && args[3] == launchWord && isTutti(pid, program):
-		return launcherRole
-	case program == "srun", program == "tutti-pmix", isTutti(pid, program) && slices.Contains([]string{"watchdog", "run"}, verb):
-		return helperRole
-	}
-	return ownersRole
-}
-
-// isTutti reports whether a process runs this program, or another version of it.
-func isTutti(pid int, program string) bool {
-	own, _ := os.Readlink("/proc/self/exe") // Without it, the name must do.
-	theirs, err := os.Readlink(fmt.Sprint("/proc/", pid, "/exe"))
-	return program == "tutti" || err == nil && theirs == own
 }

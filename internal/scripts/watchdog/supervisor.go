@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -89,13 +90,15 @@ func (s *supervisor) listen(orders chan<- *wire.ToTasks) {
 func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Signal, late bool) {
 	exits := make(chan exit)
 	go reapAll(exits)
-	var kill, tidy <-chan time.Time
+	var kill, tidy, idle <-chan time.Time
 	spared := false
 	// Many programs give up their own cleaning at a second SIGTERM, so there is one.
 	stop := func(signalled bool) {
 		if kill == nil {
 			kill = time.After(core.KillGrace)
-			s.hangUp()
+			if s.terminal != nil {
+				idle = time.Tick(idlePoll)
+			}
 			if !signalled {
 				s.tree.signal(syscall.SIGTERM)
 			}
@@ -125,6 +128,11 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 			s.obey(order)
 		case <-terminated:
 			stop(true)
+		case <-idle:
+			if !slices.ContainsFunc(glimpse(), mayBeSaving) {
+				s.hangUp()
+				idle = nil
+			}
 		case <-tidy:
 			stop(false)
 		case <-kill:

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"time"
 
 	"github.com/creack/pty"
 
@@ -48,7 +49,10 @@ func (s *supervisor) resize(size *wire.Terminal) {
 	}
 }
 
-// hangUp is for a shell on a terminal, which ignores SIGTERM.
+// idlePoll is how often a terminal that is being stopped is looked at.
+const idlePoll = 100 * time.Millisecond
+
+// hangUp is for a shell on a terminal, which ignores SIGTERM. It would also kill a program that is saving its work.
 func (s *supervisor) hangUp() {
 	if s.terminal != nil {
 		s.tree.signal(syscall.SIGHUP)

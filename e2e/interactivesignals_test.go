@@ -1,0 +1,62 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestAnInteractiveCommandHasItsJobsGrace(t *testing.T) {
+	s := newSite(t)
+	for i, line := range []string{"salloc", "srun", "srun --pty"} {
+		name, said := fmt.Sprint("id", i), &bytes.Buffer{}
+		cmd := s.atLogin(append(strings.Fields(line+" -p ash -t 5 sh -c"), "trap 'sleep 1.5; echo saved; exit' TERM; sleep 100 & echo $SLURM_JOB_ID > "+name+"; wait")...)
+		cmd.Stdout = said
+		check(t, cmd.Start())
+		s.says(0, "scancel", s.read(name))
+		if _ = cmd.Wait(); !strings.Contains(said.String(), "saved") {
+			t.Errorf("%s said %q", line, said)
+		}
+	}
+}
+
+func TestAnInteractiveJobOutlivesASignalThatItsProgramHandles(t *testing.T) {
+	s := newSite(t)
+	for i, c := range [][2]string{
+		{"salloc", "scancel --full -s USR1"}, {"srun", "scancel --full -s USR1"}, {"salloc", "tutti signal USR1"}, {"srun", "tutti signal USR1"},
+		{"salloc --signal=B:USR1@290", "squeue -j"},
+	} {
+		name := fmt.Sprint("id", i)
+		cmd := s.atLogin(append(strings.Fields(c[0]+" -p ash -t 5 sh -c"), "trap 'sleep 1; exit 0' USR1; sleep 30 & echo $SLURM_JOB_ID > "+name+"; wait; exit 9")...)
+		check(t, cmd.Start())
+		s.says(0, append(strings.Fields(c[1]), s.read(name))...)
+		if err, job := cmd.Wait(), s.lastJob(); err != nil || job.State != tuttiv1.State_STATE_COMPLETED {
+			t.Errorf("%q ended with %v, and left %v", c, err, job)
+		}
+	}
+}
+
+func TestATerminalIsRefusedForSeveralTasksButNotForAShell(t *testing.T) {
+	s, sh := newSite(t), newShell(t)
+	for _, line := range []string{"srun -p ash -t 1 -N2 --pty true", "srun -p ash -t 1 -n2 --pty true", "salloc -p ash -t 1 -N2 srun --pty true"} {
+		sh.shows(s.says(1, strings.Fields(line)...), "--pty is for one task")
+	}
+	shell := s.atLogin(strings.Fields("srun -p ash -t 1 -N2 --pty sh -i")...)
+	shell.Stdin = strings.NewReader("exit 7\n")
+	s.wantFrom(shell, 7, "")
+}
+
+func TestALookInsideJoinsNoMPIWorld(t *testing.T) {
+	s := newSite(t)
+	const step = `srun printenv SLURM_PROCID >> ranks`
+	id := s.submitFile("", `world = true | command = "`+untilEnd+`; `+step+`"`, `world = true | command = "`+step+`"`)
+	s.await(id, "its start", inState(tuttiv1.State_STATE_RUNNING))
+	if got := s.says(0, "srun", "--jobid", fmt.Sprint(id), "--overlap", "printenv", "SLURM_NTASKS"); got != "1\n" {
+		t.Fatalf("the visitor's step has %q tasks", got)
+	}
+	s.touch("end")
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
