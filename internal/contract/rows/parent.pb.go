@@ -98,6 +98,8 @@ type ParentCounter struct {
 	// RestoredAlone says that the latest restore left the clusters as they were.
 	RestoredAlone bool           `protobuf:"varint,540,opt,name=restored_alone,json=restoredAlone,proto3" json:"restored_alone,omitempty"`
 	Fences        []*ParentFence `protobuf:"bytes,700,rep,name=fences,proto3" json:"fences,omitempty"`
+	// BackedUp is when the latest backup to be restored was taken.
+	BackedUp      int64 `protobuf:"varint,945,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *ParentCounter) GetFences() []*ParentFence {
 		return x.Fences
 	}
 	return nil
+}
+
+func (x *ParentCounter) GetBackedUp() int64 {
+	if x != nil {
+		return x.BackedUp
+	}
+	return 0
 }
 
 // ParentFence is a restored cluster's, and stands until that cluster says otherwise.
@@ -1343,7 +1352,7 @@ var File_tutti_rows_parent_proto protoreflect.FileDescriptor
 const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\n" +
 	"\x17tutti/rows/parent.proto\x12\n" +
-	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\xe5\x01\n" +
+	"tutti.rows\x1a\x16tutti/rows/lobby.proto\x1a\x12tutti/v1/api.proto\x1a\x15tutti/wire/link.proto\x1a\x14tutti/wire/run.proto\"\x83\x02\n" +
 	"\rParentCounter\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x18\n" +
 	"\astretch\x18\x02 \x01(\x01R\astretch\x12\x1a\n" +
@@ -1351,7 +1360,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\awatched\x18= \x01(\x03R\awatched\x12\x16\n" +
 	"\x06steady\x18> \x01(\x03R\x06steady\x12&\n" +
 	"\x0erestored_alone\x18\x9c\x04 \x01(\bR\rrestoredAlone\x120\n" +
-	"\x06fences\x18\xbc\x05 \x03(\v2\x17.tutti.rows.ParentFenceR\x06fences\"7\n" +
+	"\x06fences\x18\xbc\x05 \x03(\v2\x17.tutti.rows.ParentFenceR\x06fences\x12\x1c\n" +
+	"\tbacked_up\x18\xb1\a \x01(\x03R\bbackedUp\"7\n" +
 	"\vParentFence\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x05R\x05group\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\"\x9f\x01\n" +
