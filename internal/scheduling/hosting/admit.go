@@ -63,7 +63,17 @@ func (l *link) vet(sent *wire.Part) (_ *wire.Part, err error) {
 	case part.AtOnce && l.cluster.Slurm != nil:
 		return nil, jobspec.OnlyWorkflows(l.cluster)
 	}
-	return part, jobspec.CheckGuest(l.site, l.cluster, l.specOf(part))
+	return part, l.check(l.guests[owner(part.Job)], l.specOf(part))
+}
+
+// check refuses what the site would not run. A guest, which may be nil, keeps the times that it was taken with, whatever the policy has become.
+func (l *link) check(g *guest, spec *tuttiv1.JobSpec) error {
+	maxLimit, maxGrace := l.site.Policy.MaxLimit, l.site.Policy.MaxGrace
+	if g != nil {
+		taken := g.row.Part
+		maxLimit, maxGrace = max(maxLimit, time.Duration(taken.Limit), stageInOf(taken)), max(maxGrace, time.Duration(taken.Grace))
+	}
+	return jobspec.CheckGuest(l.site, l.cluster, spec, maxLimit, maxGrace)
 }
 
 // wellNumbered reports whether a part has a workflow's id, or that of one of its candidates.
@@ -86,8 +96,8 @@ func (l *link) admit(sent *wire.Part) (*guest, *way, error) {
 	another := g != nil && (g.row.HomeUser != sent.User || g.row.Part.Evicts != part.Evicts)
 	if another && len(g.attempts) == 0 {
 		// The home had asked about a submission that it then lost, and has given its id to another.
-		g.withdrawn = true
-		g.dequeue()
+		g.dropCandidates()
+		g.leave(true)
 		g.closeIfOver()
 		g = nil
 	}
@@ -100,6 +110,17 @@ func (l *link) admit(sent *wire.Part) (*guest, *way, error) {
 		err = errors.New(dismissedByHost)
 	default:
 		err = l.affords(g, part, part.CandidateOf != 0 && g.ways[l.localID(part.Job)] == nil)
+	}
+	l.doorway.remove(part.Job)
+	switch waits := errors.Is(err, errNoRoomYet); {
+	case waits && !l.keepWaiting(sent):
+		err = errors.New("too many of your site's parts wait there for room in its quota")
+	case waits && g != nil && g.ways[l.localID(part.Job)] != nil:
+		g.withdraw(l.localID(part.Job)) // It has grown.
+	}
+	if g != nil && part.CandidateOf == 0 {
+		g.mentioned = true
+		g.reckon()
 	}
 	if err != nil {
 		return nil, nil, err
@@ -130,7 +151,7 @@ func (g *guest) queue(part *wire.Part) *way {
 		part.Begin = begin // It was only converted afresh. To the child a part with another would be new, and lose its aim.
 	}
 	if part.CandidateOf == 0 {
-		g.withdrawn, g.mentioned = false, true
+		g.withdrawn, g.final, g.mentioned = false, false, true
 		if g.bound() == 0 && !proto.Equal(part, g.row.Part) {
 			g.row.Part = part
 			g.save()
@@ -166,7 +187,7 @@ func (g *guest) vetTasks(part *wire.Part, tasks []*wire.Task) bool {
 		case len(task.World) > jobspec.MaxPieces, task.Script != nil && slices.ContainsFunc(task.World, outside), task.World != nil && g.cluster.Slurm != nil:
 			return false
 		case task.Piece <= last, task.Piece >= jobspec.MaxPieces, task.Limit <= 0, task.Limit > limit, task.GetGrace() < 0, task.GetGrace() > part.Grace, !sized, len(task.Where) > jobspec.MaxPath,
-			jobspec.CheckWords(task.Names...) != nil, strings.ContainsFunc(task.Where, unicode.IsControl), jobspec.CheckGuest(g.site, g.cluster, spec) != nil:
+			jobspec.CheckWords(task.Names...) != nil, strings.ContainsFunc(task.Where, unicode.IsControl), g.check(g, spec) != nil:
 			return false
 		}
 		spec.Pieces[i].Script, last = nil, task.Piece

@@ -13,23 +13,25 @@ import (
 
 const mostCandidates = jobspec.MaxCombinations
 
-// A guest is a partner's workflow on one cluster. It lasts from the first mention of it until its
-// home has withdrawn it and has had the child forget its attempts.
+// A guest is a partner's workflow on one cluster. It lasts from the first mention of it until its home has withdrawn it and
+// has had the child forget its attempts. One that has run keeps its id and its record until its workflow has finished.
 type guest struct {
 	*link
 	row *rows.Guest
 	// unsaved counts the changes to the row that are not yet on disk.
 	unsaved int
-	// counts is what it adds to its home's use.
-	counts use
+	// counts is what it adds to its home's use, and leaves to the part of that which is leaving.
+	counts, leaves use
 
 	// ways has its part and its candidates, by their ids here, while the child may have them in its queue.
 	ways     map[uint64]*way
 	attempts map[uint32]*attempt
-	// withdrawn is set while the home wants nothing more of its own part.
-	withdrawn bool
-	// mentioned is set once the link's present opening has had it watched or asked about.
+	// withdrawn is set while the home wants nothing more of its own part, and final once it never will.
+	withdrawn, final bool
+	// mentioned is set once the link's present opening has shown what the home wants of it.
 	mentioned bool
+	// excess is set if a lowered quota has no room for it.
+	excess bool
 	// billed is set while the history is known to have its latest charges.
 	billed bool
 }
@@ -95,12 +97,25 @@ func (g *guest) follow(report *wire.Report) {
 		if report.Phase == wire.Phase_PHASE_ENDED && a.report != nil && !a.ended() {
 			g.linger(a, report)
 		}
+		if !a.ended() && cameToItsEnd(report) {
+			// The child does not queue it again, so the home must if it is to run again.
+			g.withdrawn = true
+			delete(g.ways, g.row.Id)
+		}
 		a.report, a.committed = report, max(a.committed, report.Revision)
 		a.named, a.went = a.named || report.Progress != "", a.went || report.Phase == wire.Phase_PHASE_GOING
 	}
 	if report.Phase == wire.Phase_PHASE_ENDED {
 		g.charge(report)
 	}
+	g.noteUnderway(report)
+	g.reckon()
+}
+
+// leave takes the home's word that it wants no start for the guest's own part, for now or for good.
+func (g *guest) leave(final bool) {
+	g.withdrawn, g.final = true, g.final || final
+	g.withdraw(g.row.Id)
 }
 
 func (g *guest) withdraw(id uint64) {
@@ -129,6 +144,7 @@ func (g *guest) dismiss(reason string) {
 		g.row.Dismissed = reason
 		g.save()
 		g.evict()
+		g.closeIfOver()
 	}
 }
 
@@ -160,30 +176,48 @@ func (g *guest) forgetIfGone() {
 			g.pass(&wire.ToChild{Body: &wire.ToChild_Forget{Forget: &wire.Forget{Job: g.row.Id, Attempt: number}}})
 		}
 	}
-	g.withdrawn = true
+	g.withdrawn, g.final = true, true
 	g.closeIfOver()
 }
 
+// active reports whether it may have anything queued, held or running.
+func (g *guest) active() bool {
+	for _, a := range g.attempts { //nolint:gocritic // any will do
+		if !a.ended() {
+			return true
+		}
+	}
+	return len(g.ways) > 0 || !g.withdrawn && !g.doorway.has(g.row.HomeJob) && (g.row.Dismissed == "" || !g.counted)
+}
+
+func (g *guest) hasRun() bool { return len(g.row.Charges) > 0 }
+
 // finished reports whether nothing more of it will run. An attempt may yet await a silent machine's word, which would correct its charge.
 func (g *guest) finished() bool {
-	runs := func(a *attempt) bool { return !a.ended() }
-	return g.counted && g.withdrawn && len(g.ways) == 0 && !slices.ContainsFunc(sorted(g.attempts), runs)
+	switch {
+	case !g.counted || g.active():
+		return false
+	case g.row.Dismissed != "":
+		return g.withdrawn || g.row.Archived || g.presence != present // Its home may never be back.
+	}
+	return g.withdrawn && (g.final || !g.hasRun())
 }
 
 // closeIfOver ends a guest of which nothing is left. The parent answers any later word of its id, as of any that it does not know.
 func (g *guest) closeIfOver() {
-	if g.byID[g.row.Id] != g || !g.finished() {
+	if g.reckon(); g.byID[g.row.Id] != g || !g.finished() {
 		return
 	}
-	if g.reckon(); len(g.attempts) > 0 {
-		if !g.billed && slices.ContainsFunc(sorted(g.attempts), (*attempt).awaitsMachine) && g.archive() {
+	if len(g.attempts) > 0 || !g.withdrawn {
+		if !g.billed && (g.presence != present || slices.ContainsFunc(sorted(g.attempts), (*attempt).awaitsMachine)) && g.archive() {
 			g.save()
+			g.parent.GuestEnded(g.finalJob().Summary)
 		}
 		return
 	}
 	delete(g.guests, g.row.HomeJob)
 	delete(g.byID, g.row.Id)
-	g.used = g.used.minus(g.counts)
+	g.used, g.leaving = g.used.minus(g.counts), g.leaving.minus(g.leaves)
 	g.env.Delete(core.NumberKey(Table, g.row.Id))
 	g.archive()
 	g.parent.GuestEnded(g.finalJob().Summary)

@@ -34,7 +34,8 @@ type home struct {
 	// users is the offer's, by their names at home.
 	users map[string]*tuttiv1.Offer_User
 	links []*link
-	used  use
+	// leaving is what, of that which is used, is of guests that are on their way out, or that the home has yet to speak for.
+	used, leaving use
 	// lingering is what attempts that have ended still count for.
 	lingering use
 
@@ -73,11 +74,12 @@ func (h *Host) Follow(row *rows.Partnership) {
 		o.users[user.Theirs] = user
 	}
 	o.sendTerms()
-	for _, name := range row.Offer.GetClusters() {
+	for _, name := range slices.Concat(row.Offer.GetClusters(), row.OnceOffered) {
 		if l := o.linkTo(h.site.Cluster(name)); l.state == closed {
 			l.recount()
 		}
 	}
+	o.markExcess()
 	o.tendAll()
 	for _, l := range o.links {
 		if l.state == open && o.mostPriority != row.Offer.GetPriority() && row.Offer != nil {

@@ -6,7 +6,7 @@
 //  2. A guest's orders reach the child in the order in which they came, and no hold before its guest's row is saved.
 //  3. A link opens with an inventory that the child made after all earlier orders, and closes with either hop.
 //  4. A guest's user, account, rank and id are the host's own choice, whatever an order says.
-//  5. All that a partner has queued, held or running counts against its quota, and each hold follows a quote whose turn had come.
+//  5. All that a partner has queued, held or running here counts against its quota, and each hold follows a quote whose turn had come.
 package hosting
 
 import (
@@ -66,6 +66,8 @@ type Host struct {
 type child struct {
 	// up lasts from a session's inventory to its end.
 	up bool
+	// lostAt is when it was last up, or else when this leader began.
+	lostAt core.Time
 	// fenced is as in an inventory, until the child says otherwise.
 	fenced bool
 	traits *wire.Traits
@@ -98,6 +100,9 @@ func (h *Host) Load(value []byte) error {
 
 // Start follows the last Load. Follow must then be called for each partnership.
 func (h *Host) Start() {
+	for i := range h.children {
+		h.children[i].lostAt = h.env.Now()
+	}
 	for _, row := range h.loaded {
 		h.home(int(row.Partner)).linkTo(h.site.Group(int(row.Group))).add(row)
 	}
@@ -124,7 +129,9 @@ func (h *Host) Disconnected(partner int) {
 // ChildLost follows the end of the parent's session with a cluster.
 func (h *Host) ChildLost(group int) {
 	c := &h.children[group-1]
-	c.up = false
+	if c.up {
+		c.up, c.lostAt = false, core.LostSince(h.env, core.Peer{Group: group})
+	}
 	for _, l := range c.links {
 		l.close()
 		l.outbox = nil

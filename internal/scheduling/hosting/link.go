@@ -2,6 +2,7 @@ package hosting
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -42,7 +43,8 @@ type link struct {
 	// toldFenced is what the last inventory told the home.
 	toldFenced bool
 	// guests are by their ids at home.
-	guests map[uint64]*guest
+	guests  map[uint64]*guest
+	doorway doorway
 	// outbox has the orders that wait for a row to be saved, and those behind them.
 	outbox []outgoing
 }
@@ -59,7 +61,7 @@ func (l *link) takes(m *wire.Order) bool {
 }
 
 func (l *link) add(row *rows.Guest) *guest {
-	g := &guest{link: l, row: row, ways: map[uint64]*way{}, attempts: map[uint32]*attempt{}}
+	g := &guest{link: l, row: row, ways: map[uint64]*way{}, attempts: map[uint32]*attempt{}, withdrawn: row.Idle, final: row.Archived}
 	l.guests[row.HomeJob], l.byID[row.Id] = g, g
 	g.reckon()
 	return g
@@ -96,7 +98,7 @@ func (l *link) forHome(m *wire.ToParent) *wire.ToParent {
 		if report.GetReason() != "" {
 			report.Reason = whyGivenUp(report.Reason)
 		}
-		for _, run := range report.GetPieces() {
+		for _, run := range slices.Concat(report.GetPieces(), report.GetStageIns()) {
 			veil(run)
 			run.HostJob = l.localID(report.Job)
 		}
@@ -113,6 +115,11 @@ func (l *link) carry(send func(core.Peer, *wire.Message), m *wire.ToParent) {
 func (l *link) close() {
 	if l.state == open {
 		l.env.Send(l.peer(), l.wrap(&wire.News{Body: &wire.News_Closed{Closed: true}}))
+		l.doorway.clear()
+		for _, g := range sorted(l.guests) {
+			g.mentioned = false
+			g.reckon()
+		}
 	}
 	l.state = closed
 }
@@ -139,6 +146,8 @@ func (l *link) recount() {
 // takeStock follows an inventory that the child made after all of the link's orders, and opens the link if the home is there.
 func (l *link) takeStock(inventory *wire.Inventory) {
 	guests, own := sorted(l.guests), &wire.Inventory{Fenced: l.fenced()}
+	l.doorway.clear()
+	l.counted = false
 	for _, g := range guests {
 		clear(g.attempts)
 	}
@@ -164,6 +173,7 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 		l.doubtAll()
 	}
 	for _, g := range guests {
+		g.chargeErased()
 		g.dropCandidates()
 		g.mentioned = false
 		if g.row.Dismissed != "" {

@@ -143,6 +143,9 @@ func whyGivenUp(reason string) string {
 	if strings.HasPrefix(reason, jobspec.PrologsFailed) {
 		return jobspec.PrologsFailed + "many nodes, and passed on none: its site's admin can say why"
 	}
+	if strings.HasPrefix(reason, jobspec.StageFailed) {
+		return jobspec.WithoutProgramsWords(reason)
+	}
 	return "its site could not keep its nodes for the start"
 }
 

@@ -1,6 +1,7 @@
 package hosting
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -67,11 +68,8 @@ func (l *link) obey(sent *wire.ToChild) {
 		m.Id = l.questionID(m.Id)
 		l.pass(order)
 	case *wire.Withdraw:
-		if g := l.guestOf(m.Job); g != nil {
-			g.withdrawn = g.withdrawn || m.Job == g.row.Id
-			g.withdraw(m.Job)
-			g.closeIfOver()
-		}
+		l.doorway.remove(sent.GetWithdraw().Job)
+		l.takeBack(m)
 	case *wire.Rank:
 		if g := l.guestOf(m.Job); g != nil && g.row.Id == m.Job {
 			g.rank(m)
@@ -89,6 +87,19 @@ func (l *link) obey(sent *wire.ToChild) {
 	}
 }
 
+func (l *link) takeBack(m *wire.Withdraw) {
+	g := l.guestOf(m.Job)
+	switch {
+	case g == nil:
+		return
+	case m.Job == g.row.Id:
+		g.leave(m.Final)
+	default:
+		g.withdraw(m.Job)
+	}
+	g.closeIfOver()
+}
+
 // reportEnded tells the home that an attempt of one of its jobs has nothing here, and never will.
 func (l *link) reportEnded(homeJob uint64, attempt uint32) {
 	l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Report{Report: &wire.Report{Job: homeJob, Attempt: attempt, Phase: wire.Phase_PHASE_ENDED}}})
@@ -98,9 +109,13 @@ func (l *link) reportEnded(homeJob uint64, attempt uint32) {
 func (l *link) watch(sent *wire.Part) {
 	if g, w, err := l.admit(sent); err == nil {
 		l.question(g, &wire.ToChild{Body: &wire.ToChild_Watch{Watch: &wire.Watch{Part: w.part}}})
-	} else {
-		l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: &wire.Nudge{Job: sent.GetJob()}}})
+	} else if !errors.Is(err, errNoRoomYet) {
+		l.nudge(&wire.Nudge{Job: sent.GetJob()})
 	}
+}
+
+func (l *link) nudge(m *wire.Nudge) {
+	l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Nudge{Nudge: m}})
 }
 
 // question passes on a Watch or an Ask. A child with traits is told of no id that a crash could give to another.
@@ -124,7 +139,7 @@ func (l *link) ask(sent *wire.Ask) {
 		}
 	}
 	if err != nil {
-		refusal := &wire.Quote{Id: sent.GetId(), Job: sent.GetPart().GetJob(), Refused: true, Reason: err.Error()}
+		refusal := &wire.Quote{Id: sent.GetId(), Job: sent.GetPart().GetJob(), Refused: !errors.Is(err, errNoRoomYet), Reason: err.Error()}
 		l.carry(l.env.Send, &wire.ToParent{Body: &wire.ToParent_Quote{Quote: refusal}})
 		return
 	}
@@ -148,15 +163,20 @@ func (l *link) stranger(sent *wire.Part) (*wire.Part, error) {
 	return part, l.affords(nil, part, true)
 }
 
-// watched ends the guests that the home no longer knows of.
+// AnyRevision is that of no hold. A nudge with it asks whether a workflow has finished.
+const AnyRevision = ^uint32(0)
+
+// watched withdraws the guests that the home has not mentioned.
 func (l *link) watched() {
 	l.spend(len(l.guests) / guestEffort)
 	for _, g := range sorted(l.guests) {
 		if !g.mentioned && len(g.attempts) == 0 {
-			g.withdrawn = true
-			g.withdraw(g.row.Id)
-			g.closeIfOver()
+			if g.leave(false); g.hasRun() {
+				l.nudge(&wire.Nudge{Job: g.row.HomeJob, Revision: AnyRevision})
+			}
 		}
+		g.mentioned = true
+		g.closeIfOver()
 	}
 }
 

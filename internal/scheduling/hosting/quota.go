@@ -33,22 +33,31 @@ func (u use) minus(v use) use {
 	return use{u.nodeSeconds - v.nodeSeconds, u.urgent - v.urgent, u.parts - v.parts}
 }
 
+func (u use) plus(v use) use { return u.minus(use{}.minus(v)) }
+
+func stageInOf(part *wire.Part) (longest time.Duration) {
+	for _, piece := range part.Pieces {
+		longest = max(longest, core.DurationOf(piece.PrepareLimit))
+	}
+	return longest
+}
+
 // costOf counts a stage-in, a limit and its grace as an hour at least. So the quota also bounds the nodes that holds can keep idle.
 func costOf(part *wire.Part) (nodeSeconds int64) {
-	var stageIn time.Duration
-	for _, piece := range part.Pieces {
-		stageIn = max(stageIn, core.DurationOf(piece.PrepareLimit))
-	}
+	stageIn := stageInOf(part)
 	for _, piece := range part.Pieces {
 		nodeSeconds += int64(max(piece.Nodes, piece.MaxNodes)) * max(hour, (int64(stageIn)+part.Limit+part.Grace+int64(time.Second)-1)/int64(time.Second))
 	}
 	return nodeSeconds
 }
 
-// reckon follows a change to the guest's ways. Only one of them can run, so it counts for the largest.
+// reckon follows any change to what the guest has here. Only one of its ways can run, so it counts for the largest.
 func (g *guest) reckon() {
-	counts := use{parts: 1}
-	if !g.finished() {
+	if g.byID[g.row.Id] != g {
+		return
+	}
+	counts, leaves, active := use{parts: 1}, use{}, g.active()
+	if active {
 		counts.nodeSeconds = costOf(g.row.Part)
 	}
 	for id, w := range g.ways { //nolint:gocritic // a maximum and a count
@@ -60,33 +69,105 @@ func (g *guest) reckon() {
 	if g.row.Part.Evicts {
 		counts.urgent = counts.nodeSeconds
 	}
-	g.used = g.used.minus(g.counts.minus(counts))
-	g.counts = counts
+	if counts.parts == 1 && (g.withdrawn || !g.mentioned || g.row.Dismissed != "") {
+		leaves = counts
+	}
+	g.used, g.leaving = g.used.minus(g.counts.minus(counts)), g.leaving.minus(g.leaves.minus(leaves))
+	g.counts, g.leaves = counts, leaves
+	if idle := g.hasRun() && g.withdrawn && !active; g.counted && idle != g.row.Idle {
+		g.row.Idle = idle
+		g.save()
+	}
 }
 
 // affords refuses a checked part that would take the partner past a bound. g is its guest, or nil if that is new.
-func (o *home) affords(g *guest, part *wire.Part, isNew bool) error {
-	// One that was taken stays, whatever its caps have become.
-	if g == nil || part.Limit != g.row.Part.Limit || !slices.EqualFunc(part.Pieces, g.row.Part.Pieces, func(a, b *tuttiv1.Piece) bool { return proto.Equal(a, b) }) {
-		spec := &tuttiv1.JobSpec{User: part.User, Account: part.Account, Limit: time.Duration(part.Limit).Seconds(), Pieces: part.Pieces, Urgent: part.Evicts}
-		if err := jobspec.OverCap(o.site, spec); err != nil {
-			return errors.New(jobspec.Refusal(0, err).Error)
-		}
+func (l *link) affords(g *guest, part *wire.Part, isNew bool) error {
+	if err := l.overCap(g, part); err != nil {
+		return errors.New(jobspec.Refusal(0, err).Error)
 	}
-	more := costOf(part)
+	alone := useOf(part)
+	more, staying := alone, l.used.minus(l.leaving)
 	if g != nil {
-		more -= g.counts.nodeSeconds
+		more = more.minus(g.counts)
 	}
-	quota := o.partnership.Offer.GetNodeHours()
-	switch used := float64(o.used.nodeSeconds) / hour; {
-	case more > 0 && used+float64(more)/hour > quota:
-		return fmt.Errorf("your site's unfinished parts there count for %.6g node-hours, and %.6g more would pass its quota of %.6g", used, float64(more)/hour, quota)
-	case isNew && o.used.parts >= cmp.Or(int(o.partnership.Offer.GetParts()), usualParts):
-		return fmt.Errorf("your site has %d unfinished parts there, which is the limit", o.used.parts)
-	case part.Evicts:
-		return o.affordsUrgency(more)
+	if more.parts = 0; isNew {
+		more.parts = 1
+	}
+	err := l.exceeds(l.used, more)
+	if never := l.exceeds(use{}, alone); never != nil {
+		return cmp.Or(err, never)
+	}
+	// Only a new part fails for a full quota, and only for what is known to fill it.
+	if err != nil && (g != nil && part.CandidateOf == 0 || l.exceeds(staying, more) == nil) {
+		return fmt.Errorf("%w: %w", errNoRoomYet, err)
+	}
+	return err
+}
+
+func useOf(part *wire.Part) use {
+	u := use{nodeSeconds: costOf(part)}
+	if part.Evicts {
+		u.urgent = u.nodeSeconds
+	}
+	return u
+}
+
+// NodeHours returns what a part counts for against a quota.
+func NodeHours(part *wire.Part) float64 { return hours(costOf(part)) }
+
+func hours(nodeSeconds int64) float64 { return float64(nodeSeconds) / hour }
+
+// exceeds says which bound some more would pass.
+func (o *home) exceeds(used, more use) error {
+	switch offer := o.partnership.Offer; {
+	case more.nodeSeconds > 0 && hours(used.nodeSeconds)+hours(more.nodeSeconds) > offer.GetNodeHours():
+		return fmt.Errorf("your site's unfinished parts there count for %.6g node-hours, and %.6g more would pass its quota of %.6g",
+			hours(used.nodeSeconds), hours(more.nodeSeconds), offer.GetNodeHours())
+	case more.parts > 0 && used.parts+more.parts > cmp.Or(int(offer.GetParts()), usualParts):
+		return fmt.Errorf("your site has %d unfinished parts there, which is the limit", used.parts)
+	case more.urgent > 0 && hours(used.urgent)+hours(more.urgent) > offer.GetUrgentNodeHours():
+		return fmt.Errorf("your site's urgent parts there count for %.6g node-hours, and %.6g more would pass the %.6g that it is granted",
+			hours(used.urgent), hours(more.urgent), offer.GetUrgentNodeHours())
 	}
 	return nil
+}
+
+// markExcess finds the guests for which the offer's bounds have no room. Those that have had go run on, and then the oldest stay.
+// Nothing is known of those on a cluster that this leader has yet to hear.
+func (o *home) markExcess() {
+	var kept use
+	var waiting []*guest
+	for _, g := range sorted(o.byID) {
+		switch {
+		case g.home != o || !g.counted || !g.active() || g.forbidden() || g.row.Dismissed != "" || g.final:
+		case g.bound() != 0 && g.attempts[g.bound()].went:
+			kept, g.excess = kept.plus(g.counts), false
+		default:
+			waiting = append(waiting, g)
+		}
+	}
+	for _, g := range waiting {
+		if g.excess = o.exceeds(kept, g.counts) != nil; !g.excess {
+			kept = kept.plus(g.counts)
+		}
+	}
+}
+
+// overCap refuses a checked part that passes a cap of its local user or account, by itself or with the workflow's parts on other clusters.
+func (l *link) overCap(g *guest, part *wire.Part) error {
+	same := func(a, b *tuttiv1.Piece) bool { return proto.Equal(a, b) }
+	// One that was taken stays, whatever its caps have become.
+	if g != nil && (!g.withdrawn || g.hasRun() || part.CandidateOf != 0) && part.Limit == g.row.Part.Limit && slices.EqualFunc(part.Pieces, g.row.Part.Pieces, same) {
+		return nil
+	}
+	spec := &tuttiv1.JobSpec{User: part.User, Account: part.Account, Limit: time.Duration(part.Limit).Seconds(), Pieces: part.Pieces, Urgent: part.Evicts}
+	for _, other := range l.links {
+		// A candidate has an id of its own, and so no siblings until it is chosen.
+		if sibling := other.guests[part.Job]; other != l && sibling != nil && sibling.mentioned && !sibling.withdrawn {
+			spec.Pieces = slices.Concat(spec.Pieces, sibling.row.Part.Pieces)
+		}
+	}
+	return jobspec.OverCap(l.site, spec)
 }
 
 // linger counts an attempt that had nodes for as long after its end as their prologs and epilogs may take.

@@ -1,6 +1,7 @@
 package hosting_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -48,6 +49,8 @@ type rig struct {
 	toHome  []*wire.News
 	// overhead is put in the child's quotes, as if its nodes had prologs.
 	overhead time.Duration
+	// runtime, unless it is zero, is put in the tasks that the child is sent.
+	runtime time.Duration
 	// abroad has what it has sent to the partner, until a test takes that.
 	abroad []*wire.Message
 }
@@ -142,6 +145,9 @@ func (r *rig) wait(d time.Duration) {
 func (r *rig) deliver(from core.Peer, sent coretest.Sent) {
 	if quote := sent.Message.GetToParent().GetQuote(); quote != nil {
 		quote.Overhead = int64(r.overhead)
+	}
+	for _, task := range sent.Message.GetToChild().GetHold().GetTasks() {
+		task.Runtime = cmp.Or(int64(r.runtime), task.Runtime)
 	}
 	if sent.To == homePeer {
 		r.abroad = append(r.abroad, sent.Message)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 )
@@ -61,10 +62,20 @@ func (l *link) tendFirst(sent *wire.ToChild) {
 	}
 }
 
+// forbidden reports whether the offer has no place for the guest. Another account is only for its later attempts.
+func (g *guest) forbidden() bool {
+	user, _, err := g.grant(g.row.HomeUser)
+	return err != nil || user != g.row.Part.User || g.row.Part.Evicts && g.partnership.Offer.UrgentNodeHours == 0
+}
+
 func (g *guest) tend() {
-	user, account, err := g.grant(g.row.HomeUser)
-	if part := g.row.Part; err != nil || user != part.User || account != part.Account || part.Evicts && g.partnership.Offer.UrgentNodeHours == 0 {
+	// One that has nothing here is judged if it comes back, unless its home will have no way to hear of that.
+	parts := g.partnership.State == tuttiv1.Partner_STATE_ENDED && !g.finished() && g.row.State != tuttiv1.State_STATE_COMPLETED
+	if (g.active() || parts) && (g.forbidden() || g.excess) {
 		g.dismiss(g.whyNoLonger())
+	}
+	if g.closeIfOver(); g.byID[g.row.Id] != g {
+		return
 	}
 	g.demote()
 	if g.lapsed() {

@@ -3,12 +3,10 @@ package hosting
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -55,6 +53,9 @@ func (g *guest) job() *tuttiv1.Job {
 	job := g.bareJob()
 	s := job.Summary
 	s.State, s.Cause, s.Reason = tuttiv1.State_STATE_WAITING, tuttiv1.Cause_CAUSE_RESOURCES, "its start is for "+g.partnership.Name+" to agree"
+	if g.withdrawn && !g.active() {
+		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_HELD, g.partnership.Name+" has set it aside, and may have it run again"
+	}
 	if numbers := g.attemptNumbers(); len(numbers) > 0 {
 		job.Attempt = numbers[len(numbers)-1]
 		g.showAttempt(job, g.attempts[job.Attempt])
@@ -70,7 +71,9 @@ func (g *guest) job() *tuttiv1.Job {
 
 func (g *guest) showAttempt(job *tuttiv1.Job, a *attempt) {
 	s := job.Summary
-	if a.ended() || a.report.GetRevision() == 0 {
+	// Its workflow may yet lose another piece, and run again. So it has no final state before that has.
+	done := cameToItsEnd(a.report) && !g.active()
+	if !done && (a.ended() || a.report.GetRevision() == 0) {
 		return
 	}
 	s.State, s.Start = tuttiv1.State_STATE_PROMISED, core.Time(a.report.Start).Seconds()
@@ -82,7 +85,9 @@ func (g *guest) showAttempt(job *tuttiv1.Job, a *attempt) {
 			s.State, s.Cause, s.Reason = tuttiv1.State_STATE_RUNNING, 0, ""
 		}
 	}
-	if silence != nil {
+	if done {
+		s.Reason = "its pieces here have ended, and the rest of its workflow has not"
+	} else if silence != nil {
 		jobspec.ShowUnknown(s, silence)
 	}
 }
@@ -120,61 +125,4 @@ func (g *guest) finalJob() *tuttiv1.Job {
 // WasGuest reports whether an archived job is a guest's, whose charges its host has already counted.
 func WasGuest(job *tuttiv1.Job) bool {
 	return job.GetAttempt() == 0 && strings.HasPrefix(job.GetSpec().GetComment(), GuestComment)
-}
-
-func usedBy(runs []*tuttiv1.PieceRun) (nodeSeconds float64) {
-	for _, run := range runs {
-		nodeSeconds += run.GetNodeSeconds()
-	}
-	return nodeSeconds
-}
-
-// lastCharged returns the last attempt that used anything, or 0. No hold may have its number again.
-func (g *guest) lastCharged() uint32 {
-	if n := len(g.row.Charges); n > 0 {
-		return g.row.Charges[n-1].Attempt
-	}
-	return 0
-}
-
-// charge saves what an attempt that has ended used. A later report may correct that.
-func (g *guest) charge(report *wire.Report) {
-	row, runs := g.row, g.runsOf(report)
-	i := slices.IndexFunc(row.Charges, func(c *rows.Guest_Charge) bool { return c.Attempt == report.Attempt })
-	used := usedBy(runs)
-	for _, stageIn := range report.StageIns {
-		used += stageIn.GetNodeSeconds()
-	}
-	switch {
-	case i >= 0:
-		row.Charges[i].NodeSeconds = used
-	case used == 0:
-		return
-	case report.Attempt > g.lastCharged():
-		row.Charges = append(row.Charges, &rows.Guest_Charge{Attempt: report.Attempt, NodeSeconds: used})
-	default:
-		// It was slower to end than the next.
-		row.Charges = slices.Insert(row.Charges, 0, &rows.Guest_Charge{Attempt: report.Attempt, NodeSeconds: used})
-	}
-	if len(row.Charges) > 2*mostAttempts {
-		row.Earlier, row.Charges = row.Earlier+row.Charges[0].NodeSeconds, row.Charges[1:]
-	}
-	if report.Attempt == g.lastCharged() {
-		row.Runs = runs
-		row.State, row.ExitCode = outcomeOf(report.Pieces)
-	}
-	g.billed = false
-	g.save()
-}
-
-// outcomeOf returns how an attempt's pieces here ended. One that was lost counts as cancelled, should no other follow.
-func outcomeOf(runs []*wire.RunStatus) (_ tuttiv1.State, exitCode int32) {
-	for _, run := range runs {
-		if run.Released && run.Outcome != wire.Outcome_OUTCOME_COMPLETED || jobspec.Lost(run.Outcome) {
-			return tuttiv1.State_STATE_CANCELLED, 0
-		} else if run.Outcome != wire.Outcome_OUTCOME_COMPLETED {
-			return jobspec.StateOf(run.Outcome), run.ExitCode
-		}
-	}
-	return tuttiv1.State_STATE_COMPLETED, 0
 }

@@ -1,21 +1,11 @@
 package hosting
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"tutti/internal/contract/wire"
 )
-
-// affordsUrgency refuses more urgent node-seconds than the offer has left.
-func (o *home) affordsUrgency(more int64) error {
-	right, used := o.partnership.Offer.GetUrgentNodeHours(), float64(o.used.urgent)/hour
-	if more > 0 && used+float64(more)/hour > right {
-		return fmt.Errorf("your site's urgent parts there count for %.6g node-hours, and %.6g more would pass the %.6g that it is granted", used, float64(more)/hour, right)
-	}
-	return nil
-}
 
 // evictedInVain reports whether an attempt that has ended stopped other jobs, and was then given up or stopped by its home.
 func evictedInVain(report *wire.Report) bool {

@@ -38,14 +38,14 @@ func StartDeadline(task *wire.Task) time.Duration {
 }
 
 // CheckGuest is Check for a partner's pieces on one cluster, with the limit, begin and runtime of their job.
-func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec) error {
+func CheckGuest(s *site.Site, c *site.Cluster, spec *tuttiv1.JobSpec, maxLimit, maxGrace time.Duration) error {
 	if n := len(spec.Pieces); n == 0 || n > MaxPieces {
 		return fmt.Errorf("a part needs from 1 to %d pieces, not %d", MaxPieces, n)
 	}
-	err := cmp.Or(checkText("the name", spec.Name, MaxName), checkNumbers(spec, s.Policy.MaxLimit), checkGrace(spec, s.Policy.MaxGrace),
+	err := cmp.Or(checkText("the name", spec.Name, MaxName), checkNumbers(spec, maxLimit), checkGrace(spec, maxGrace),
 		checkSize("the job", proto.Size(spec), MaxSize))
 	for _, piece := range spec.Pieces {
-		err = cmp.Or(err, checkOptions(piece, s.Policy.MaxLimit), CheckWords(piece.Name, piece.GpuType), CheckWords(piece.Features...))
+		err = cmp.Or(err, checkOptions(piece, maxLimit), CheckWords(piece.Name, piece.GpuType), CheckWords(piece.Features...))
 	}
 	err = cmp.Or(err, checkNodeLosses(s, spec))
 	if err == nil && spec.Array != nil {

@@ -22,6 +22,11 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 		if err := jobspec.OverCap(l.site, &tuttiv1.JobSpec{User: job.User, Account: job.Account, Limit: *request.Limit}); live && err != nil {
 			return err
 		}
+		if l.MayLast != nil && !job.Placed {
+			if err := l.MayLast(id, *request.Limit); err != nil {
+				return err
+			}
+		}
 		if job.Urgent {
 			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is urgent, so its limit counts against its account's right: cancel it, and submit it again", request.Id)
 		}

@@ -125,6 +125,8 @@ type Job struct {
 
 // A Lobby belongs to one scheduler.
 type Lobby struct {
+	// MayLast returns what keeps a live job from having some limit, or nil. Only the parent has it.
+	MayLast func(id uint64, limit float64) error
 	// MayBook returns what keeps a checked booking out, or nil. Only the parent is sent any.
 	MayBook func(*tuttiv1.JobSpec) error
 	// MayBeUrgent does the same for an urgent job.

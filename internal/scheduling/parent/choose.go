@@ -78,9 +78,16 @@ func (n *negotiator) reconsider(w *workflow) {
 	if best == m.present && slices.EqualFunc(w.row.Chosen, best.pieces, sameRange) {
 		return
 	}
-	n.noteChoice(m)
+	n.changeTo(w, best)
+}
+
+// changeTo has a workflow that merely waits do so as another combination.
+func (n *negotiator) changeTo(w *workflow, c *combination) {
+	n.noteChoice(w.menu)
 	before := w.parts
-	n.take(w, best.pieces)
+	if n.take(w, c.pieces); !w.eligible() {
+		return
+	}
 	for _, pt := range w.parts {
 		if !slices.Contains(before, pt) || jobspec.HasChoice(pt.ranged) {
 			n.dropCandidate(pt)

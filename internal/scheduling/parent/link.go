@@ -192,7 +192,7 @@ func (p *Parent) reported(l *link, report *wire.Report) {
 // closedLink returns the first closed link that the parts need, or nil.
 func closedLink(parts []*part) *link {
 	for _, pt := range parts {
-		if !pt.link.open {
+		if !pt.link.open && pt.needsLink() {
 			return pt.link
 		}
 	}
@@ -202,7 +202,7 @@ func closedLink(parts []*part) *link {
 // strayClock returns the first of w's links whose clock is not in step, or nil.
 func (g *registry) strayClock(w *workflow) *link {
 	for _, pt := range w.parts {
-		if !g.env.InStep(pt.link.cluster.Group) {
+		if !g.env.InStep(pt.link.cluster.Group) && pt.needsLink() {
 			return pt.link
 		}
 	}

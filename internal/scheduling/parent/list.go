@@ -29,7 +29,7 @@ func (p *Parent) list(call *core.Call, request *tuttiv1.ListRequest) error {
 	for _, l := range p.links {
 		// A partner may be away for good, which must not cost everyone their listings.
 		switch lags, partial := p.lags(l), request.Partial || l.remote(); {
-		case l.open && !lags || !l.needed(matching):
+		case l.open && !lags || l.parting.reason != "" || !l.needed(matching):
 		case lags && (partial || l.besides(matching, request)):
 			lost = append(lost, lostLink{l.cluster.Name, l.slowToSave(), p.env.LastHeard(l.peer())})
 		case lags:

@@ -61,6 +61,9 @@ func (p *Parent) evict(w *workflow) {
 		delete(p.weights, w.spec.User)
 	}
 	for _, pt := range w.ways() {
+		if l := pt.link; l.remote() && (l.parts[w.id] != nil || l.ways[w.id] != nil) {
+			p.partners.Finished(l.cluster.Group, w.id)
+		}
 		delete(pt.link.parts, w.id)
 		delete(pt.link.ways, w.id)
 		pt.link.workflows.remove(w.id)

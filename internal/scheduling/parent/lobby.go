@@ -41,6 +41,7 @@ func (p host) Create(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket, subm
 	p.note(w, 0, "submitted")
 	p.seek(w)
 	if l := w.partedLink(); l != nil { // Its array was accepted before that.
+		l.parting.first = append(l.parting.first, id)
 		p.partSoon(l)
 	}
 }

@@ -37,6 +37,8 @@ type combination struct {
 	expires core.Time
 	// refusal says why it can never run, if a child has said so.
 	refusal string
+	// forgone is a refusal that no quote takes back.
+	forgone string
 	// passedUnseen is set if it had no known start when the present one was taken, as in an outage.
 	passedUnseen bool
 }
@@ -47,6 +49,8 @@ type candidacy struct {
 	ranged []*tuttiv1.Piece
 	// candidate is what this session has told the child, or nil. It was made from basis.
 	candidate, basis *wire.Part
+	// forgone is set once the workflow is to make no more use of its cluster.
+	forgone bool
 }
 
 // newMenu returns nil if the spec leaves no choice.
@@ -181,7 +185,7 @@ func (n *negotiator) syncCandidates(w *workflow) {
 	open := n.live[w.id] == w && w.eligible() && w.row.Chosen != nil
 	swapping := n.maySwap(w) || w.phase.inRound()
 	for _, pt := range w.menu.ways {
-		wanted := open && pt.link.open && pt.reconciled() && !slices.Contains(w.parts, pt) &&
+		wanted := open && pt.link.open && !pt.forgone && pt.reconciled() && !slices.Contains(w.parts, pt) &&
 			(!w.decided() || swapping && w.mayJoin(pt))
 		if pt.candidate != nil && (!wanted || pt.basis != pt.wire) {
 			n.dropCandidate(pt)

@@ -89,10 +89,16 @@ func (p served) MayRun(job uint64, piece int32, cluster string) bool {
 	return int(piece) < len(pieces) && slices.ContainsFunc(jobspec.Options(pieces[piece]), there)
 }
 
-func (p served) CancelOn(group int, job uint64, reason string) {
-	if l := p.link(group); l.parts[job] != nil || l.ways[job] != nil {
-		host(p).Cancel(job, reason)
+// mayLast is the lobby's MayLast. A workflow that has a choice is left to find what is still open to it.
+func (p *Parent) mayLast(id uint64, limit float64) (err error) {
+	if w := p.live[id]; w != nil && (w.menu == nil || len(w.menu.combinations) == 1) {
+		for _, pt := range w.parts {
+			if pt.link.remote() {
+				err = cmp.Or(err, p.partners.CheckLimit(pt.link.cluster.Group, pt.wire, limit))
+			}
+		}
 	}
+	return err
 }
 
 func (p served) NewGuestID() uint64 { return p.lobby.NewID() }
@@ -158,6 +164,7 @@ func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus)
 	if !pt.link.remote() && !pt.link.restoredAlone || !w.begun() {
 		return nil
 	}
+	w.recallParted(pt)
 	known := w.runs()
 	for _, piece := range pt.pieces {
 		run := known[piece]

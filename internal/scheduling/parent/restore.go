@@ -7,6 +7,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/hosting"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 	"tutti/internal/scheduling/partners"
@@ -19,8 +20,8 @@ const CounterKey = core.Key(counterTable)
 type Restorer struct {
 	// ChargedUntil is when the backup was taken, if its clusters' copies cannot say what running workflows had used.
 	ChargedUntil core.Time
-	// Now is the time of the restore.
-	Now core.Time
+	// Taken is the time of the backup, and Now that of the restore.
+	Taken, Now core.Time
 	// Site, if it is set, says which pieces take slices.
 	Site *site.Site
 	// specs has what it needs of the unfinished workflows'.
@@ -65,6 +66,8 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 		groups, _ := partners.GroupsIn(value) // Restore reads it too.
 		p.abroad = append(p.abroad, groups...)
 		value, err = partners.Restore(value)
+	case key.Table() == hosting.Table:
+		value, err = hosting.Restore(value, p.Taken)
 	case key.Table() == searchTable:
 		return restoreSurvivor(key, value)
 	case lobby.Owns(key):

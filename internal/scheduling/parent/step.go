@@ -95,9 +95,10 @@ func (p *Parent) pressing(w *workflow) bool {
 }
 
 func (p *Parent) step(w *workflow) {
-	if l := w.partedLink(); l != nil && p.live[w.id] == w {
-		host{p}.Cancel(w.id, l.parting.reason)
-		return
+	for l := w.partedLink(); l != nil && p.live[w.id] == w; l = w.partedLink() {
+		if p.doWithout(w, l, l.parting.reason); p.live[w.id] != w {
+			return
+		}
 	}
 	switch w.row.Stage {
 	case rows.ParentProgress_STAGE_OPEN:

@@ -7,7 +7,6 @@ package partners
 
 import (
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,9 +22,6 @@ import (
 
 // Table has the partnerships. It sorts before the parent's submissions, which may name their clusters.
 const Table = 'p'
-
-// farewell is how long a session outlasts its partnership, so that each site hears of the end of what the other has cancelled.
-const farewell = 2 * core.KillGrace
 
 // A Parent is what the desk needs of the scheduler that it serves.
 type Parent interface {
@@ -43,12 +39,14 @@ type Parent interface {
 	Retime(group int, job uint64)
 	// MayRun reports whether a piece of a workflow could be on a cluster.
 	MayRun(job uint64, piece int32, cluster string) bool
-	// CancelOn cancels a workflow that may use a cluster.
+	// CancelOn has a workflow do without a cluster, and cancels it if it cannot.
 	CancelOn(group int, job uint64, reason string)
-	// PartFrom cancels all that may, in slices, and any that appear until Rejoin. Parting reports whether some are left.
+	// PartFrom does so to all that may use it, in slices, and to any that appear until Rejoin. Parting reports whether some are left.
 	PartFrom(group int, reason string)
 	Parting(group int) bool
 	Rejoin(group int)
+	// DyingOn reports whether a workflow that has finished may still be running on a cluster.
+	DyingOn(group int) bool
 }
 
 // A Desk has a site's partnerships.
@@ -75,7 +73,9 @@ type partner struct {
 	clock     clock
 	// leaving is pending during the farewell, and resuming until a new leader has gone on with the end.
 	leaving, resuming timers.Timer
-	meter             meter
+	// overstaying is set once the farewell goes on only for a grace.
+	overstaying bool
+	meter       meter
 }
 
 // New returns a desk with no partnerships. The caller runs the timers.
@@ -124,10 +124,7 @@ func (d *Desk) Start() {
 	for _, p := range d.partners {
 		d.Host.Follow(p.row)
 		if p.ended() {
-			d.timers.Set(&p.resuming, d.env.Now(), func() {
-				p.cancelAll()
-				p.writeOff()
-			})
+			d.timers.Set(&p.resuming, d.env.Now(), p.resumeEnd)
 		}
 	}
 	if len(d.partners) > 0 {
@@ -206,43 +203,6 @@ func (d *Desk) Receive(peer core.Peer, msg *wire.Message) *wire.ToParent {
 		}
 	}
 	return nil
-}
-
-// end cancels all that the two sites have of each other's.
-func (p *partner) end() {
-	p.row.State, p.row.Offer, p.row.Terms = tuttiv1.Partner_STATE_ENDED, nil, nil
-	p.cancelAll()
-	wait := time.Duration(0)
-	if p.connected {
-		wait = farewell
-	}
-	p.timers.Set(&p.leaving, p.env.Now().Add(wait), func() {
-		p.openSessions()
-		p.writeOff()
-	})
-}
-
-func (p *partner) cancelAll() {
-	for _, saved := range p.row.Remotes {
-		p.parent.PartFrom(int(saved.Group), "cancelled, since the partnership with "+p.row.Name+" was ended")
-	}
-}
-
-// stillEnding reports whether anything is left of a partnership that has ended.
-func (p *partner) stillEnding() bool {
-	guests, _ := p.Host.Use(int(p.row.Number))
-	return guests > 0 || p.leaving.Pending() || p.resuming.Pending() ||
-		slices.ContainsFunc(p.row.Remotes, func(r *rows.Partnership_Remote) bool { return p.parent.Parting(int(r.Group)) })
-}
-
-// writeOff has the parent stop waiting for word from the clusters of a partnership that has ended.
-func (p *partner) writeOff() {
-	for _, saved := range p.row.Remotes {
-		r := p.remotes[int(saved.Group)]
-		r.close()
-		p.parent.Hear(r.cluster.Group, &wire.ToParent{Body: &wire.ToParent_Inventory{Inventory: &wire.Inventory{}}})
-		p.parent.Lose(r.cluster.Group)
-	}
 }
 
 func (d *Desk) named(name string) *partner {

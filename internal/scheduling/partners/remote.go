@@ -11,6 +11,7 @@ import (
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/crossing"
+	"tutti/internal/scheduling/hosting"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -85,18 +86,19 @@ func (r *remote) order(send func(core.Peer, *wire.Message), m *wire.ToChild) {
 		return
 	}
 	send(r.peer(), toPartner(&wire.ToPartner{Body: &wire.ToPartner_Order{Order: &wire.Order{Cluster: r.name, Opening: r.opening, Order: order}}}))
-	if forget := order.GetForget(); forget != nil {
-		r.withdrawIfFinished(forget.Job)
+	if job := cmp.Or(order.GetForget().GetJob(), order.GetRelease().GetJob()); job != 0 {
+		r.withdrawIfFinished(job)
 	}
 }
 
-// withdrawIfFinished follows the end of an attempt. A host keeps a guest until it is withdrawn, and a child needs no word that an attempt was the last.
+// Finished tells a partner's cluster that a workflow which may have used it is no longer live.
+func (d *Desk) Finished(group int, job uint64) { d.remotes[group].withdrawIfFinished(job) }
+
+// withdrawIfFinished also follows any sign that the host has missed that. It keeps a guest until then, where a child needs no such word.
 func (r *remote) withdrawIfFinished(job uint64) {
-	r.timers.Set(&timers.Timer{}, r.env.Now(), func() {
-		if !r.parent.Unfinished(job) {
-			r.order(r.env.Send, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: job}}})
-		}
-	})
+	if !r.parent.Unfinished(job) {
+		r.order(r.env.Send, &wire.ToChild{Body: &wire.ToChild_Withdraw{Withdraw: &wire.Withdraw{Job: job, Final: true}}})
+	}
 }
 
 func (r *remote) close() {
@@ -142,6 +144,10 @@ func (r *remote) vet(m *wire.ToParent) bool {
 		}
 	case *wire.Report:
 		r.vetReport(news)
+	case *wire.Nudge:
+		if news.Revision == hosting.AnyRevision {
+			r.withdrawIfFinished(news.Job)
+		}
 	case *wire.Quote:
 		news.Reason = cut(news.Reason)
 		return !unsound(news)

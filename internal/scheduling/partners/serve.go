@@ -76,9 +76,15 @@ func (d *Desk) change(request *tuttiv1.PartnersRequest) (*partner, error) {
 		if err := d.checkOffer(request.GetOffer()); err != nil {
 			return nil, err
 		}
+		p.noteOffered()
 		p.row.Offer = proto.CloneOf(request.GetOffer())
 	}
 	return p, nil
+}
+
+// noteOffered comes before an offer is replaced.
+func (p *partner) noteOffered() {
+	p.row.OnceOffered = slices.Compact(slices.Sorted(slices.Values(slices.Concat(p.row.OnceOffered, p.row.Offer.GetClusters()))))
 }
 
 // add begins a partnership, or gives one new addresses.
@@ -105,8 +111,9 @@ func (d *Desk) add(name string, card *tuttiv1.PartnerCard) (*partner, error) {
 	case !p.ended():
 		return nil, fmt.Errorf("another site is already the partner named %s: end that partnership first, or choose another name", name)
 	case p.stillEnding():
-		return nil, fmt.Errorf("the last partnership with %s is still ending: try again in %v", name, farewell)
+		return nil, fmt.Errorf("the last partnership with %s is still ending: try again in %v, or once its jobs have had their grace", name, farewell)
 	}
+	p.makeWay(card)
 	for _, saved := range p.row.Remotes {
 		d.parent.Rejoin(int(saved.Group))
 	}

@@ -14,7 +14,9 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/crossing"
+	"tutti/internal/scheduling/hosting"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/suggest"
 	"tutti/internal/text/units"
@@ -188,4 +190,17 @@ func (d *Desk) names() (names []string) {
 		names = append(names, p.row.Name)
 	}
 	return names
+}
+
+// CheckLimit refuses a new limit for a part, if a partner's terms say that it could then never run.
+func (d *Desk) CheckLimit(group int, part *wire.Part, limit float64) error {
+	r, longer := d.remotes[group], &wire.Part{Pieces: part.Pieces, Grace: part.Grace, Limit: int64(core.DurationOf(limit))}
+	switch terms := r.row.Terms; {
+	case longer.Limit <= part.Limit || len(terms.GetClusters()) == 0:
+	case limit > terms.MaxLimit:
+		return connect.Errorf(connect.CodeInvalidArgument, "%s allows a time limit of at most %s", r.row.Name, units.FormatDuration(core.DurationOf(terms.MaxLimit)))
+	case hosting.NodeHours(longer) > terms.NodeHours:
+		return connect.Errorf(connect.CodeFailedPrecondition, "it would count for %.6g node-hours at %s, where your site's quota is %.6g", hosting.NodeHours(longer), r.row.Name, terms.NodeHours)
+	}
+	return nil
 }

@@ -113,9 +113,9 @@ func (b *Backup) noteUnderway(group int, batch []*wire.RowChange) error {
 
 func (b *Backup) parentRestorer() *parent.Restorer {
 	r := parent.NewRestorer()
-	r.Now, r.Site = core.Time(b.now.UnixNano()), b.was
+	r.Taken, r.Now, r.Site = core.Time(b.Begun.UnixNano()), core.Time(b.now.UnixNano()), b.was
 	if !b.ofOneMoment() && !b.Alone {
-		r.ChargedUntil = core.Time(b.Begun.UnixNano())
+		r.ChargedUntil = r.Taken
 	}
 	return r
 }
