@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
 func (s *site) releaseAndComplete(id uint64) {
@@ -127,4 +128,22 @@ func TestAPreemptedScriptThatExitsWithZeroIsHeldUnlessItAsksToRunAgain(t *testin
 	}
 	s.awaitHold(finishes, tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES)
 	s.releaseAndComplete(finishes)
+}
+
+func TestKnownAPieceThatFailsWhileItsPartnerIsCutOffFailsItsWorkflow(t *testing.T) {
+	s := newSiteFrom(t, machines("2m"))
+	const first = signs + "[ $TUTTI_ATTEMPT = 1 ] || exit 0\n"
+	id := s.submit(s.spec(1, time.Hour, first+"until [ -e missed ]; do sleep 0.1; done; exit 1", first+"exec sleep 600")).Id
+	script, partner := s.machineOf(0), s.machineOf(1)
+	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	heal := must(s.Isolate(partner.agent))(t)
+	s.await(id, "the silence", inState(tuttiv1.State_STATE_UNKNOWN))
+	s.touch("missed")
+	s.deathOf(script.pids[:1])
+	check(t, heal())
+	var wrong error
+	if job := s.await(id, "the attempt's end", func(job *tuttiv1.Job) bool { return job.Ended != 0 || job.Attempt > 1 }); job.Attempt == 1 {
+		wrong = fmt.Errorf("it ended for good: %s", job.Summary.Reason)
+	}
+	knownbug.Expect(t, "a cut between pieces", wrong)
 }

@@ -1,11 +1,18 @@
-# E11: failure in a cut
+# E11: a script that failed in a cut was failed for good
 
-**Found by** a model tester.
+**Found by** the developers, who are models, and shown on real processes by a model tester.
 
-**How it showed.** A script that fails because of a cut between its nodes is failed for good.
+**How it showed.** A job's second machine was cut off for 25 s. Its program gave up on its peer, the job was `failed`, and its dependent was cancelled.
 
-**Cause.** A machine that comes back unharmed clears its loss.
+**Cause.** A machine that came back unharmed cleared its loss.
 
-**Fix.** None yet. The commit "Keep requests to requeue, and judge outlived runs like others" made such a failure a loss if the roll call was not whole and an agent was silent. Three of the fleet's tests failed: the outcome came to depend on the order of reports, and on faults that the script could not have felt. So that was taken out. A next try should go by what the script's own machine saw.
+**Fix.** The roll call at a script's exit notes whether a connection to some node got no answer at all. A kernel takes or refuses one at once, however busy or stopped its processes are, so that is a cut. A failure is then a lost node.
+This needs no scheduler's view, so it also covers a cut between the nodes alone.
 
-**Test.** It has no Go test yet.
+**A wrong guess.** 49f69268 blamed any silent agent if the roll call was not whole. The outcome then depended on the order of reports, and on faults that the script could not have felt, so be3e518d took it out.
+
+**Cost.** Where a firewall drops Tutti's connections between nodes, a wide job that fails runs again until its tries are used up.
+
+**What stays open.** A cut between two pieces' scripts, which call no roll of each other and may rightly have no route, and a cut that heals before the script exits. Those look like a script's own failure while an agent is out of touch, which must stand.
+
+**Test.** `TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped` and `TestAScriptThatFailsInACutBetweenItsNodesHasLostOne`. `TestKnownAPieceThatFailsWhileItsPartnerIsCutOffFailsItsWorkflow` is expected to fail.

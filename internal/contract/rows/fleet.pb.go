@@ -134,8 +134,6 @@ type FleetRun struct {
 	HeldUp    int64 `protobuf:"varint,98,opt,name=held_up,json=heldUp,proto3" json:"held_up,omitempty"`
 	Whole     bool  `protobuf:"varint,99,opt,name=whole,proto3" json:"whole,omitempty"`
 	Unreached bool  `protobuf:"varint,108,opt,name=unreached,proto3" json:"unreached,omitempty"`
-	// RejoinedAt is the latest start of a session in which an agent told that its share had stopped.
-	RejoinedAt int64 `protobuf:"varint,109,opt,name=rejoined_at,json=rejoinedAt,proto3" json:"rejoined_at,omitempty"`
 	// ExpiredAt is when a share that stood by first stopped tasks at its limit.
 	ExpiredAt int64 `protobuf:"varint,100,opt,name=expired_at,json=expiredAt,proto3" json:"expired_at,omitempty"`
 	// ScriptStarted is when the piece with its hetjob's script started, if that was after this one.
@@ -441,13 +439,6 @@ func (x *FleetRun) GetUnreached() bool {
 		return x.Unreached
 	}
 	return false
-}
-
-func (x *FleetRun) GetRejoinedAt() int64 {
-	if x != nil {
-		return x.RejoinedAt
-	}
-	return 0
 }
 
 func (x *FleetRun) GetExpiredAt() int64 {
@@ -1562,7 +1553,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xf4\r\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xd3\r\n" +
 	"\bFleetRun\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1601,9 +1592,7 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"lead_agent\x18a \x01(\x05R\tleadAgent\x12\x17\n" +
 	"\aheld_up\x18b \x01(\x03R\x06heldUp\x12\x14\n" +
 	"\x05whole\x18c \x01(\bR\x05whole\x12\x1c\n" +
-	"\tunreached\x18l \x01(\bR\tunreached\x12\x1f\n" +
-	"\vrejoined_at\x18m \x01(\x03R\n" +
-	"rejoinedAt\x12\x1d\n" +
+	"\tunreached\x18l \x01(\bR\tunreached\x12\x1d\n" +
 	"\n" +
 	"expired_at\x18d \x01(\x03R\texpiredAt\x12%\n" +
 	"\x0escript_started\x18e \x01(\x03R\rscriptStarted\x12!\n" +

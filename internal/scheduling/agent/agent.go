@@ -160,6 +160,8 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 		a.cue(order.Cue)
 	case *wire.ToAgent_Knock:
 		a.knock(order.Knock)
+	case *wire.ToAgent_FindReceipt:
+		a.findReceipt(order.FindReceipt)
 	case *wire.ToAgent_Check:
 		a.checkMachine(order.Check.Launch)
 	case *wire.ToAgent_TroublesSaved:

@@ -33,6 +33,8 @@ type Scripts interface {
 	Check(launch *wire.StartShare, done func(*wire.Checked))
 	// Knock calls opened, as part of a later batch, if the process behind an endpoint shows its key.
 	Knock(endpoint *wire.Endpoint, opened func())
+	// FindReceipt calls found, as part of a later batch, if another machine has left that receipt.
+	FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareState))
 	// Visit meets a visitor. Share is the job's on the visit's node, or zero.
 	Visit(visit *wire.Visit, share uint64)
 	// Forget drops what is kept of a script that has ended.
@@ -69,7 +71,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	}
 	s.state.Lease, s.state.Output, s.state.Error, s.state.Endpoint = news.Lease, news.Output, news.Error, news.Endpoint
 	s.state.Told, s.state.Exit, s.state.Misfired = news.Told, news.Exit, news.Misfired
-	s.state.Wish, s.state.Limit = news.Wish, news.Limit
+	s.state.Wish, s.state.Limit, s.state.Unreached = news.Wish, news.Limit, news.Unreached
 	if news.Ran && !s.state.Ran {
 		a.begin(s, core.Time(news.Started))
 	}

@@ -255,3 +255,22 @@ func TestAnExitWithZeroCountsForNothingAfterANodeHasKilledTheScriptsTasks(t *tes
 		t.Errorf("it is %v", got)
 	}
 }
+
+func TestAScriptThatFailsInACutBetweenItsNodesHasLostOne(t *testing.T) {
+	for code, want := range []wire.Outcome{completed, nodeFailure} {
+		for cutOff := range 2 {
+			for _, length := range []time.Duration{25 * time.Second, 3 * time.Minute} {
+				w := newWorld(t, newCluster(2, 1, 1))
+				actors := withActors(w)
+				plot{limit: time.Hour, exit: 10 * time.Second, code: int32(code)}.begin(w, actors)
+				w.pass(time.Second)
+				w.cut(w.hosts[cutOff])
+				actors[0].unanswered, actors[0].state.Unreached = true, true
+				w.pass(length)
+				w.connectAll()
+				w.pass(10 * time.Second)
+				w.wantEnded(job1, want)
+			}
+		}
+	}
+}

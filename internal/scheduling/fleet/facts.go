@@ -42,6 +42,7 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 	}
 	if script {
 		row.LeadAgent, row.HeldUp, row.Whole = int32(s.agent.number), state.HeldUp, row.Whole || state.Whole
+		row.Unreached = row.Unreached || state.Unreached
 		row.ZeroInGrace = row.ZeroInGrace || s.runsScript() && zeroInGrace(state)
 	}
 	if was := r.Status; script && (state.ExitCode != was.ExitCode || state.HeldUp != was.HeldUp || len(state.WholePieces) > len(was.WholePieces)) {
@@ -190,6 +191,9 @@ func (f *Fleet) startTime(s *share, state *wire.ShareState) core.Time {
 // way makes that look later, so the earliest of what the agent's readings allow is taken.
 func (f *Fleet) stopTime(s *share, state *wire.ShareState) core.Time {
 	r, p, stopped := s.run, s.agent, core.Time(cmp.Or(state.Stopped, state.Ended))
+	if p.state == silent && s.looks > 0 {
+		return f.dateReceipt(s, stopped)
+	}
 	start, at := core.Time(r.row.Start), min(p.aliveAt+stopped-p.reading(), f.env.Now())
 	if state.Rebooted {
 		// Its agent knows only how long it ran, and of a run that the reboot ended, only at least how long.

@@ -29,6 +29,8 @@ func (s *stubborn) Forget(uint64)                                      {}
 
 func (s *stubborn) Knock(*wire.Endpoint, func()) {}
 
+func (s *stubborn) FindReceipt(*wire.Receipt, func(*wire.ShareState)) {}
+
 func (s *stubborn) Release(uint64) { s.port = 0 }
 
 func (s *stubborn) Reserve(uint64, string) int32 {

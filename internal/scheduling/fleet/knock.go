@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"tutti/internal/contract/core"
@@ -39,7 +40,8 @@ func (f *Fleet) knock(s *share) core.Time {
 	if due := max(ended.Add(2*jobspec.Simultaneous), s.knocked.Add(knockPause)); now < due {
 		return due
 	}
-	if by := f.knocker(r); by != nil {
+	// The script's own agent is the likeliest to reach its nodes.
+	if by := f.presentFrom(max(0, int(r.row.LeadAgent)-1)); by != nil {
 		s.knocked = now
 		order := &wire.Knock{Share: s.row.Id, Endpoint: s.row.Endpoint, Agent: int32(s.agent.number), Asked: int64(now)}
 		f.send(by, &wire.ToAgent{Body: &wire.ToAgent_Knock{Knock: order}})
@@ -50,9 +52,8 @@ func (f *Fleet) knock(s *share) core.Time {
 	return now.Add(knockPause)
 }
 
-// knocker returns an agent that is in touch, or nil. The script's own is the likeliest to reach its nodes.
-func (f *Fleet) knocker(r *Run) *peer {
-	first := max(0, int(r.row.LeadAgent)-1)
+// presentFrom returns an agent that is in touch, at or soon after an index, or nil.
+func (f *Fleet) presentFrom(first int) *peer {
 	for i := range min(len(f.agents), f.slice) {
 		if p := &f.agents[(first+i)%len(f.agents)]; p.state == present {
 			return p
@@ -61,16 +62,18 @@ func (f *Fleet) knocker(r *Run) *peer {
 	return nil
 }
 
+// shareNamed returns the share, perhaps lost, of which another agent speaks, or nil.
+func (f *Fleet) shareNamed(agent int32, id uint64) *share {
+	if agent < 1 || int(agent) > len(f.agents) {
+		return nil
+	}
+	p := &f.agents[agent-1]
+	return cmp.Or(p.lost[id], f.shareOn(p, id))
+}
+
 // hearOpened takes word that a share was alive, if its endpoint was to be tried.
 func (f *Fleet) hearOpened(knock *wire.Knock) {
-	if knock.Agent < 1 || int(knock.Agent) > len(f.agents) {
-		return
-	}
-	p := &f.agents[knock.Agent-1]
-	s := p.lost[knock.Share]
-	if s == nil {
-		s = f.shareOn(p, knock.Share)
-	}
+	s := f.shareNamed(knock.Agent, knock.Share)
 	if s == nil || s.row.Kept || s.knocked == 0 {
 		return
 	}

@@ -70,6 +70,9 @@ func (f *Fleet) Receive(agent int, report *wire.FromAgent) {
 		if knock := report.GetOpened(); knock != nil {
 			f.hearOpened(knock)
 		}
+		if receipt := report.GetReceipt(); receipt != nil {
+			f.hearReceipt(receipt)
+		}
 		f.hearAll(p, report.GetShares())
 	}
 	f.renewAgent(p)

@@ -63,7 +63,7 @@ func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 		own = nil // It completes, or times out, only if all of its shares do.
 	}
 	if row.Scripted && own.GetOutcome() == wire.Outcome_OUTCOME_FAILED {
-		losses = append(losses, jobspec.Explains(own.At, r.Status))
+		losses = append(losses, jobspec.Explains(own.At, r.Status), r.cut())
 	}
 	var killed *wire.End
 	if row.KilledAt != 0 {
@@ -78,6 +78,14 @@ func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 	default:
 		return ends[i]
 	}
+}
+
+// cut returns the loss to which a script's failure is put down if it could not reach all of its nodes, or nil.
+func (r *Run) cut() *wire.End {
+	if !r.row.Unreached {
+		return nil
+	}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Own.At, Detail: "its script failed while its nodes were cut off from each other", CostsTry: true}
 }
 
 // dateMiss returns a failure to start, which may be nil, as of when the run's work could have felt it.

@@ -16,23 +16,61 @@ import (
 const (
 	// rollPatience is how long the news of an exit waits for nodes that do not answer.
 	rollPatience = 1500 * time.Millisecond
+	// secondTry is how long TCP takes to make up for one lost packet at the start of a connection.
+	secondTry = 1200 * time.Millisecond
 	// rollWidth is how many nodes of a piece are tried at once.
 	rollWidth = 64
 	// timingPatience is how long one node has to take a timing.
 	timingPatience = 3 * time.Second
 )
 
-// CallRoll asks the other nodes of a script that has exited whether they still stand by for it. It reports
-// whether all of those in its roster do, which may be nil, and lists the het groups of which all do.
-// A node that answers may never be heard by a scheduler, so its wish is added to wishes.
-func CallRoll(order *wire.StartShare, roster *wire.Roster, wishes *Wished) (whole bool, pieces []int32) {
+// A Roll is what a script's other nodes said as it exited.
+type Roll struct {
+	// whole says that all in its roster still stood by, and pieces lists the het groups of which all did.
+	whole  bool
+	pieces []int32
+	// wish is the most that the job has asked for on them, which no scheduler may ever hear from there.
+	wish wire.Wish
+	// unreached says that one was cut off.
+	unreached bool
+}
+
+// AddTo completes the state of the script's share.
+func (r Roll) AddTo(state *wire.ShareState) {
+	state.Whole, state.WholePieces, state.Unreached, state.Wish = r.whole, r.pieces, r.unreached, max(state.Wish, r.wish)
+}
+
+// CallRoll asks the other nodes of a script that has exited whether they still stand by for it. The roster may be nil.
+func CallRoll(order *wire.StartShare, roster *wire.Roster) (roll Roll) {
 	ctx, cancel := context.WithTimeout(context.Background(), rollPatience)
 	defer cancel()
-	return round(func(way []*wire.Endpoint, layout *wire.Layout) error {
+	var mu sync.Mutex
+	roll.whole, roll.pieces = round(func(way []*wire.Endpoint, layout *wire.Layout) error {
+		began := time.Now()
 		err := call(ctx, way, func(link *Link) error { return link.Receive(layout) })
-		wishes.Add(layout.Wish)
+		mu.Lock()
+		defer mu.Unlock()
+		deadline, _ := ctx.Deadline()
+		roll.wish, roll.unreached = max(roll.wish, layout.Wish), roll.unreached || cutOff(err, deadline.Sub(began))
 		return err
 	}).all(order, roster)
+	return roll
+}
+
+// cutOff reports whether a call that was allowed some time never reached the other machine. Its
+// kernel takes or refuses a connection at once, however busy or stopped its processes are.
+func cutOff(err error, allowed time.Duration) bool {
+	dial, ok := errors.AsType[*net.OpError](err)
+	if !ok || dial.Op != "dial" {
+		return false
+	}
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok && lookup.IsNotFound {
+		return false
+	}
+	if dial.Timeout() {
+		return allowed > secondTry
+	}
+	return outOfReach(err)
 }
 
 // ShareTiming gives each of a script's other nodes a fresh timing, and passes on its answer. It reports whether all had it.

@@ -62,7 +62,7 @@ func (a *allocator) serve(conn *net.UnixConn) {
 		t.layout = a.layout()
 		link.Send(a.withNews(t.layout.Layout))
 	} else {
-		link.Send(&wire.Layout{Wish: a.memory.wished.Most(), Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
+		link.Send(&wire.Layout{Wish: wire.Wish(a.memory.wish.Load()), Refusal: "only a job's script, and the processes that it starts on its own node, can run commands on the job's nodes"})
 	}
 	if !ours || link.Receive(t.Claim) != nil {
 		return
@@ -97,7 +97,7 @@ func (a *allocator) serve(conn *net.UnixConn) {
 
 // withNews adds what has been wished here, and which of a hetjob's pieces have been cancelled.
 func (a *allocator) withNews(layout *wire.Layout) *wire.Layout {
-	layout = &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Places: layout.Places, Wish: a.memory.wished.Most()}
+	layout = &wire.Layout{Refusal: layout.Refusal, Order: layout.Order, Roster: layout.Roster, Version: layout.Version, Places: layout.Places, Wish: wire.Wish(a.memory.wish.Load())}
 	if a.order.Task.Script.Hetjob {
 		layout.Cancelled = findCues(a.folder, a.memory).Cancelled
 	}

@@ -166,7 +166,9 @@ func (w *handle) follow() {
 	}
 	for w.passOn() {
 		for err = await(longestNap); errors.Is(err, os.ErrDeadlineExceeded); {
-			err = await(w.noteLife(nil))
+			next := w.noteLife(nil)
+			w.sightScript()
+			err = await(next)
 		}
 		if err != nil {
 			return

@@ -42,6 +42,8 @@ func Main(args []string) error {
 		return tend(func(*wire.Launch) {})
 	case readerWord:
 		return readFiles()
+	case clerkWord:
+		return serveAsClerk(args[len(args)-1])
 	case keepWord:
 		return keep(folder(args[len(args)-1]))
 	case pmix.ServerWord:
@@ -89,5 +91,5 @@ func Main(args []string) error {
 	w.run()
 	removeScratch(spec)
 	<-w.recorder.done
-	return nil
+	return w.leaveReceipt()
 }

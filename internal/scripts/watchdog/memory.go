@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -16,14 +17,13 @@ import (
 
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scripts/step"
 )
 
 // A memory is two files of a watchdog that are on no disk, and that its agent opens through /proc.
 // So a full or stalled disk holds up no word between them. The folder is for when the watchdog is gone.
 type memory struct {
-	// wished is what the job has asked for here, or on the nodes that answered its roll call.
-	wished step.Wished
+	// wish is the wire.Wish of the latest report, for other goroutines.
+	wish atomic.Int32
 	// latest is replaced whole with each report, and the agent adds orders to inbox.
 	latest, inbox *os.File
 }

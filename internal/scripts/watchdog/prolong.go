@@ -3,6 +3,8 @@ package watchdog
 import (
 	"cmp"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
@@ -20,16 +22,28 @@ func (s *Scripts) Prolong(order *wire.ProlongShare) {
 func (w *watchdog) followLimit(asked <-chan struct{}) {
 	var had int64
 	for range asked {
-		left := &wire.ProlongShare{}
-		_ = w.folder.read(limitFile, left) // There is seldom one.
-		for _, order := range w.memory.orders() {
-			left.Limit = max(left.Limit, order.GetProlong().GetLimit())
-		}
-		if left.Limit > had {
-			had = left.Limit
-			w.events <- func() { w.prolong(left.Limit) }
+		if limit := w.findLimit(); limit > had {
+			had = limit
+			w.events <- func() { w.prolong(limit) }
 		}
 	}
+}
+
+// findLimit returns the longest that the agent has left, or zero.
+func (w *watchdog) findLimit() int64 {
+	left := &wire.ProlongShare{}
+	_ = w.folder.read(limitFile, left) // There is seldom one.
+	for _, order := range w.memory.orders() {
+		left.Limit = max(left.Limit, order.GetProlong().GetLimit())
+	}
+	return left.Limit
+}
+
+// latestLimit returns when the script's time is up, with any that it was given while the watchdog could not hear.
+func (w *watchdog) latestLimit() core.Time {
+	state := proto.CloneOf(w.state)
+	state.Limit = max(state.Limit, w.findLimit())
+	return agent.Limit(w.order, core.Time(state.Started), state, w.fence.Fence)
 }
 
 // prolong gives the script another warning, if the new limit leaves time for that.

@@ -22,9 +22,9 @@ func (w *watchdog) callRoll() {
 	}
 	w.report.Calling = true
 	go func() {
-		whole, pieces := step.CallRoll(w.order, findRoster(w.folder, w.memory), &w.memory.wished)
+		roll := step.CallRoll(w.order, findRoster(w.folder, w.memory))
 		w.events <- func() {
-			w.state.Whole, w.state.WholePieces, w.state.Wish = whole, pieces, w.memory.wished.Most()
+			roll.AddTo(w.state)
 			w.report.Calling, w.announced = false, false
 		}
 	}()
@@ -45,8 +45,6 @@ func (w *handle) callRollFor(report *rows.WatchdogReport) {
 	if w.folder.read(rosterFile, roster) != nil {
 		roster = nil
 	}
-	var wished step.Wished
-	report.State.Whole, report.State.WholePieces = step.CallRoll(w.spec.Order, roster, &wished)
-	report.State.Wish = max(report.State.Wish, wished.Most())
+	step.CallRoll(w.spec.Order, roster).AddTo(report.State)
 	report.Calling = false
 }

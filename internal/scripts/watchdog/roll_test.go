@@ -193,3 +193,50 @@ func TestTheRollCallIsNoPartOfAScriptsLength(t *testing.T) {
 		t.Errorf("the call went on at %d, and it ended as %v", stillCalling, end)
 	}
 }
+
+// deafAddress returns one that drops every try at a connection, as across a cut, because its queue is full.
+func deafAddress(t *testing.T) string {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	raw, err := listener.SyscallConn()
+	if err != nil || raw.Control(func(fd uintptr) { err = syscall.Listen(int(fd), 0) }) != nil || err != nil {
+		t.Fatal("cannot shorten the queue:", err)
+	}
+	first, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { first.Close() })
+	return listener.Addr().String()
+}
+
+func TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped(t *testing.T) {
+	for _, fault := range []string{"cut", "slow", "stopped"} {
+		t.Run(fault, func(t *testing.T) {
+			r := newRig(t, awaitsEnd+"; exit 1")
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer listener.Close()
+			other := r.another(0)
+			endpoint := proto.CloneOf(other.standBy())
+			switch fault {
+			case "cut":
+				endpoint.Address = deafAddress(t)
+			case "slow":
+				endpoint.Address = listener.Addr().String()
+			default:
+				other.shutDown()
+			}
+			r.lead(endpoint)
+			r.write("end", "")
+			if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); end.Whole || end.Unreached != (fault == "cut") {
+				t.Errorf("got %v", end)
+			}
+		})
+	}
+}

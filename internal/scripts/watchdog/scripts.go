@@ -253,7 +253,7 @@ func (s *Scripts) Forget(share uint64) {
 	delete(s.handles, share)
 	s.closeTunnels(share)
 	// A record that is left behind is reported, and forgotten, after the next restart.
-	s.background(func() { _ = os.RemoveAll(string(f)) }, func() {})
+	s.background(func() { _ = f.forget() }, func() {})
 }
 
 // News returns the states that scripts have reached since the last call.

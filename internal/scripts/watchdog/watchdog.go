@@ -64,6 +64,8 @@ type watchdog struct {
 	announced bool
 	// emptied is when no process of the script was left. That is its end, though the roll call may go on.
 	emptied core.Time
+	// seenEmpty stands for that if the agent saw the script's exit, and the watchdog woke to find nothing left.
+	seenEmpty core.Time
 	// alive is when the script was last seen not to have exited.
 	alive core.Time
 	// outOfMemory reports whether a process has been killed for that since the launch, before which it is nil.
@@ -341,7 +343,7 @@ func (w *watchdog) reap(script, prober int, said io.Reader) {
 		case errors.Is(err, syscall.ECHILD):
 			w.events <- func() {} // The exit has then been judged, for which the group's counters are read.
 			w.tree.cgroup.remove()
-			w.events <- func() { w.emptied = Now() }
+			w.events <- func() { w.emptied = cmp.Or(w.seenEmpty, Now()) }
 			return
 		}
 	}
@@ -357,7 +359,7 @@ func (w *watchdog) launched(news *wire.ShareState) {
 		return
 	}
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, news.Started
-	w.state.Told, w.state.Misfired = news.Told, news.Misfired
+	w.state.Told, w.state.Misfired, w.report.Script = news.Told, news.Misfired, int32(w.child.Pid)
 	go w.signaller.run(w.child.Pid)
 	w.recorder.publish(w.report)
 }
@@ -376,14 +378,11 @@ func (w *watchdog) exited(status syscall.WaitStatus) {
 	if dismissed := w.verdict == wire.Outcome_OUTCOME_COMPLETED; !dismissed && !w.readiness.failed {
 		w.state.ExitCode = exitCode(status)
 	}
-	byItself := w.verdict == wire.Outcome_OUTCOME_UNSPECIFIED
-	heldUp := byItself && Now().Sub(w.alive) > stalledFor
-	w.blame(agent.Verdict(w.state.ExitCode), "")
-	if byItself && !jobspec.Lost(w.verdict) {
-		w.callRoll()
+	if w.verdict != wire.Outcome_OUTCOME_UNSPECIFIED {
+		return
 	}
-	if heldUp {
-		// The kernel does not say when it exited, so that may have been for a loss in the meantime.
-		w.state.HeldUp = w.state.Stopped - max(w.state.Started, int64(w.alive))
+	w.judgeExit()
+	if !jobspec.Lost(w.verdict) {
+		w.callRoll()
 	}
 }

@@ -31,8 +31,8 @@ func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
 	case w.verdict == wire.Outcome_OUTCOME_CANCELLED:
 		return "this job, or this run of its script, has been cancelled"
 	}
-	w.memory.wished.Add(wish)
-	w.state.Wish = w.memory.wished.Most()
+	w.state.Wish = max(w.state.Wish, wish)
+	w.memory.wish.Store(int32(w.state.Wish))
 	w.recorder.publish(w.report)
 	return ""
 }

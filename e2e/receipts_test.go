@@ -1,0 +1,48 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+)
+
+func TestAJobThatCompletesOnAMachineThatStaysSilentDoesNotRunAgain(t *testing.T) {
+	t.Parallel()
+	const script, limit = signs + "until [ -e end ]; do sleep 0.1; done", 30 * time.Second
+	for kind, describe := range map[string]func(*site) *tuttiv1.JobSpec{
+		"a job":      func(s *site) *tuttiv1.JobSpec { return s.spec(1, limit, script) },
+		"a wide job": func(s *site) *tuttiv1.JobSpec { return s.spec(2, limit, "$TUTTI run true\n"+script) },
+		"a workflow": func(s *site) *tuttiv1.JobSpec { return s.spec(1, limit, script, "true") },
+		"a job that replaces nodes": func(s *site) *tuttiv1.JobSpec {
+			spec := s.spec(1, limit, script)
+			spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+			return spec
+		},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			s := newSiteFrom(t, machines("5s"))
+			id := s.submit(describe(s)).Id
+			machine := s.machineOf(0)
+			s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+			resume := must(s.Pause(machine.agent))(t)
+			s.touch("end")
+			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 || s.ranAgain() || s.machineOf(0).node != machine.node {
+				t.Errorf("it ran again: %v", job)
+			}
+			check(t, resume())
+			s.eventually("the receipt to be removed", func() bool { return must(filepath.Glob(s.work+"/.tutti-*"))(t) == nil })
+		})
+	}
+}
+
+func TestAReceiptBringsARequestForAHold(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	id := s.submit(s.spec(1, 30*time.Second, unheardRun+"$TUTTI requeue --hold")).Id
+	machine := s.machineOf(0)
+	s.await(id, "the start", inState(tuttiv1.State_STATE_RUNNING))
+	must(s.Pause(machine.agent))(t)
+	s.touch("go")
+	s.awaitHold(id, tuttiv1.Cause_CAUSE_HELD)
+}

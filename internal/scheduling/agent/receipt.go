@@ -1,0 +1,37 @@
+package agent
+
+import (
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/wire"
+)
+
+// FolderOf returns no more of a script than names its working folder.
+func FolderOf(script *tuttiv1.Script) *tuttiv1.Script {
+	return &tuttiv1.Script{Dir: script.GetDir(), Guest: script.GetGuest()}
+}
+
+// BlankReceipt says where a share's receipt is, and whose.
+func BlankReceipt(share, job uint64, task *wire.Task, script *tuttiv1.Script) *wire.Receipt {
+	return &wire.Receipt{Share: share, Job: job, Task: &wire.Task{User: task.User, Gid: task.Gid, Script: FolderOf(script)}}
+}
+
+// Receipted returns what a receipt may say of an exit with 0. Its owner could have written it, so it
+// neither frees the node nor speaks for the machine.
+func Receipted(end *wire.ShareState) *wire.ShareState {
+	return &wire.ShareState{
+		Share: end.Share, Phase: wire.ShareState_PHASE_RUNNING, Outcome: wire.Outcome_OUTCOME_COMPLETED, Ran: true,
+		Started: end.Started, Stopped: end.Stopped, HeldUp: end.HeldUp, Told: end.Told,
+		Whole: end.Whole, WholePieces: end.WholePieces, Wish: min(max(end.Wish, 0), wire.Wish_WISH_REQUEUE_HELD),
+	}
+}
+
+func (a *Agent) findReceipt(blank *wire.Receipt) {
+	if a.scripts == nil {
+		return
+	}
+	a.scripts.FindReceipt(blank, func(exit *wire.ShareState) {
+		if exit.Share == blank.Share {
+			a.send(&wire.FromAgent{Receipt: &wire.Receipt{Share: blank.Share, Agent: blank.Agent, Exit: Receipted(exit)}})
+		}
+	})
+}

@@ -1,0 +1,57 @@
+package fleet
+
+import (
+	"cmp"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+)
+
+// A script that completes on a silent machine leaves a receipt in its working folder. Other agents look for that
+// just before the job could run again. They take turns, since any may lack the folder, or be slow.
+const (
+	firstLook    = 16 * time.Second
+	leastLookGap = time.Second
+	lookers      = 5
+)
+
+// seekReceipt has a silent share's looked for, if its job could soon run again. It returns when to look again.
+func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
+	r, now := s.run, f.env.Now()
+	script := cmp.Or(s.row.Folder, r.script)
+	if !s.runsScript() || script == nil || r.row.Own != nil || r.row.Task.NoRequeue || s.agent.state != silent {
+		return core.Never
+	}
+	if due := max(rerun.Add(-firstLook), s.nextLook); now < due {
+		return due
+	}
+	if by := f.presentFrom(s.agent.number + s.looks*max(1, len(f.agents)/lookers)); by != nil {
+		blank := agent.BlankReceipt(s.row.Id, s.row.Job, r.row.Task, script)
+		blank.Agent = int32(s.agent.number)
+		f.send(by, &wire.ToAgent{Body: &wire.ToAgent_FindReceipt{FindReceipt: blank}})
+	}
+	s.looks++
+	s.nextLook = now.Add(max(leastLookGap, rerun.Sub(now)/2))
+	return s.nextLook
+}
+
+// hearReceipt takes one for the silent agent's own word, with its times kept to what can have been.
+func (f *Fleet) hearReceipt(receipt *wire.Receipt) {
+	s := f.shareNamed(receipt.Agent, receipt.Share)
+	if s == nil || s.looks == 0 || s.agent.state != silent || receipt.Exit.GetShare() != s.row.Id {
+		return
+	}
+	exit, window := agent.Receipted(receipt.Exit), s.row.Window
+	exit.Started = min(max(exit.Started, window.GetOpens()), window.GetCloses())
+	exit.Stopped = max(exit.Stopped, exit.Started)
+	f.hearAll(s.agent, []*wire.ShareState{exit})
+}
+
+// dateReceipt converts a time in one, with no reading of its machine's clock.
+func (f *Fleet) dateReceipt(s *share, at core.Time) core.Time {
+	start := core.Time(s.run.row.Start)
+	since := min(at-core.Time(s.row.Window.GetOpens()), f.env.Now()-start)
+	return min(max(start+since+drift(since), s.vouchedFor()), f.env.Now())
+}

@@ -1,0 +1,181 @@
+package watchdog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
+	"tutti/internal/scripts/step"
+)
+
+// A job whose machine stays silent runs again. So if a script has exited with 0 and no scheduler has saved that, its
+// watchdog leaves a receipt in the working folder, where another machine can look. The agent removes it once the end
+// is saved. Each of those is done by a clerk: a process with only the owner's rights, which a hung file system may keep.
+const (
+	// clerkWord makes the watchdog verb a clerk. One of the other words follows, and the receipt is its input.
+	clerkWord  = "receipt"
+	leaveWord  = "leave"
+	findWord   = "find"
+	removeWord = "remove"
+	// receiptFile is the watchdog's copy.
+	receiptFile = "receipt"
+
+	receiptAfter   = 1500 * time.Millisecond
+	clerkPatience  = 20 * time.Second
+	longestReceipt = 16 << 10
+)
+
+// leaveReceipt follows the record of the end. The agent removes that once a scheduler has saved it.
+func (w *watchdog) leaveReceipt() error {
+	end, pilot := w.state, w.order.Setting.GetBatchEnv() != nil
+	if pilot || standsBy(w.order) || end.Outcome != wire.Outcome_OUTCOME_COMPLETED || end.Killed {
+		return nil
+	}
+	_ = syscall.Close(inherited) // The agent passes the end on as its bell closes, or soon anyway.
+	for due := Now().Add(receiptAfter); Now() < due; time.Sleep(killRetry) {
+		if !w.folder.has(specFile) {
+			return nil
+		}
+	}
+	receipt := agent.BlankReceipt(w.order.Share, w.order.Job, w.order.Task, w.order.Task.Script)
+	receipt.Exit = agent.Receipted(end)
+	if err := w.folder.write(receiptFile, receipt, false); err != nil {
+		return err
+	}
+	input, inputErr := os.Open(w.folder.path(receiptFile))
+	record, err := os.Open(w.folder.path(specFile))
+	if err = cmp.Or(inputErr, err); err != nil {
+		return err
+	}
+	clerk := newClerk(leaveWord, input)
+	clerk.ExtraFiles = []*os.File{record}
+	return clerk.Start()
+}
+
+// FindReceipt looks for one in the background, and calls found if it is there.
+func (s *Scripts) FindReceipt(blank *wire.Receipt, found func(exit *wire.ShareState)) {
+	exit := &wire.ShareState{}
+	var err error
+	s.background(func() { err = askClerk(findWord, blank, exit) }, func() {
+		if err == nil {
+			found(exit)
+		}
+	})
+}
+
+// forget removes a folder, and its receipt. The spec goes first, so that a clerk who has yet to leave that takes it back.
+func (f folder) forget() error {
+	specErr, receipt := os.Remove(f.path(specFile)), &wire.Receipt{}
+	if f.read(receiptFile, receipt) == nil {
+		go askClerk(removeWord, receipt, &wire.ShareState{}) //nolint:errcheck // A receipt that stays is never looked for again.
+	}
+	return cmp.Or(f.remove(), specErr)
+}
+
+func newClerk(word string, receipt io.Reader) *exec.Cmd {
+	clerk := step.Self("watchdog", clerkWord, word)
+	clerk.Stdin, clerk.Env, clerk.SysProcAttr = receipt, []string{oneThread}, &syscall.SysProcAttr{Setsid: true}
+	return clerk
+}
+
+func askClerk(word string, receipt *wire.Receipt, answer proto.Message) error {
+	input, err := proto.Marshal(receipt)
+	if err != nil {
+		return err
+	}
+	var said bytes.Buffer
+	clerk := newClerk(word, bytes.NewReader(input))
+	clerk.Stdout = &said
+	if err := clerk.Start(); err != nil {
+		return err
+	}
+	defer time.AfterFunc(clerkPatience, func() { _ = clerk.Process.Kill() }).Stop() // It may have just ended.
+	if err := clerk.Wait(); err != nil {
+		return err
+	}
+	return proto.Unmarshal(said.Bytes(), answer)
+}
+
+// serveAsClerk is the clerk's side.
+func serveAsClerk(word string) error {
+	input, err := io.ReadAll(os.Stdin)
+	receipt := &wire.Receipt{}
+	if err = cmp.Or(err, proto.Unmarshal(input, receipt)); err != nil {
+		return err
+	}
+	if receipt.Task.GetScript() == nil {
+		return errors.New("the receipt names no folder")
+	}
+	owner, err := becomeOwner(receipt.Task)
+	if err != nil {
+		return err
+	}
+	if err := placeGuest(&rows.WatchdogSpec{Order: &wire.StartShare{Task: receipt.Task}}, owner, false); err != nil {
+		return err
+	}
+	path := filepath.Join(cmp.Or(receipt.Task.Script.Dir, owner.HomeDir), fmt.Sprintf(".tutti-%d-completed-%016x", receipt.Job, receipt.Share))
+	switch word {
+	case leaveWord:
+		return writeReceipt(path, receipt.Exit)
+	case findWord:
+		return printReceipt(path)
+	}
+	return os.Remove(path)
+}
+
+func writeReceipt(path string, exit *wire.ShareState) error {
+	data, err := proto.Marshal(exit)
+	if err != nil {
+		return err
+	}
+	draft, err := os.CreateTemp(filepath.Split(path))
+	if err != nil {
+		return err
+	}
+	_, err = draft.Write(data)
+	if err = cmp.Or(err, draft.Sync(), draft.Close()); err == nil {
+		err = os.Rename(draft.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(draft.Name()))
+	}
+	if record := new(syscall.Stat_t); syscall.Fstat(inherited, record) == nil && record.Nlink == 0 {
+		return os.Remove(path) // The end has been saved meanwhile.
+	}
+	return nil
+}
+
+// printReceipt takes only a file of the owner's, since others may be able to write in the folder.
+func printReceipt(path string) error {
+	// A network file system may remember that the name was missing, until its folder is opened again.
+	dir, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	file, err := dir.OpenFile(filepath.Base(path), os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return err
+	}
+	named, namedErr := dir.Lstat(filepath.Base(path))
+	opened, err := file.Stat()
+	if err = cmp.Or(namedErr, err); err != nil {
+		return err
+	}
+	if !os.SameFile(named, opened) || int(opened.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
+		return errors.New("the receipt is not its owner's")
+	}
+	_, err = io.Copy(os.Stdout, io.LimitReader(file, longestReceipt))
+	return err
+}

@@ -1,0 +1,52 @@
+package watchdog
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/wire"
+)
+
+// exitUnwatched starts the script, pauses its watchdog, lets it exit once the agent has seen it run for so long,
+// and wakes the watchdog later. It returns when the agent saw the exit.
+func (r *rig) exitUnwatched(after time.Duration, meanwhile func()) core.Time {
+	r.scripts.Start(r.order)
+	started := core.Time(r.await(func(s *wire.ShareState) bool { return s.Ran }).Started)
+	f, watchdog := r.scripts.handles[r.order.Share].folder, r.watchdogPid()
+	r.eventually("it has shown a sign of life", func() bool { return f.lastHeartbeat() != 0 })
+	r.send(syscall.SIGSTOP, watchdog)
+	defer r.send(syscall.SIGCONT, watchdog)
+	meanwhile()
+	r.eventually("it has run for long enough", func() bool { return core.Time(f.sighting().Opens) > started.Add(after) })
+	r.write("end", "")
+	r.eventually("the agent has seen the exit", func() bool { return f.sighting().Closes != 0 })
+	seen := Now()
+	time.Sleep(stalledFor)
+	return seen
+}
+
+func TestAScriptThatOverrunsWhileItsWatchdogIsPausedHasTimedOut(t *testing.T) {
+	const limit = 6 * time.Second
+	r := newRig(t, awaitsEnd)
+	r.order.Task.Limit = int64(limit)
+	r.exitUnwatched(limit+time.Second, func() {})
+	r.awaitEnd(wire.Outcome_OUTCOME_TIMEOUT)
+}
+
+func TestALongerLimitCountsThoughTheWatchdogWasPaused(t *testing.T) {
+	const limit = 6 * time.Second
+	r := newRig(t, awaitsEnd)
+	r.order.Task.Limit = int64(limit)
+	r.exitUnwatched(limit+time.Second, func() { r.scripts.Prolong(&wire.ProlongShare{Share: r.order.Share, Limit: int64(time.Hour)}) })
+	r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED)
+}
+
+func TestAnExitUnderAPausedWatchdogIsNotDatedAtTheWaking(t *testing.T) {
+	r := newRig(t, awaitsEnd)
+	seen := r.exitUnwatched(time.Second, func() {})
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_COMPLETED); end.Stopped < end.Started+int64(time.Second) || end.Ended < end.Stopped || end.Ended > int64(seen) {
+		t.Errorf("it had exited by %d, and ended as %v", seen, end)
+	}
+}
