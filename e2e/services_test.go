@@ -216,8 +216,8 @@ func TestAScriptWaitsForAServiceThatStartsAgain(t *testing.T) {
 	if isReady(job) || !strings.Contains(job.Summary.Reason, "model waits for db") {
 		t.Fatalf("the service is not back, and the job is %v", job)
 	}
-	// A signal that its script would trap must not end a piece that waits.
-	s.wantTyped(fmt.Sprintf("tutti signal INT %d+model && tutti exec %[1]d+db -- printenv TUTTI_RESTARTS && tutti exec %[1]d+model -- printenv TUTTI_PIECE_NAME", id), "1\nmodel")
+	// A signal that its script would trap is refused, and must not end a piece that waits.
+	s.wantTyped(fmt.Sprintf("! tutti signal INT %d+model && tutti exec %[1]d+db -- printenv TUTTI_RESTARTS && tutti exec %[1]d+model -- printenv TUTTI_PIECE_NAME", id), "1\nmodel")
 	s.touch("up.1")
 	if seen := s.read("seen"); seen != "up.0\nup.1" {
 		t.Errorf("the model saw %q", seen)

@@ -73,3 +73,20 @@ func TestTheRollCallBringsTheRequestOfATaskWhoseAgentIsAway(t *testing.T) {
 	}
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
+
+func TestATasksRequestCountsThoughTheJobGoesOnWithoutItsNode(t *testing.T) {
+	t.Parallel()
+	for name, then := range map[string]string{"it exits": "exit", "it runs on": "sleep 600"} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteFrom(t, machines("10s"))
+			spec := s.spec(2, time.Hour, `[ $TUTTI_ATTEMPT = 1 ] || exit 0
+				$TUTTI run sh -c '[ $SLURM_PROCID = 0 ] && exit; echo $SLURMD_NODENAME > other; until [ -e go ]; do sleep 0.1; done; $TUTTI requeue --hold; `+then+`'
+				$TUTTI pieces --after 0`)
+			spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_CONTINUE
+			id := s.submit(spec).Id
+			must(s.Pause(s.agentOf(s.read("other"))))(t)
+			s.touch("go")
+			s.awaitHold(id, tuttiv1.Cause_CAUSE_HELD)
+		})
+	}
+}

@@ -6,6 +6,8 @@
 
 **Cause.** The roll call cleared the node without its wish.
 
-**Fix.** Each answer to the roll call carries the wish. This only narrows the bug: a node that dies with the only word of a wish, or that is cleared by a knock, still loses it.
+**Fix.** Each answer to the roll call carries the wish. That alone was not enough, since a job may go on without the node, or a knock may clear it. So each step also carries the wish to the script's own watchdog, within a second and before the step returns.
 
-**Test.** `TestTheRollCallBringsTheRequestOfATaskWhoseAgentIsAway`.
+**What stays.** A job with `on_node_loss` goes on without the request of a node that dies, or is wholly cut off, before either way has carried it.
+
+**Test.** `TestTheRollCallBringsTheRequestOfATaskWhoseAgentIsAway` and `TestATasksRequestCountsThoughTheJobGoesOnWithoutItsNode`.

@@ -169,7 +169,8 @@ type FleetRun struct {
 	// Spare is how many more nodes it may lose. It is set with the status's changes.
 	Spare int32 `protobuf:"varint,224,opt,name=spare,proto3" json:"spare,omitempty"`
 	// FormerSeconds is the node-seconds of the shares that have left it.
-	FormerSeconds float64 `protobuf:"fixed64,225,opt,name=former_seconds,json=formerSeconds,proto3" json:"former_seconds,omitempty"`
+	FormerSeconds float64        `protobuf:"fixed64,225,opt,name=former_seconds,json=formerSeconds,proto3" json:"former_seconds,omitempty"`
+	Farewell      *FleetFarewell `protobuf:"bytes,230,opt,name=farewell,proto3" json:"farewell,omitempty"`
 	// Lags adds up the lags of the other shares' nodes, in node-seconds.
 	Lags float64 `protobuf:"fixed64,226,opt,name=lags,proto3" json:"lags,omitempty"`
 	// Places has the latest word of the job's pieces.
@@ -574,6 +575,13 @@ func (x *FleetRun) GetFormerSeconds() float64 {
 	return 0
 }
 
+func (x *FleetRun) GetFarewell() *FleetFarewell {
+	if x != nil {
+		return x.Farewell
+	}
+	return nil
+}
+
 func (x *FleetRun) GetLags() float64 {
 	if x != nil {
 		return x.Lags
@@ -595,6 +603,69 @@ func (x *FleetRun) GetProlonged() bool {
 	return false
 }
 
+// FleetFarewell is the bill for the grace of a script that was last stopped to start again.
+type FleetFarewell struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Grace is how many seconds the script took, once it has ended.
+	Grace float64 `protobuf:"fixed64,1,opt,name=grace,proto3" json:"grace,omitempty"`
+	// Nodes counts the others that have ended, and paid is their node-seconds since the stop.
+	Nodes         float64 `protobuf:"fixed64,2,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Paid          float64 `protobuf:"fixed64,3,opt,name=paid,proto3" json:"paid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FleetFarewell) Reset() {
+	*x = FleetFarewell{}
+	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FleetFarewell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FleetFarewell) ProtoMessage() {}
+
+func (x *FleetFarewell) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FleetFarewell.ProtoReflect.Descriptor instead.
+func (*FleetFarewell) Descriptor() ([]byte, []int) {
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FleetFarewell) GetGrace() float64 {
+	if x != nil {
+		return x.Grace
+	}
+	return 0
+}
+
+func (x *FleetFarewell) GetNodes() float64 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+func (x *FleetFarewell) GetPaid() float64 {
+	if x != nil {
+		return x.Paid
+	}
+	return 0
+}
+
 // FleetLosses sums up the shares that a run has lost.
 type FleetLosses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -609,7 +680,7 @@ type FleetLosses struct {
 
 func (x *FleetLosses) Reset() {
 	*x = FleetLosses{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +692,7 @@ func (x *FleetLosses) String() string {
 func (*FleetLosses) ProtoMessage() {}
 
 func (x *FleetLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[1]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +705,7 @@ func (x *FleetLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetLosses.ProtoReflect.Descriptor instead.
 func (*FleetLosses) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{1}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FleetLosses) GetMissed() *wire.End {
@@ -671,7 +742,7 @@ type FleetScript struct {
 
 func (x *FleetScript) Reset() {
 	*x = FleetScript{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +754,7 @@ func (x *FleetScript) String() string {
 func (*FleetScript) ProtoMessage() {}
 
 func (x *FleetScript) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[2]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +767,7 @@ func (x *FleetScript) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetScript.ProtoReflect.Descriptor instead.
 func (*FleetScript) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{2}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *FleetScript) GetJob() uint64 {
@@ -780,7 +851,7 @@ type FleetShare struct {
 
 func (x *FleetShare) Reset() {
 	*x = FleetShare{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +863,7 @@ func (x *FleetShare) String() string {
 func (*FleetShare) ProtoMessage() {}
 
 func (x *FleetShare) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[3]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +876,7 @@ func (x *FleetShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetShare.ProtoReflect.Descriptor instead.
 func (*FleetShare) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{3}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FleetShare) GetId() uint64 {
@@ -1013,7 +1084,7 @@ type FleetSilence struct {
 
 func (x *FleetSilence) Reset() {
 	*x = FleetSilence{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1096,7 @@ func (x *FleetSilence) String() string {
 func (*FleetSilence) ProtoMessage() {}
 
 func (x *FleetSilence) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[4]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1109,7 @@ func (x *FleetSilence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetSilence.ProtoReflect.Descriptor instead.
 func (*FleetSilence) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{4}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FleetSilence) GetAgent() int32 {
@@ -1102,7 +1173,7 @@ type FleetDrain struct {
 
 func (x *FleetDrain) Reset() {
 	*x = FleetDrain{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1185,7 @@ func (x *FleetDrain) String() string {
 func (*FleetDrain) ProtoMessage() {}
 
 func (x *FleetDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[5]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1198,7 @@ func (x *FleetDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetDrain.ProtoReflect.Descriptor instead.
 func (*FleetDrain) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{5}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FleetDrain) GetNodes() string {
@@ -1171,7 +1242,7 @@ type WatchdogSpec struct {
 
 func (x *WatchdogSpec) Reset() {
 	*x = WatchdogSpec{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1183,7 +1254,7 @@ func (x *WatchdogSpec) String() string {
 func (*WatchdogSpec) ProtoMessage() {}
 
 func (x *WatchdogSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[6]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1196,7 +1267,7 @@ func (x *WatchdogSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchdogSpec.ProtoReflect.Descriptor instead.
 func (*WatchdogSpec) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{6}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchdogSpec) GetVersion() uint32 {
@@ -1283,7 +1354,7 @@ type WatchdogReport struct {
 
 func (x *WatchdogReport) Reset() {
 	*x = WatchdogReport{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[7]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1366,7 @@ func (x *WatchdogReport) String() string {
 func (*WatchdogReport) ProtoMessage() {}
 
 func (x *WatchdogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[7]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1379,7 @@ func (x *WatchdogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchdogReport.ProtoReflect.Descriptor instead.
 func (*WatchdogReport) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{7}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchdogReport) GetState() *wire.ShareState {
@@ -1372,7 +1443,7 @@ type FleetVacancy struct {
 
 func (x *FleetVacancy) Reset() {
 	*x = FleetVacancy{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[8]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1455,7 @@ func (x *FleetVacancy) String() string {
 func (*FleetVacancy) ProtoMessage() {}
 
 func (x *FleetVacancy) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[8]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1468,7 @@ func (x *FleetVacancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetVacancy.ProtoReflect.Descriptor instead.
 func (*FleetVacancy) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{8}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FleetVacancy) GetNode() int32 {
@@ -1430,7 +1501,7 @@ type FleetRecruit struct {
 
 func (x *FleetRecruit) Reset() {
 	*x = FleetRecruit{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[9]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1442,7 +1513,7 @@ func (x *FleetRecruit) String() string {
 func (*FleetRecruit) ProtoMessage() {}
 
 func (x *FleetRecruit) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[9]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1455,7 +1526,7 @@ func (x *FleetRecruit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetRecruit.ProtoReflect.Descriptor instead.
 func (*FleetRecruit) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{9}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FleetRecruit) GetReplaces() int32 {
@@ -1499,7 +1570,7 @@ type FleetStaging struct {
 
 func (x *FleetStaging) Reset() {
 	*x = FleetStaging{}
-	mi := &file_tutti_rows_fleet_proto_msgTypes[10]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1582,7 @@ func (x *FleetStaging) String() string {
 func (*FleetStaging) ProtoMessage() {}
 
 func (x *FleetStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_rows_fleet_proto_msgTypes[10]
+	mi := &file_tutti_rows_fleet_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1595,7 @@ func (x *FleetStaging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FleetStaging.ProtoReflect.Descriptor instead.
 func (*FleetStaging) Descriptor() ([]byte, []int) {
-	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{10}
+	return file_tutti_rows_fleet_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FleetStaging) GetBerth() uint64 {
@@ -1553,7 +1624,7 @@ var File_tutti_rows_fleet_proto protoreflect.FileDescriptor
 const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\n" +
 	"\x16tutti/rows/fleet.proto\x12\n" +
-	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xd3\r\n" +
+	"tutti.rows\x1a\x12tutti/v1/api.proto\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\x8b\x0e\n" +
 	"\bFleetRun\x12\x1b\n" +
 	"\bnumbered\x18\xbe\x06 \x03(\x05R\bnumbered\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\x04R\x03job\x12\x18\n" +
@@ -1613,10 +1684,15 @@ const file_tutti_rows_fleet_proto_rawDesc = "" +
 	"\rscript_waited\x18\xe5\x01 \x01(\bR\fscriptWaited\x12\"\n" +
 	"\rzero_in_grace\x18k \x01(\bR\vzeroInGrace\x12\x15\n" +
 	"\x05spare\x18\xe0\x01 \x01(\x05R\x05spare\x12&\n" +
-	"\x0eformer_seconds\x18\xe1\x01 \x01(\x01R\rformerSeconds\x12\x13\n" +
+	"\x0eformer_seconds\x18\xe1\x01 \x01(\x01R\rformerSeconds\x126\n" +
+	"\bfarewell\x18\xe6\x01 \x01(\v2\x19.tutti.rows.FleetFarewellR\bfarewell\x12\x13\n" +
 	"\x04lags\x18\xe2\x01 \x01(\x01R\x04lags\x12*\n" +
 	"\x06places\x18\xe3\x01 \x03(\v2\x11.tutti.wire.PlaceR\x06places\x12\x1d\n" +
-	"\tprolonged\x18\x98\x02 \x01(\bR\tprolonged\"{\n" +
+	"\tprolonged\x18\x98\x02 \x01(\bR\tprolonged\"O\n" +
+	"\rFleetFarewell\x12\x14\n" +
+	"\x05grace\x18\x01 \x01(\x01R\x05grace\x12\x14\n" +
+	"\x05nodes\x18\x02 \x01(\x01R\x05nodes\x12\x12\n" +
+	"\x04paid\x18\x03 \x01(\x01R\x04paid\"{\n" +
 	"\vFleetLosses\x12'\n" +
 	"\x06missed\x18\x01 \x01(\v2\x0f.tutti.wire.EndR\x06missed\x12%\n" +
 	"\x05broke\x18\x02 \x01(\v2\x0f.tutti.wire.EndR\x05broke\x12\x1c\n" +
@@ -1717,59 +1793,61 @@ func file_tutti_rows_fleet_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_rows_fleet_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tutti_rows_fleet_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_tutti_rows_fleet_proto_goTypes = []any{
 	(FleetLeave)(0),         // 0: tutti.rows.FleetLeave
 	(*FleetRun)(nil),        // 1: tutti.rows.FleetRun
-	(*FleetLosses)(nil),     // 2: tutti.rows.FleetLosses
-	(*FleetScript)(nil),     // 3: tutti.rows.FleetScript
-	(*FleetShare)(nil),      // 4: tutti.rows.FleetShare
-	(*FleetSilence)(nil),    // 5: tutti.rows.FleetSilence
-	(*FleetDrain)(nil),      // 6: tutti.rows.FleetDrain
-	(*WatchdogSpec)(nil),    // 7: tutti.rows.WatchdogSpec
-	(*WatchdogReport)(nil),  // 8: tutti.rows.WatchdogReport
-	(*FleetVacancy)(nil),    // 9: tutti.rows.FleetVacancy
-	(*FleetRecruit)(nil),    // 10: tutti.rows.FleetRecruit
-	(*FleetStaging)(nil),    // 11: tutti.rows.FleetStaging
-	(*wire.Task)(nil),       // 12: tutti.wire.Task
-	(*wire.Meeting)(nil),    // 13: tutti.wire.Meeting
-	(*wire.RunStatus)(nil),  // 14: tutti.wire.RunStatus
-	(*wire.Signals)(nil),    // 15: tutti.wire.Signals
-	(*wire.End)(nil),        // 16: tutti.wire.End
-	(*wire.Place)(nil),      // 17: tutti.wire.Place
-	(*tuttiv1.Script)(nil),  // 18: tutti.v1.Script
-	(*wire.Window)(nil),     // 19: tutti.wire.Window
-	(*wire.Endpoint)(nil),   // 20: tutti.wire.Endpoint
-	(*wire.StartShare)(nil), // 21: tutti.wire.StartShare
-	(*wire.ShareState)(nil), // 22: tutti.wire.ShareState
+	(*FleetFarewell)(nil),   // 2: tutti.rows.FleetFarewell
+	(*FleetLosses)(nil),     // 3: tutti.rows.FleetLosses
+	(*FleetScript)(nil),     // 4: tutti.rows.FleetScript
+	(*FleetShare)(nil),      // 5: tutti.rows.FleetShare
+	(*FleetSilence)(nil),    // 6: tutti.rows.FleetSilence
+	(*FleetDrain)(nil),      // 7: tutti.rows.FleetDrain
+	(*WatchdogSpec)(nil),    // 8: tutti.rows.WatchdogSpec
+	(*WatchdogReport)(nil),  // 9: tutti.rows.WatchdogReport
+	(*FleetVacancy)(nil),    // 10: tutti.rows.FleetVacancy
+	(*FleetRecruit)(nil),    // 11: tutti.rows.FleetRecruit
+	(*FleetStaging)(nil),    // 12: tutti.rows.FleetStaging
+	(*wire.Task)(nil),       // 13: tutti.wire.Task
+	(*wire.Meeting)(nil),    // 14: tutti.wire.Meeting
+	(*wire.RunStatus)(nil),  // 15: tutti.wire.RunStatus
+	(*wire.Signals)(nil),    // 16: tutti.wire.Signals
+	(*wire.End)(nil),        // 17: tutti.wire.End
+	(*wire.Place)(nil),      // 18: tutti.wire.Place
+	(*tuttiv1.Script)(nil),  // 19: tutti.v1.Script
+	(*wire.Window)(nil),     // 20: tutti.wire.Window
+	(*wire.Endpoint)(nil),   // 21: tutti.wire.Endpoint
+	(*wire.StartShare)(nil), // 22: tutti.wire.StartShare
+	(*wire.ShareState)(nil), // 23: tutti.wire.ShareState
 }
 var file_tutti_rows_fleet_proto_depIdxs = []int32{
-	12, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
-	13, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
-	14, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
-	15, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
-	16, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
-	16, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
-	2,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
-	9,  // 7: tutti.rows.FleetRun.vacancies:type_name -> tutti.rows.FleetVacancy
-	17, // 8: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
-	16, // 9: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
-	16, // 10: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
-	18, // 11: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
-	19, // 12: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
-	16, // 13: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
-	20, // 14: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
-	16, // 15: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
-	18, // 16: tutti.rows.FleetShare.folder:type_name -> tutti.v1.Script
-	10, // 17: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
-	0,  // 18: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
-	21, // 19: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
-	22, // 20: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 0: tutti.rows.FleetRun.task:type_name -> tutti.wire.Task
+	14, // 1: tutti.rows.FleetRun.meeting:type_name -> tutti.wire.Meeting
+	15, // 2: tutti.rows.FleetRun.status:type_name -> tutti.wire.RunStatus
+	16, // 3: tutti.rows.FleetRun.signals:type_name -> tutti.wire.Signals
+	17, // 4: tutti.rows.FleetRun.stop:type_name -> tutti.wire.End
+	17, // 5: tutti.rows.FleetRun.own:type_name -> tutti.wire.End
+	3,  // 6: tutti.rows.FleetRun.losses:type_name -> tutti.rows.FleetLosses
+	10, // 7: tutti.rows.FleetRun.vacancies:type_name -> tutti.rows.FleetVacancy
+	2,  // 8: tutti.rows.FleetRun.farewell:type_name -> tutti.rows.FleetFarewell
+	18, // 9: tutti.rows.FleetRun.places:type_name -> tutti.wire.Place
+	17, // 10: tutti.rows.FleetLosses.missed:type_name -> tutti.wire.End
+	17, // 11: tutti.rows.FleetLosses.broke:type_name -> tutti.wire.End
+	19, // 12: tutti.rows.FleetScript.script:type_name -> tutti.v1.Script
+	20, // 13: tutti.rows.FleetShare.window:type_name -> tutti.wire.Window
+	17, // 14: tutti.rows.FleetShare.presumed:type_name -> tutti.wire.End
+	21, // 15: tutti.rows.FleetShare.endpoint:type_name -> tutti.wire.Endpoint
+	17, // 16: tutti.rows.FleetShare.exit:type_name -> tutti.wire.End
+	19, // 17: tutti.rows.FleetShare.folder:type_name -> tutti.v1.Script
+	11, // 18: tutti.rows.FleetShare.recruit:type_name -> tutti.rows.FleetRecruit
+	0,  // 19: tutti.rows.FleetShare.leave:type_name -> tutti.rows.FleetLeave
+	22, // 20: tutti.rows.WatchdogSpec.order:type_name -> tutti.wire.StartShare
+	23, // 21: tutti.rows.WatchdogReport.state:type_name -> tutti.wire.ShareState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_tutti_rows_fleet_proto_init() }
@@ -1777,14 +1855,14 @@ func file_tutti_rows_fleet_proto_init() {
 	if File_tutti_rows_fleet_proto != nil {
 		return
 	}
-	file_tutti_rows_fleet_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tutti_rows_fleet_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_rows_fleet_proto_rawDesc), len(file_tutti_rows_fleet_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

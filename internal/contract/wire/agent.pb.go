@@ -1153,6 +1153,8 @@ type ArmShare struct {
 	WantsPort bool `protobuf:"varint,5,opt,name=wants_port,json=wantsPort,proto3" json:"wants_port,omitempty"`
 	// KeepsPort has it listen there from now on, for the commands of a hetjob's script.
 	KeepsPort bool `protobuf:"varint,6,opt,name=keeps_port,json=keepsPort,proto3" json:"keeps_port,omitempty"`
+	// Port is the one that the script had before, which it keeps if that is free.
+	Port int32 `protobuf:"varint,7,opt,name=port,proto3" json:"port,omitempty"`
 	// Prepare is set for a share that joins a running piece. The agent prepares its nodes first, and answers only then.
 	Prepare       *PrepareNodes `protobuf:"bytes,180,opt,name=prepare,proto3" json:"prepare,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1229,6 +1231,13 @@ func (x *ArmShare) GetKeepsPort() bool {
 		return x.KeepsPort
 	}
 	return false
+}
+
+func (x *ArmShare) GetPort() int32 {
+	if x != nil {
+		return x.Port
+	}
+	return 0
 }
 
 func (x *ArmShare) GetPrepare() *PrepareNodes {
@@ -1474,7 +1483,9 @@ type Setting struct {
 	// Slices is set if the share's nodes are slices of a machine. It must then be confined to them.
 	Slices *Slices `protobuf:"bytes,570,opt,name=slices,proto3" json:"slices,omitempty"`
 	// WithSlices says that those of the nodes which are named like slices are so.
-	WithSlices    bool `protobuf:"varint,760,opt,name=with_slices,json=withSlices,proto3" json:"with_slices,omitempty"`
+	WithSlices bool `protobuf:"varint,760,opt,name=with_slices,json=withSlices,proto3" json:"with_slices,omitempty"`
+	// Spent is how much of the run's limit had passed as the share joined it. Its task has the rest.
+	Spent         int64 `protobuf:"varint,220,opt,name=spent,proto3" json:"spent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1591,6 +1602,13 @@ func (x *Setting) GetWithSlices() bool {
 		return x.WithSlices
 	}
 	return false
+}
+
+func (x *Setting) GetSpent() int64 {
+	if x != nil {
+		return x.Spent
+	}
+	return 0
 }
 
 // Slices is some of one machine's.
@@ -3615,7 +3633,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tutti.wire.Chore.KindR\x04kind\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
 	"\x05nodes\x18\x03 \x03(\x05R\x05nodes\x12\x12\n" +
-	"\x04took\x18\x04 \x01(\x03R\x04took\"\xd7\x01\n" +
+	"\x04took\x18\x04 \x01(\x03R\x04took\"\xeb\x01\n" +
 	"\bArmShare\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\x04R\x03job\x12\x14\n" +
@@ -3624,7 +3642,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\n" +
 	"wants_port\x18\x05 \x01(\bR\twantsPort\x12\x1d\n" +
 	"\n" +
-	"keeps_port\x18\x06 \x01(\bR\tkeepsPort\x123\n" +
+	"keeps_port\x18\x06 \x01(\bR\tkeepsPort\x12\x12\n" +
+	"\x04port\x18\a \x01(\x05R\x04port\x123\n" +
 	"\aprepare\x18\xb4\x01 \x01(\v2\x18.tutti.wire.PrepareNodesR\aprepare\"\x88\x01\n" +
 	"\x06Window\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -3645,7 +3664,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05fence\x18( \x01(\x03R\x05fence\x12\x1b\n" +
 	"\breplaces\x18\xdc\x01 \x01(\tR\breplaces\x12\x1e\n" +
 	"\n" +
-	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKey\"\xd5\x02\n" +
+	"script_key\x18\x8c\x06 \x01(\x06R\tscriptKey\"\xec\x02\n" +
 	"\aSetting\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\tR\x05nodes\x12\x14\n" +
@@ -3659,7 +3678,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tbatch_env\x18\x14 \x03(\tR\bbatchEnv\x12+\n" +
 	"\x06slices\x18\xba\x04 \x01(\v2\x12.tutti.wire.SlicesR\x06slices\x12 \n" +
 	"\vwith_slices\x18\xf8\x05 \x01(\bR\n" +
-	"withSlices\"\x97\x01\n" +
+	"withSlices\x12\x15\n" +
+	"\x05spent\x18\xdc\x01 \x01(\x03R\x05spent\"\x97\x01\n" +
 	"\x06Slices\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x05R\anumbers\x12\x10\n" +
 	"\x03all\x18\x02 \x01(\x05R\x03all\x12!\n" +

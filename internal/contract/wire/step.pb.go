@@ -870,7 +870,9 @@ type Launch struct {
 	// Devices are the GPUs that the tasks have to themselves.
 	Devices *Devices `protobuf:"bytes,12,opt,name=devices,proto3" json:"devices,omitempty"`
 	// Terminal gives the only task one, for its input and all its output.
-	Terminal      *Terminal `protobuf:"bytes,13,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	Terminal *Terminal `protobuf:"bytes,13,opt,name=terminal,proto3" json:"terminal,omitempty"`
+	// RelaysWishes is set by a caller that is below another of the job's watchdogs.
+	RelaysWishes  bool `protobuf:"varint,830,opt,name=relays_wishes,json=relaysWishes,proto3" json:"relays_wishes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +989,13 @@ func (x *Launch) GetTerminal() *Terminal {
 		return x.Terminal
 	}
 	return nil
+}
+
+func (x *Launch) GetRelaysWishes() bool {
+	if x != nil {
+		return x.RelaysWishes
+	}
+	return false
 }
 
 // World is all of a step's tasks, as an MPI library sees them.
@@ -1498,9 +1507,8 @@ type FromTasks struct {
 	//	*FromTasks_Done
 	//	*FromTasks_Refusal
 	//	*FromTasks_WireUp
-	Body isFromTasks_Body `protobuf_oneof:"body"`
-	// Wish comes with done. It is the most that the job has asked for on the supervisor's machine.
-	Wish          Wish `protobuf:"varint,830,opt,name=wish,proto3,enum=tutti.wire.Wish" json:"wish,omitempty"`
+	//	*FromTasks_Wish
+	Body          isFromTasks_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1614,7 +1622,9 @@ func (x *FromTasks) GetWireUp() *WireUp {
 
 func (x *FromTasks) GetWish() Wish {
 	if x != nil {
-		return x.Wish
+		if x, ok := x.Body.(*FromTasks_Wish); ok {
+			return x.Wish
+		}
 	}
 	return Wish_WISH_UNSPECIFIED
 }
@@ -1654,6 +1664,11 @@ type FromTasks_WireUp struct {
 	WireUp *WireUp `protobuf:"bytes,8,opt,name=wire_up,json=wireUp,proto3,oneof"`
 }
 
+type FromTasks_Wish struct {
+	// Wish is the most that the job has asked for on the supervisor's machine.
+	Wish Wish `protobuf:"varint,830,opt,name=wish,proto3,enum=tutti.wire.Wish,oneof"`
+}
+
 func (*FromTasks_Output) isFromTasks_Body() {}
 
 func (*FromTasks_Error) isFromTasks_Body() {}
@@ -1667,6 +1682,8 @@ func (*FromTasks_Done) isFromTasks_Body() {}
 func (*FromTasks_Refusal) isFromTasks_Body() {}
 
 func (*FromTasks_WireUp) isFromTasks_Body() {}
+
+func (*FromTasks_Wish) isFromTasks_Body() {}
 
 // Gpu is one device, on the node at a position in the roster.
 type Devices_Gpu struct {
@@ -2026,7 +2043,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04body\"8\n" +
 	"\bTerminal\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\x05R\x04rows\x12\x18\n" +
-	"\acolumns\x18\x02 \x01(\x05R\acolumns\"\xa9\x04\n" +
+	"\acolumns\x18\x02 \x01(\x05R\acolumns\"\xcf\x04\n" +
 	"\x06Launch\x12/\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x19.tutti.wire.Launch.MemberR\x05tasks\x12\x12\n" +
 	"\x04args\x18\x02 \x01(\fR\x04args\x12\x10\n" +
@@ -2042,7 +2059,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	" \x01(\v2\x11.tutti.wire.WorldR\x05world\x12\x18\n" +
 	"\acrowded\x18\v \x01(\bR\acrowded\x12-\n" +
 	"\adevices\x18\f \x01(\v2\x13.tutti.wire.DevicesR\adevices\x120\n" +
-	"\bterminal\x18\r \x01(\v2\x14.tutti.wire.TerminalR\bterminal\x1aO\n" +
+	"\bterminal\x18\r \x01(\v2\x14.tutti.wire.TerminalR\bterminal\x12$\n" +
+	"\rrelays_wishes\x18\xbe\x06 \x01(\bR\frelaysWishes\x1aO\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x10\n" +
 	"\x03env\x18\x02 \x03(\tR\x03env\x12\x1f\n" +
@@ -2098,7 +2116,7 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x12\n" +
 	"\x04port\x18\x02 \x01(\x05R\x04port\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\tR\tsignature\x12\x16\n" +
-	"\x06socket\x18\x04 \x01(\tR\x06socket\"\xa3\x02\n" +
+	"\x06socket\x18\x04 \x01(\tR\x06socket\"\xa5\x02\n" +
 	"\tFromTasks\x12\x12\n" +
 	"\x04rank\x18\x01 \x01(\x05R\x04rank\x12\x18\n" +
 	"\x06output\x18\x02 \x01(\fH\x00R\x06output\x12\x16\n" +
@@ -2108,8 +2126,8 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"wantsInput\x12\x14\n" +
 	"\x04done\x18\x06 \x01(\bH\x00R\x04done\x12\x1a\n" +
 	"\arefusal\x18\a \x01(\tH\x00R\arefusal\x12-\n" +
-	"\awire_up\x18\b \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUp\x12%\n" +
-	"\x04wish\x18\xbe\x06 \x01(\x0e2\x10.tutti.wire.WishR\x04wishB\x06\n" +
+	"\awire_up\x18\b \x01(\v2\x12.tutti.wire.WireUpH\x00R\x06wireUp\x12'\n" +
+	"\x04wish\x18\xbe\x06 \x01(\x0e2\x10.tutti.wire.WishH\x00R\x04wishB\x06\n" +
 	"\x04bodyB\x1eZ\x1ctutti/internal/contract/wireb\x06proto3"
 
 var (
@@ -2228,6 +2246,7 @@ func file_tutti_wire_step_proto_init() {
 		(*FromTasks_Done)(nil),
 		(*FromTasks_Refusal)(nil),
 		(*FromTasks_WireUp)(nil),
+		(*FromTasks_Wish)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

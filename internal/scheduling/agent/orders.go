@@ -22,7 +22,7 @@ func (a *Agent) arm(order *wire.ArmShare) {
 func (a *Agent) setAside(s *share, order *wire.ArmShare) {
 	a.wakeAt(s, a.env.Now()+core.Time(order.Patience))
 	if order.WantsPort && s.state.Port == 0 && a.scripts != nil {
-		s.state.Port = a.scripts.Reserve(order.Share, a.host)
+		s.state.Port = a.scripts.Reserve(order.Share, a.host, order.Port)
 		if !order.KeepsPort {
 			// A partner that starts first must be refused until the script itself listens.
 			a.scripts.Release(order.Share)

@@ -13,9 +13,9 @@ type Scripts interface {
 	// Adopt returns the orders of the scripts, running or ended, that earlier
 	// incarnations started and did not forget. The first News tells their states.
 	Adopt() []*wire.StartShare
-	// Reserve listens on a free port of the host for a share, until Start or Release. It returns
-	// zero if it cannot.
-	Reserve(share uint64, host string) int32
+	// Reserve listens on a free port of the host for a share, until Start or Release. It tries the
+	// wanted one first, unless that is zero, and returns zero if it finds none.
+	Reserve(share uint64, host string, wanted int32) int32
 	Release(share uint64)
 	Start(order *wire.StartShare)
 	Extend(order *wire.ExtendShare)

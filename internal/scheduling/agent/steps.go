@@ -240,10 +240,9 @@ func (a *Agent) armLate(s *share, order *wire.ArmShare) {
 		}
 		s.late = order
 		a.proceed(order.Prepare, slices.DeleteFunc(nodes, func(n *node) bool { return n.order == nil && a.isReady(n, s.job) && order.Prepare.StageLimit == 0 }))
-		a.answerIfPrepared(s)
-	} else {
-		a.answerIfPrepared(s)
 	}
+	s.late = order // A later one may ask for a port.
+	a.answerIfPrepared(s)
 }
 
 func (a *Agent) answerIfPrepared(s *share) {

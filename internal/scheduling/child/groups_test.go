@@ -16,9 +16,9 @@ type informed struct {
 	roster *wire.Roster
 }
 
-func (*informed) Reserve(uint64, string) int32    { return 0 }
-func (*informed) Release(uint64)                  {}
-func (s *informed) Introduce(roster *wire.Roster) { s.roster = roster }
+func (*informed) Reserve(uint64, string, int32) int32 { return 0 }
+func (*informed) Release(uint64)                      {}
+func (s *informed) Introduce(roster *wire.Roster)     { s.roster = roster }
 
 func TestARepeatedGoReachesTheScript(t *testing.T) {
 	r, script := newRig(t), &informed{}

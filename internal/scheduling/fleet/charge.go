@@ -1,10 +1,12 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
@@ -72,6 +74,25 @@ func (f *Fleet) chargeEnd(s *share, end *wire.ShareState, lasted time.Duration) 
 		}
 		f.save(r)
 	}
+}
+
+// chargeFarewell follows the charge of a share that was stopped for its script to start again. The
+// run keeps its other nodes throughout that script's grace, however soon their own shares end.
+func (s *share) chargeFarewell(end *wire.ShareState) {
+	row := s.run.row
+	if s.row.Leave != restarted || !end.Ran || end.Stopped == 0 {
+		return
+	}
+	row.Farewell = cmp.Or(row.Farewell, &rows.FleetFarewell{})
+	bill, nodes := row.Farewell, float64(len(s.row.Nodes))
+	grace := min(time.Duration(end.Ended-end.Stopped), core.KillGrace+s.run.extraGrace()).Seconds()
+	if s.row.Lead {
+		bill.Grace = grace
+	} else {
+		bill.Nodes, bill.Paid = bill.Nodes+nodes, bill.Paid+nodes*grace
+	}
+	owed := max(0, bill.Nodes*bill.Grace-bill.Paid)
+	bill.Paid, row.FormerSeconds = bill.Paid+owed, row.FormerSeconds+owed
 }
 
 // noteWait comes before a kept share is freed. Late word may yet show that the script lasted until now.

@@ -33,7 +33,7 @@ func (s *stubborn) FindReceipt(*wire.Receipt, func(*wire.ShareState)) {}
 
 func (s *stubborn) Release(uint64) { s.port = 0 }
 
-func (s *stubborn) Reserve(uint64, string) int32 {
+func (s *stubborn) Reserve(uint64, string, int32) int32 {
 	s.port = 20001
 	return s.port
 }

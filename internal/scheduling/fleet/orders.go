@@ -16,6 +16,9 @@ func (f *Fleet) sendArm(s *share) {
 	order := &wire.ArmShare{Share: s.row.Id, Job: s.row.Job, Nodes: s.row.Nodes, Patience: int64(patience)}
 	if r := s.run; s.row.Lead && r.script != nil && r.leased() {
 		order.WantsPort, order.KeepsPort = true, r.script.Hetjob && r.ID.Piece > 0
+		if s.row.Recruit != nil {
+			order.Port = r.Status.Port
+		}
 	}
 	if s.run.Status.Started != 0 {
 		order.Prepare = f.lateOrder(s)

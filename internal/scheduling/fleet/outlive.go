@@ -69,8 +69,12 @@ func (f *Fleet) dispensable(s *share) bool {
 		return false // The job may be what kills them.
 	case (!row.Scripted || !s.row.Lead || s.hasLeft()) && (row.Own != nil || r.hasNodesBeside(s)):
 		return true // The work goes on without it.
+	case row.Task.NoRequeue && !r.awaitsCue():
+		return false
+	case r.Status.Dismissed == wire.Outcome_OUTCOME_COMPLETED:
+		return true // It is a service, and the work has ended before it could be replaced.
 	}
-	return (!row.Task.NoRequeue || r.awaitsCue()) && !r.over() && f.env.Now() < r.workEnds() && (r.replaces() || r.hasNodesBeside(s))
+	return !r.over() && f.env.Now() < r.workEnds() && (r.replaces() || r.hasNodesBeside(s))
 }
 
 func (r *Run) hasNodesBeside(s *share) bool {
@@ -154,6 +158,7 @@ func (f *Fleet) restartByOwner(r *Run) {
 func (f *Fleet) restart(r *Run, due int64) {
 	if r.row.RestartBy == 0 {
 		r.row.RestartBy, r.row.LeadNode, r.row.ScriptWaited = due, r.lead.row.Nodes[0], r.awaitsCue()
+		r.row.Farewell = nil
 	}
 	for _, s := range r.shares {
 		if !s.hasLeft() && !s.row.Kept && s.mayStart() {
@@ -186,6 +191,7 @@ func (f *Fleet) hearLeaving(s *share, state *wire.ShareState) bool {
 		f.hearUnfit(s, state)
 		f.retire(s)
 		f.charge(s, s.lasted(state))
+		s.chargeFarewell(state)
 		f.succeed(s)
 	}
 	if s.hasLeft() {

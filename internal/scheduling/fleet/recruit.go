@@ -320,7 +320,7 @@ func (f *Fleet) adjustOrder(order *wire.StartShare, s *share) {
 	order.Task, order.Lease = task, r.leaseToGive()
 	task.Limit, task.Restarts = task.Limit-passed, r.row.ScriptRestarts
 	if r.row.Scripted {
-		order.Setting.Start = recruit.Start
+		order.Setting.Spent = passed
 	} else if !r.Status.Waiting {
 		task.Runtime = max(0, task.Runtime-passed)
 		if terms := task.Readiness; terms != nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -16,9 +18,15 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 		return err
 	}
 	if request.Signal.GetRestart() {
-		if err := jobspec.CheckRestart(p.site, cmp.Or(p.lookUp(request.Id), p.lobby.Describe(request.Id)), request); err != nil {
+		job := cmp.Or(p.lookUp(request.Id), p.lobby.Describe(request.Id))
+		if w := p.live[request.Id]; w != nil {
+			job.Spec = p.lobby.WithScripts(w.spec, w.row.Ticket.GetArray())
+		}
+		if err := jobspec.CheckRestart(p.site, job, request); err != nil {
 			return err
 		}
+	} else if err := p.checkBegun(request); err != nil {
+		return err
 	}
 	err := p.lobby.Signal(call, request, func(id uint64, signal *tuttiv1.Signal) {
 		w := p.live[id]
@@ -35,12 +43,40 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 	return err
 }
 
+// checkBegun refuses a signal for one piece whose script has yet to begin, and so could not take it.
+func (p *Parent) checkBegun(request *tuttiv1.SignalRequest) error {
+	w := p.live[request.Id]
+	if w == nil || request.Piece == nil || !slices.Contains(w.unbegun(), int(*request.Piece)) {
+		return nil
+	}
+	label := jobspec.PieceLabel(w.spec.Pieces, int(*request.Piece))
+	if w.awaited(w.runs(), int(*request.Piece)) == nil || p.checkReach(w.id) != nil {
+		return connect.Errorf(connect.CodeUnavailable, "it is not yet known whether %s of job %d has begun, so it has not been signalled", label, w.id)
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition, "%s of job %d still waits for what it needs, so it has no process to signal", label, w.id)
+}
+
+// unbegun returns the pieces that have started, and whose scripts are not known to have had their cue.
+func (w *workflow) unbegun() (pieces []int) {
+	for piece, run := range w.runs() {
+		waits := awaitsCue(run) || len(w.spec.Pieces[piece].Needs) > 0 && run.GetBegunAt() == 0
+		if waits && run.GetStarted() != 0 && run.Outcome == wire.Outcome_OUTCOME_UNSPECIFIED {
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
+}
+
 // addSignal follows the note of a signal, which is for every piece unless only names one.
 func (w *workflow) addSignal(signal *tuttiv1.Signal, only *int32) {
 	row := w.row
 	if only != nil {
 		row.History[len(row.History)-1].Text += " in " + jobspec.PieceLabel(w.spec.Pieces, int(*only))
 		w.splitSignals()
+	}
+	missed := slices.DeleteFunc(w.unbegun(), func(piece int) bool { return signal.Restart || only != nil && piece != int(*only) })
+	if len(missed) > 0 {
+		row.History[len(row.History)-1].Text += ", but " + w.list(missed) + " had not begun"
 	}
 	if row.PieceSignals == nil {
 		row.Signals = jobspec.WithSignal(row.Signals, signal)

@@ -26,12 +26,12 @@ func ofJob(order *wire.StartShare, owner *user.User) []string {
 	return slices.Concat(env, OfTimes(order), OfRestarts(order))
 }
 
-// OfTimes gives the script's start, and the end of its limit.
+// OfTimes gives the run's start, and the end of its limit.
 func OfTimes(order *wire.StartShare) []string {
 	start := order.Setting.GetStart()
 	return []string{
 		fmt.Sprint("SLURM_JOB_START_TIME=", start/int64(time.Second)),
-		fmt.Sprint("SLURM_JOB_END_TIME=", (start+order.Task.Limit)/int64(time.Second)),
+		fmt.Sprint("SLURM_JOB_END_TIME=", (start+order.Setting.GetSpent()+order.Task.Limit)/int64(time.Second)),
 	}
 }
 

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ func Watch(ctx context.Context, see func(*wire.Layout) bool) error {
 func (j *Job) JoinFor(shape *Shape) (*Group, error) {
 	for {
 		own, err := j.Join()
-		if err != nil || own.layout.Roster.Missing == 0 || len(shape.Include) > 0 || 0 < shape.MaxNodes && shape.MaxNodes <= own.Nodes() {
+		if err != nil || own.layout.Roster.Missing == 0 || !own.tooFewFor(*shape) {
 			return own, err
 		}
 		own.allocator.Close()
@@ -65,6 +66,14 @@ func (j *Job) JoinFor(shape *Shape) (*Group, error) {
 			return nil, err
 		}
 	}
+}
+
+// tooFewFor reports whether a step would use a node beside those that the group has now.
+func (g *Group) tooFewFor(s Shape) bool {
+	s.Include, s.Exclude = g.asNamed(s.Include), g.asNamed(s.Exclude)
+	candidates, included, err := s.candidates(g.names)
+	wanted := cmp.Or(s.MaxNodes, included)
+	return err == nil && (wanted == 0 || wanted > len(candidates))
 }
 
 // followRoster has the step fail for a node that its piece goes on without, since no stop of the job

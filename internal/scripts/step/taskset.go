@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -37,7 +38,7 @@ type taskSet struct {
 func newTaskSet(way []*wire.Endpoint, name string, r *Part, env []string) *taskSet {
 	launch := &wire.Launch{
 		Args: JoinWords(r.Args), Env: JoinWords(env), Path: []byte(r.Path), Dir: []byte(r.Dir),
-		Unbuffered: r.Unbuffered, Umask: int32(r.umask()), Limits: jobenv.Self().Limits,
+		Unbuffered: r.Unbuffered, Umask: int32(r.umask()), Limits: jobenv.Self().Limits, RelaysWishes: len(way) > 0,
 	}
 	return &taskSet{way: way, name: name, group: r.Group, launch: launch, more: make(chan struct{}, 1), ended: make(chan struct{}), dropped: make(chan struct{})}
 }
@@ -97,6 +98,10 @@ func (s *taskSet) follow(hear func(*taskSet, *wire.FromTasks)) error {
 			return nil
 		case *wire.FromTasks_Refusal:
 			return errors.New(body.Refusal)
+		case *wire.FromTasks_Wish:
+			if err := AskForRequeue(body.Wish == wire.Wish_WISH_REQUEUE_HELD); err != nil {
+				return fmt.Errorf("its request to requeue could not be passed on: %w", err)
+			}
 		case *wire.FromTasks_WantsInput:
 			s.more <- struct{}{}
 		default:

@@ -2,6 +2,7 @@ package step
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
@@ -20,6 +21,22 @@ var ErrNoWatchdog = errors.New("this process cannot reach its job's watchdog")
 
 // Wishes returns the address at which the watchdog with this mark takes them.
 func Wishes(mark string) *net.UnixAddr { return Allocator("wishes of " + mark) }
+
+// Wished returns an address that the watchdog with this mark opens once it has taken a wish. So no answer has to be waited for.
+func Wished(mark string, wish wire.Wish) *net.UnixAddr {
+	return Allocator(fmt.Sprintf("wish %d of %s", wish, mark))
+}
+
+// MostWished returns the most that a watchdog has taken.
+func MostWished(mark string) wire.Wish {
+	for _, wish := range []wire.Wish{wire.Wish_WISH_REQUEUE_HELD, wire.Wish_WISH_REQUEUE} {
+		if conn, err := dialWatchdog(mark, Wished(mark, wish)); err == nil {
+			conn.Close()
+			return wish
+		}
+	}
+	return wire.Wish_WISH_UNSPECIFIED
+}
 
 // AskForRequeue tells this process's watchdog that its job is to run again, or be held.
 func AskForRequeue(hold bool) error {

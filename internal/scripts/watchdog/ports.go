@@ -1,6 +1,7 @@
 package watchdog
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -32,15 +33,15 @@ type reservation struct {
 	made  core.Time
 }
 
-// Reserve listens on a free port for a share, until Start or Release. It returns zero if it cannot.
-func (s *Scripts) Reserve(share uint64, host string) int32 {
+// Reserve listens on a free port for a share, until Start or Release. It tries any wanted one first, and returns zero if it finds none.
+func (s *Scripts) Reserve(share uint64, host string, wanted int32) int32 {
 	for old, r := range s.reserved {
 		if r.listener == nil && Now().Sub(r.made) > longestArming {
 			r.claim.Close()
 			delete(s.reserved, old)
 		}
 	}
-	r, err := reserveFrom(host, jobenv.FirstPort+rand.IntN(jobenv.Ports))
+	r, err := reserveFrom(host, cmp.Or(int(wanted), jobenv.FirstPort+rand.IntN(jobenv.Ports)))
 	if err != nil {
 		return 0
 	}

@@ -19,7 +19,7 @@ const loopback = "127.0.0.1"
 
 // armAs makes the rig's share a workflow's piece, and returns the port that is set aside for it.
 func (r *rig) armAs(piece int32) int {
-	port := r.scripts.Reserve(r.order.Share, loopback)
+	port := r.scripts.Reserve(r.order.Share, loopback, 0)
 	if port < jobenv.FirstPort || port >= jobenv.FirstPort+jobenv.Ports {
 		r.Fatalf("port %d was set aside", port)
 	}
@@ -72,7 +72,7 @@ func TestAShareThatReplacesAnotherListensWhereItsPartnersExpect(t *testing.T) {
 	r := newRig(t, "true")
 	agreed := r.armAs(1)
 	r.order.Task.Script.Hetjob = true
-	r.scripts.Reserve(r.order.Share+1, loopback)
+	r.scripts.Reserve(r.order.Share+1, loopback, 0)
 	r.scripts.Release(r.order.Share)
 	r.eventually("the port is free", func() bool { return isFree(agreed) })
 	r.order.Share++

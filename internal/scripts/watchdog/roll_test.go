@@ -83,7 +83,7 @@ func TestAWatchdogFindsWhetherEveryNodeOfAnotherHetGroupLasted(t *testing.T) {
 			r.order.Task.Script.Hetjob, r.order.Setting.Host, r.order.Lease = true, "127.0.0.1", int64(time.Hour)
 			r.order.Setting.Meeting = &wire.Meeting{Leads: []string{"127.0.0.1", "127.0.0.1"}, Rendezvous: "word"}
 			first, second := r.another(1), r.another(1)
-			ports := []int32{r.scripts.Reserve(r.order.Share, "127.0.0.1"), first.scripts.Reserve(r.order.Share, "127.0.0.1")}
+			ports := []int32{r.scripts.Reserve(r.order.Share, "127.0.0.1", 0), first.scripts.Reserve(r.order.Share, "127.0.0.1", 0)}
 			r.order.Setting.Meeting.Ports, first.order.Setting.Meeting.Ports = ports, ports
 			first.lead(second.standBy())
 			r.scripts.Start(r.order)

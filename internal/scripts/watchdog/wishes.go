@@ -3,6 +3,8 @@ package watchdog
 import (
 	"net"
 	"os"
+	"path/filepath"
+	"time"
 
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/step"
@@ -31,8 +33,41 @@ func (w *watchdog) noteWish(wish wire.Wish) (refusal string) {
 	case w.verdict == wire.Outcome_OUTCOME_CANCELLED:
 		return "this job, or this run of its script, has been cancelled"
 	}
-	w.state.Wish = max(w.state.Wish, wish)
+	if wish > w.state.Wish {
+		if _, err := openSocket(step.Wished(filepath.Base(w.recorder.spec.Scratch), wish), func(*net.UnixConn) {}); err != nil {
+			return "the job's watchdog cannot take the request: " + err.Error()
+		}
+		w.state.Wish = wish
+	}
 	w.memory.wish.Store(int32(w.state.Wish))
 	w.recorder.publish(w.report)
 	return ""
+}
+
+// wishPause is how often a supervisor looks for a wish.
+const wishPause = time.Second
+
+// relayWishes tells a step's caller, for the script's own watchdog, what the job asks for on this machine. The job may
+// go on without the machine before any scheduler hears it. The function that it returns ends this, with a last look.
+func (s *supervisor) relayWishes(mark string) func() {
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		var told wire.Wish
+		for more, looks := true, time.Tick(wishPause); more; {
+			select {
+			case <-looks:
+			case <-stop:
+				more = false
+			}
+			if wish := step.MostWished(mark); wish > told {
+				told = wish
+				s.link.Send(&wire.FromTasks{Body: &wire.FromTasks_Wish{Wish: wish}})
+			}
+		}
+	}()
+	return func() {
+		close(stop)
+		<-stopped
+	}
 }
