@@ -58,9 +58,14 @@ func tend(complete func(*wire.Launch)) error {
 	if err := s.start(first.GetLaunch()); err != nil {
 		last.Body = &wire.FromTasks_Refusal{Refusal: strings.ToValidUTF8(err.Error(), "?")}
 	}
+	endRelay := func() {}
+	if first.GetLaunch().RelaysWishes {
+		endRelay = s.relayWishes(mark)
+	}
 	s.watch(orders, terminated, step.Stopping(mark))
 	release()
 	s.copying.Wait()
+	endRelay()
 	if wasTold() {
 		awaitStopping(mark)
 	}
