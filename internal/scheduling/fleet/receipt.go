@@ -37,6 +37,21 @@ func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
 	return s.nextLook
 }
 
+// noteFolder comes before a silent share is given up, after which its run may drop the script.
+func (s *share) noteFolder() {
+	if s.runsScript() {
+		s.row.Folder = agent.FolderOf(s.run.script)
+	}
+}
+
+// seekLostReceipt is seekReceipt for a script that has been given up.
+func (f *Fleet) seekLostReceipt(r *Run) core.Time {
+	if s := r.lostLead; s != nil && s.row.Fence != 0 {
+		return f.seekReceipt(s, core.Time(s.row.Fence))
+	}
+	return core.Never
+}
+
 // hearReceipt takes one for the silent agent's own word, with its times kept to what can have been.
 func (f *Fleet) hearReceipt(receipt *wire.Receipt) {
 	s := f.shareNamed(receipt.Agent, receipt.Share)

@@ -78,7 +78,7 @@ func (f *Fleet) reviewShare(s *share) core.Time {
 
 // endReview sums up what has become of a run's shares, of which some need another look at next.
 func (f *Fleet) endReview(r *Run, next core.Time) {
-	next = min(next, f.noteSilence(r), f.reviewLost(r), f.mend(r))
+	next = min(next, f.noteSilence(r), f.reviewLost(r), f.seekLostReceipt(r), f.mend(r))
 	if due := r.decidedAt.Add(answerPatience); r.decided() && f.env.Now() < due {
 		next = min(next, due)
 	}
@@ -117,6 +117,7 @@ func (f *Fleet) reviewSilent(s *share) core.Time {
 		due = max(due, f.leftAloneUntil(s))
 	}
 	if now >= due {
+		s.noteFolder()
 		f.giveUp(s, stopped, s.failure("the agent of "+f.hostList(s.row.Nodes)+" fell silent"))
 		return core.Never
 	}
