@@ -99,3 +99,9 @@ func TestBridgeLetsAHomeLookInsideItsGuestAndCancelIt(t *testing.T) {
 	s.slurm(ash, "scancel", coast.read("slurms"))
 	home.sh.shows(home.finish(id, tuttiv1.State_STATE_CANCELLED).Summary.Reason, `Slurm ended its job \d+`)
 }
+
+func TestBridgeKeepsAPilotUntilItsScriptsBytesHaveCrossed(t *testing.T) {
+	home, coast, s := newBridgedHost(t)
+	sendsAndEnds(t, home, coast)
+	s.nothingLeft()
+}

@@ -98,7 +98,7 @@ func within(patience time.Duration, meet meeting) meeting {
 func inTurn(replicas []Dialer, each time.Duration) meeting {
 	next := 0
 	return func(ctx context.Context) net.Conn {
-		for ; ctx.Err() == nil; time.Sleep(pause) {
+		for since := time.Now(); ctx.Err() == nil; time.Sleep(min(max(pause, time.Since(since)/100), time.Second)) {
 			brief, cancel := context.WithTimeout(ctx, each)
 			wire := call(brief, replicas[next%len(replicas)])
 			cancel()

@@ -175,7 +175,9 @@ type PilotCall struct {
 	// Staging is set once it has had the order for its stage-in.
 	Staging *Staging `protobuf:"bytes,260,opt,name=staging,proto3" json:"staging,omitempty"`
 	// PassOn, in a connection's first call, has a replica that does not lead join that connection to the one that does.
-	PassOn        bool `protobuf:"varint,15,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	PassOn bool `protobuf:"varint,15,opt,name=pass_on,json=passOn,proto3" json:"pass_on,omitempty"`
+	// Delivering says that its script has completed, and that its tunnels still have some of what it sent.
+	Delivering    bool `protobuf:"varint,16,opt,name=delivering,proto3" json:"delivering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *PilotCall) GetStaging() *Staging {
 func (x *PilotCall) GetPassOn() bool {
 	if x != nil {
 		return x.PassOn
+	}
+	return false
+}
+
+func (x *PilotCall) GetDelivering() bool {
+	if x != nil {
+		return x.Delivering
 	}
 	return false
 }
@@ -693,7 +702,7 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04name\x18\b \x01(\tR\x04name\x12!\n" +
 	"\fnode_timeout\x18\t \x01(\x03R\vnodeTimeout\x12\x12\n" +
 	"\x04gpus\x18\n" +
-	" \x01(\x05R\x04gpus\"\xbc\x04\n" +
+	" \x01(\x05R\x04gpus\"\xdc\x04\n" +
 	"\tPilotCall\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -713,7 +722,10 @@ const file_tutti_wire_pilot_proto_rawDesc = "" +
 	"\x04cued\x18\xc8\x01 \x01(\bR\x04cued\x12\x17\n" +
 	"\x06places\x18\xdc\x01 \x01(\rR\x06places\x12.\n" +
 	"\astaging\x18\x84\x02 \x01(\v2\x13.tutti.wire.StagingR\astaging\x12\x17\n" +
-	"\apass_on\x18\x0f \x01(\bR\x06passOnJ\x04\b\x05\x10\x06\"7\n" +
+	"\apass_on\x18\x0f \x01(\bR\x06passOn\x12\x1e\n" +
+	"\n" +
+	"delivering\x18\x10 \x01(\bR\n" +
+	"deliveringJ\x04\b\x05\x10\x06\"7\n" +
 	"\aStaging\x12\x12\n" +
 	"\x04over\x18\x01 \x01(\bR\x04over\x12\x18\n" +
 	"\atrouble\x18\x02 \x01(\tR\atrouble\"\xad\x01\n" +

@@ -148,6 +148,10 @@ func (p *piece) passOrders() {
 	}
 	h, row := p.hold, p.hold.row
 	switch kill := cmp.Or(p.row.Status.Outcome, p.kill()); {
+	case p.delivering():
+		if len(p.visits) > 0 {
+			p.answer(&wire.PilotOrders{})
+		}
 	case p.row.Ending != nil || row.Phase == ended && p.row.Status.Unheard == "":
 		if p.mayLeave() {
 			j := p.job()

@@ -153,6 +153,9 @@ func (p *piece) atGate() bool {
 
 // lastRunning is the last time at which all of the piece is known to have been running.
 func (p *piece) lastRunning() core.Time {
+	if p.delivering() {
+		return p.spoke
+	}
 	last := min(p.spoke, cmp.Or(core.Time(p.row.Ending.GetScriptEnded()), core.Never))
 	if p.latest.GetMissing() != "" {
 		last = min(last, core.Time(p.siteTime(p.latest.LastWord, p.offset)))

@@ -2,6 +2,8 @@ package bridge
 
 import (
 	"slices"
+
+	"tutti/internal/contract/wire"
 )
 
 // stepGoing follows the pieces to their ends. Their pilots mostly tell of those, and Slurm
@@ -16,7 +18,10 @@ func (b *book) stepGoing(h *hold) {
 		if !p.settled() || p.redeemed() {
 			b.judge(p)
 		}
-		if p.settled() {
+		if p.delivering() {
+			b.exiting[p.key()] = b.env.Now().Add(exitTime)
+			b.reached(h, b.env.Now().Add(busyPeriod))
+		} else if p.settled() {
 			b.awaitEmptyNodes(p)
 		}
 	}
@@ -24,6 +29,13 @@ func (b *book) stepGoing(h *hold) {
 		h.row.Phase = ended
 		h.save()
 	}
+}
+
+// delivering reports whether a piece that has completed needs its pilot for a while, to get its last bytes to another site.
+func (p *piece) delivering() bool {
+	may := p.latest.GetDelivering() || p.latest == nil && len(p.hold.row.Meeting.GetSites()) > 0
+	return may && p.row.Ending.GetOutcome() == wire.Outcome_OUTCOME_COMPLETED && p.row.Status.Ended == 0 && p.kill() == 0 &&
+		!p.gone() && p.silence() < p.hold.site.Policy.NodeTimeout
 }
 
 // gone reports whether Slurm has said that the piece's job is over, or knows nothing of it.

@@ -31,6 +31,8 @@ type flight struct {
 	shell int
 	// deafUntil is when a SIGTERM next counts. One can come twice, from Slurm and from the batch script.
 	deafUntil core.Time
+	// deliversUntil is set once a script that may have tunnels has completed.
+	deliversUntil core.Time
 	// events carries work for the loop from other goroutines.
 	events chan func()
 }
@@ -70,8 +72,14 @@ func fly(dir string) (int, error) {
 	}
 	go f.phone.run(
 		func() { f.post(f.pilot.Recall) },
-		func(orders *wire.PilotOrders) { f.post(func() { f.pilot.Obey(orders) }) })
+		func(orders *wire.PilotOrders) { f.post(func() { f.obey(orders) }) })
 	return f.run(), nil
+}
+
+func (f *flight) obey(orders *wire.PilotOrders) {
+	if f.pilot.Obey(orders); orders.Dismissed {
+		f.stopDelivering()
+	}
 }
 
 // prepare says what keeps the pilot from its gate.
@@ -96,7 +104,7 @@ func (f *flight) run() int {
 			f.scripts.hurry()
 		}
 		due := f.pilot.Advance()
-		if code, done := f.pilot.Done(); done {
+		if code, done := f.pilot.Done(); done && f.Now() >= f.deliversUntil {
 			if !f.orphaned() {
 				_ = syscall.Kill(f.shell, syscall.SIGCONT) // A shell that its owner has stopped would never end the job.
 			}
@@ -106,6 +114,7 @@ func (f *flight) run() int {
 		case event := <-f.events:
 			event()
 		case <-ending:
+			f.stopDelivering()
 			f.terminate()
 		case <-time.After(due.Sub(watchdog.Now())):
 		}
@@ -146,7 +155,10 @@ func (f *flight) Random() uint64 {
 	return binary.BigEndian.Uint64(bits[:])
 }
 
-func (f *flight) Call(call *wire.PilotCall) { f.phone.call(call) }
+func (f *flight) Call(call *wire.PilotCall) {
+	call.Delivering = f.isDelivering(call.Share)
+	f.phone.call(call)
+}
 
 func (f *flight) File(receipt *wire.PilotReceipt) {
 	go func() {

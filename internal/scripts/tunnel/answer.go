@@ -1,8 +1,11 @@
 package tunnel
 
 import (
+	"bufio"
 	"context"
+	"crypto/rand"
 	"crypto/subtle"
+	"io"
 	"net"
 	"time"
 
@@ -14,6 +17,12 @@ import (
 
 // earliness is how long a connection waits for the script to listen. Its caller, which was let in at once, will not try again by itself.
 const earliness = 10 * time.Minute
+
+// A caller is gone once its machine has answered rollCalls in a row, with rollCallPause between them.
+const (
+	rollCalls     = 6
+	rollCallPause = 5 * time.Second
+)
 
 // A visitor is a tunnel from a far piece.
 type visitor struct {
@@ -30,6 +39,7 @@ func Answer(e *End, visit *wire.Visit, boards Boards) {
 		defer e.dismiss(visit)
 		if conn, err := tether.Lasting(ctx, ways, ways); err == nil {
 			_, _ = conn.Write([]byte{1}) // The session fails too.
+			go e.awaitDeparture(ctx, visit, conn)
 			e.serve(e.newSession(conn, func() { e.dismiss(visit) }, false))
 		}
 	case !known:
@@ -58,6 +68,28 @@ func (e *End) admit(visit *wire.Visit) (_ context.Context, known bool) {
 	return ctx, false
 }
 
+// awaitDeparture ends a tunnel whose caller has lost it, as by a restart. That looks like an outage, until the caller's
+// machine has come to many meetings of its own, and to none of the tunnel's.
+func (e *End) awaitDeparture(ctx context.Context, visit *wire.Visit, conn *tether.Conn) {
+	var first time.Time
+	for answers := 0; sleep(ctx, rollCallPause); {
+		if conn.Apart() == 0 {
+			continue
+		}
+		answer, err := tether.Abroad(ctx, e.hail(visit.Hail.From, rand.Text(), true))
+		if err != nil {
+			answers = 0
+			continue
+		}
+		if answer.Close(); answers == 0 || conn.Apart() < time.Since(first) {
+			answers, first = 0, time.Now()
+		}
+		if answers++; answers == rollCalls {
+			e.dismiss(visit)
+		}
+	}
+}
+
 func (e *End) dismiss(visit *wire.Visit) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -81,12 +113,18 @@ func (e *End) deliver(s *session, stream *yamux.Stream) {
 	defer e.places.Release(1)
 	ctx, cancel := context.WithTimeout(e.running, earliness)
 	defer cancel()
+	arrived := bufio.NewReader(arrivals{stream})
+	// A caller that has sent all and gone is still heard. A stream that was cut short has nothing to read.
+	broken := func() bool {
+		_, err := arrived.Peek(1)
+		return err != nil && err != io.EOF // A reset may wrap the tether's own.
+	}
 	for since := time.Now(); ; {
 		if conn, err := (&net.Dialer{}).DialContext(ctx, "tcp", e.own); err == nil {
-			e.join(conn.(*net.TCPConn), stream)
+			e.join(conn.(*net.TCPConn), stream, arrived)
 			return
 		}
-		if s.IsClosed() || !rest(ctx, since) {
+		if s.IsClosed() && broken() || !rest(ctx, since) {
 			_ = stream.Reset() // It fails only if the session has.
 			return
 		}

@@ -21,8 +21,8 @@ import (
 const (
 	// mostConnections bounds those of one piece, in and out.
 	mostConnections = 4096
-	// linger is how long a script's last bytes have to arrive.
-	linger = 20 * time.Second
+	// linger is how long a script's last bytes wait for a far piece that is out of reach.
+	linger = time.Hour
 )
 
 // Boards gives the ways to a cluster's replicas.
@@ -47,7 +47,7 @@ type End struct {
 	mu sync.Mutex
 	// visitors has the latest tunnel from each far piece.
 	visitors map[int32]visitor
-	sessions map[*session]bool
+	sessions map[*session]*tether.Conn
 }
 
 // NewEnd returns one that has no ports yet.
@@ -57,7 +57,7 @@ func NewEnd(order *wire.StartShare, boards Boards) *End {
 		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous,
 		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
 		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth),
-		visitors: map[int32]visitor{}, sessions: map[*session]bool{},
+		visitors: map[int32]visitor{}, sessions: map[*session]*tether.Conn{},
 	}
 	if e.job == 0 {
 		e.job = order.Job
@@ -67,10 +67,10 @@ func NewEnd(order *wire.StartShare, boards Boards) *End {
 	return e
 }
 
-// Close follows the script's end. It returns once the far pieces have all that the script wrote, or after a while.
+// Close follows the script's end. It returns once the far pieces have all that the script wrote, have ended, or have long been out of reach.
 func (e *End) Close() {
 	defer e.finish()
-	defer time.AfterFunc(linger, e.finish).Stop()
+	go e.giveUpIfAlone()
 	e.stop()
 	if e.places.Acquire(e.life, mostConnections) != nil {
 		return
@@ -78,10 +78,32 @@ func (e *End) Close() {
 	var answered sync.WaitGroup
 	e.mu.Lock()
 	for s := range e.sessions {
-		answered.Go(func() { _, _ = s.Ping() }) // It is answered after all that went before it, or the session is over.
+		answered.Go(func() {
+			_, _ = s.Ping() // It is answered after all that went before it, or the session is over.
+			s.Close()
+		})
 	}
 	e.mu.Unlock()
 	answered.Wait()
+}
+
+func (e *End) giveUpIfAlone() {
+	defer e.finish()
+	for heard := time.Now(); time.Since(heard) < linger && sleep(e.life, time.Second); {
+		e.mu.Lock()
+		for _, conn := range e.sessions {
+			if conn.Apart() == 0 {
+				heard = time.Now()
+			}
+		}
+		e.mu.Unlock()
+	}
+}
+
+// hail returns the ways to a board, at which the job's home will ask a far piece's machine to meet.
+func (e *End) hail(to int32, token string, again bool) []tether.Dialer {
+	hail := &wire.Hail{Job: e.job, Word: e.word, From: e.piece, To: to, Again: again}
+	return e.boards(&wire.Passage{Token: token, Abroad: true, Partner: e.partner, Hail: hail})
 }
 
 // PassageOf returns the call by which a node answers a visit.
@@ -91,10 +113,14 @@ func PassageOf(visit *wire.Visit) *wire.Passage {
 
 // rest waits a tenth of the time since some tries began, within bounds, and reports whether ctx has lasted.
 func rest(ctx context.Context, since time.Time) bool {
+	return sleep(ctx, min(max(time.Since(since)/10, 10*time.Millisecond), time.Second))
+}
+
+func sleep(ctx context.Context, length time.Duration) (lasted bool) {
 	select {
 	case <-ctx.Done():
 		return false
-	case <-time.After(min(max(time.Since(since)/10, 10*time.Millisecond), time.Second)):
+	case <-time.After(length):
 		return true
 	}
 }

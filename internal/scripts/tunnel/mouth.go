@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"tutti/internal/contract/tether"
-	"tutti/internal/contract/wire"
 )
 
 // absence is how long a connection waits for a piece whose machine says that it is not running. All start within 5 s.
@@ -61,14 +60,14 @@ func (m *mouth) carry(conn *net.TCPConn) {
 	} else if stream, err := s.(*session).OpenStream(m.life); err != nil {
 		reset(conn)
 	} else {
-		m.join(conn, stream)
+		m.join(conn, stream, arrivals{stream})
 	}
 }
 
 // open waits out any outage, as a connection that was open would.
 func (m *mouth) open() (*session, error) {
 	for since := time.Now(); ; {
-		s, err := m.hail()
+		s, err := m.meet()
 		if errors.Is(err, tether.ErrNoAnswer) {
 			since = time.Now()
 		}
@@ -78,14 +77,10 @@ func (m *mouth) open() (*session, error) {
 	}
 }
 
-func (m *mouth) hail() (*session, error) {
+func (m *mouth) meet() (*session, error) {
 	token := rand.Text()
-	ways := func(again bool) []tether.Dialer {
-		hail := &wire.Hail{Job: m.job, Word: m.word, From: m.piece, To: m.to, Again: again}
-		return m.boards(&wire.Passage{Token: token, Abroad: true, Partner: m.partner, Hail: hail})
-	}
 	ctx, cut := context.WithCancel(m.life)
-	conn, err := tether.Lasting(ctx, ways(false), ways(true))
+	conn, err := tether.Lasting(ctx, m.hail(m.to, token, false), m.hail(m.to, token, true))
 	if err == nil {
 		if _, refused := io.ReadFull(conn, make([]byte, 1)); refused == nil {
 			return m.newSession(conn, cut, true), nil

@@ -38,7 +38,7 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	s, _ := begin(line{conn}, config, func() (yamux.MemoryManager, error) { return &growth{budget: e.memory}, nil }) // The configuration is sound.
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.sessions[s] = true
+	e.sessions[s] = conn
 	go func() {
 		<-s.CloseChan()
 		cut()
@@ -82,14 +82,14 @@ func (*growth) ReleaseMemory(int) {}
 func (g *growth) Done() { g.budget.Release(g.taken.Swap(0)) }
 
 // join copies both ways. An end of one way is passed on as that, and a failure as a reset, so that no reader takes a part for the whole.
-func (e *End) join(conn *net.TCPConn, stream *yamux.Stream) {
+func (e *End) join(conn *net.TCPConn, stream *yamux.Stream, arrived io.Reader) {
 	_ = conn.SetLinger(0) // If this process dies, that too is a reset.
 	script := &socket{conn: conn}
 	received, done := context.WithCancel(e.running)
 	defer done()
 	go func() {
 		defer done()
-		err := pump(script, stream)
+		err := pump(script, arrived)
 		if _, deaf := errors.AsType[*net.OpError](err); err == nil {
 			_ = conn.CloseWrite() // Reading fails too.
 		} else if !deaf { // Otherwise what the script wrote before it left is still to be read.
@@ -105,6 +105,17 @@ func (e *End) join(conn *net.TCPConn, stream *yamux.Stream) {
 	_ = stream.Reset()     // It does nothing to one that both sides have closed.
 	_ = conn.SetLinger(-1) // It fails if it has been reset.
 	conn.Close()
+}
+
+// arrivals reads a stream to its end though its session has closed. Yamux would fail once it could not renew the window.
+type arrivals struct{ stream *yamux.Stream }
+
+func (a arrivals) Read(data []byte) (int, error) {
+	n, err := a.stream.Read(data)
+	if n > 0 {
+		return n, nil
+	}
+	return 0, err
 }
 
 // A socket tells its reader of every reset. The kernel tells only the first call, and if that is a write, reads find a clean end.

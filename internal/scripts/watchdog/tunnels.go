@@ -57,10 +57,15 @@ func (s *Scripts) closeTunnels(share uint64) {
 	}
 }
 
-// DrainTunnels is for a process that ends with its scripts. It waits until what they last wrote has been delivered, or is given up.
-func (s *Scripts) DrainTunnels() {
+// DrainTunnels is for a process that ends with its scripts. Its channel is closed once what they last wrote has been delivered, or is given up.
+func (s *Scripts) DrainTunnels() <-chan struct{} {
 	for share := range s.tunnels {
 		s.closeTunnels(share)
 	}
-	s.draining.Wait()
+	drained := make(chan struct{})
+	go func() {
+		s.draining.Wait()
+		close(drained)
+	}()
+	return drained
 }

@@ -1,0 +1,11 @@
+# F112: a tunnel dropped what a finished script had sent
+
+**Found by** a tester, which is a model. The far script listened 30 s late, or the link was down for as long. It got a part, and then hung.
+
+**Cause.** The sender's end gave up 20 s after its script, and said nothing. On Slurm the bridge cancelled the pilot sooner still.
+
+**Fix.** That end lasts until all has crossed, or the far piece has been out of reach for an hour. It then closes its sessions, and the far end still serves what it has. A pilot says that it is delivering, and its piece ends once it no longer is.
+
+**Cost.** A Slurm job may keep its nodes for 10 minutes after its script, within its limit. Keeping the script's end from the bridge was not built: its lease would have stopped growing, and so would its partners'.
+
+**Tests.** `TestATunnelKeepsAnEndedScriptsBytesForALateListener`, `TestAShortMessageOutlastsItsSendersTunnel`, and `TestBridgeKeepsAPilotUntilItsScriptsBytesHaveCrossed` on real Slurm.
