@@ -29,7 +29,17 @@ func call[Request proto.Message, Response any](ctx context.Context, s *scheduler
 		response, err = method(replica, ctx, request)
 		return unlessMalformed(err, request)
 	})
+	if heard, ok := ctx.Value(heardKey{}).(func()); ok && err == nil {
+		heard()
+	}
 	return response, err
+}
+
+type heardKey struct{}
+
+// OnAnswer returns a context whose calls each call heard when they succeed, on any goroutine. A long listing can then time out only on silence.
+func OnAnswer(ctx context.Context, heard func()) context.Context {
+	return context.WithValue(ctx, heardKey{}, heard)
 }
 
 const notUTF8 = "the request holds text that is not UTF-8"

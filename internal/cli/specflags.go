@@ -226,6 +226,12 @@ func (f *specFlags) override(spec *tuttiv1.JobSpec) {
 			message.Clear(field)
 		}
 	})
+	if f.set.Changed("limit") && !slices.ContainsFunc(spec.Pieces, func(piece *tuttiv1.Piece) bool { return piece.Limit == 0 }) && len(f.pieces) == 0 {
+		// It would otherwise override nothing in the file.
+		for option := range jobspec.EveryOption(spec.Pieces) {
+			option.Limit = 0
+		}
+	}
 	spec.Held = spec.Held && !f.set.Changed("hold")
 	if f.set.Changed("runtime") {
 		spec.Runtime = &f.runtime

@@ -111,6 +111,10 @@ func (v *userVerb) waitFor(ctx context.Context, id uint64, m milestone, notices 
 	told := false
 	return v.WaitFunc(ctx, id, func(job *tuttiv1.Summary) bool {
 		passed := slices.Contains(m.states, job.State)
+		if !passed && slices.Equal(m.states, milestones["start"].states) && job.ArrayId != id {
+			whole, err := v.Peek(ctx, id) // The next round reports a failure.
+			passed = err == nil && jobspec.HasRun(whole)
+		}
 		if !passed && !told && jobspec.Held(job.Cause) {
 			told = true
 			notices.Printf("%s. The wait goes on.", describeJob(job))

@@ -55,7 +55,7 @@ func Print(ctx context.Context, c *client.Client, r Request) error {
 	go ask(ctx, c, r, rounds)
 	p := &printer{Request: r, me: c.User(), byPath: map[location]*file{}, labels: map[string]bool{}, restarts: map[uint64]uint32{}}
 	p.read = func(f *file, buffer []byte, offset int64) ([]byte, int64, error) {
-		return f.read(ctx, c, buffer, offset)
+		return f.read(context.WithoutCancel(ctx), c, buffer, offset) // Each read has its own patience, and the reader may be slow.
 	}
 	defer p.close()
 	for {
@@ -135,7 +135,7 @@ func queued(job *tuttiv1.Summary) bool {
 // dying reports whether a cancelled job's script may still be writing its last words.
 func dying(job *tuttiv1.Job) bool {
 	return job.Summary.State == tuttiv1.State_STATE_CANCELLED &&
-		time.Since(time.Unix(int64(job.Ended), 0)).Abs() < 2*core.KillGrace &&
+		time.Since(time.Unix(int64(job.Ended), 0)).Abs() < jobspec.GraceOf(job.Spec)+2*core.KillGrace &&
 		slices.ContainsFunc(job.Runs, func(run *tuttiv1.PieceRun) bool { return run.Nodes != "" && run.Ended == 0 })
 }
 

@@ -11,7 +11,6 @@ import (
 	"os"
 	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"golang.org/x/term"
@@ -68,7 +67,7 @@ func Allocate(ctx context.Context, c *client.Client, a Allocation) (code int, er
 	if err := a.attendSpec(pipe); err != nil {
 		return 1, err
 	}
-	waiting, stop := signal.NotifyContext(ctx, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT)
+	waiting, stop := signal.NotifyContext(ctx, stops()...)
 	defer stop()
 	submitting, giveUp := context.WithTimeout(ctx, callPatience)
 	defer giveUp()
@@ -101,7 +100,7 @@ func (a *Allocation) attendSpec(pipe string) error {
 	case spec.Pieces[a.Piece].Service:
 		return errors.New("a service runs its own script: choose another piece, and reach it with tutti exec")
 	}
-	spec.NoRequeue, spec.Runtime, spec.ExitCode = true, nil, 0
+	spec.NoRequeue, spec.Runtime, spec.ExitCode, spec.Key = true, nil, 0, ""
 	for i, piece := range spec.Pieces {
 		if piece.Service {
 			continue
@@ -109,6 +108,7 @@ func (a *Allocation) attendSpec(pipe string) error {
 		text := strings.Replace(attendedScript, "PIPE", pipe, 1)
 		if i != a.Piece && !piece.Script.Hetjob {
 			text, piece.Service = idleScript, true
+			outlast(spec, piece, spec.Pieces[a.Piece])
 		}
 		piece.World, piece.ReadyLimit, piece.ReadyAfter = false, 0, 0
 		for _, option := range jobspec.Options(piece) {
@@ -119,6 +119,16 @@ func (a *Allocation) attendSpec(pipe string) error {
 		}
 	}
 	return nil
+}
+
+// outlast gives an idle piece as long as the command's may have, since a service's end is its job's.
+func outlast(spec *tuttiv1.JobSpec, idle, attended *tuttiv1.Piece) {
+	needed := jobspec.LongestLimit(&tuttiv1.JobSpec{Limit: spec.Limit, Pieces: []*tuttiv1.Piece{attended}})
+	for _, option := range jobspec.Options(idle) {
+		if cmp.Or(option.Limit, idle.Limit, spec.Limit) < needed {
+			option.Limit = needed
+		}
+	}
 }
 
 // enter waits for the job's script, and attends it. Leave ends the job with an exit code.

@@ -52,7 +52,7 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 	}
 	// From here on the node must be told of the end, or the command would outlive this process for a while.
 	signals := make(chan os.Signal, 8)
-	signal.Notify(signals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGQUIT, syscall.SIGPIPE, syscall.SIGWINCH, syscall.SIGUSR1, syscall.SIGUSR2)
+	signal.Notify(signals, append(stops(), syscall.SIGPIPE, syscall.SIGWINCH, syscall.SIGUSR1, syscall.SIGUSR2)...)
 	defer signal.Stop(signals)
 	visit, err := step.Arrive(conn)
 	if err != nil {
@@ -154,6 +154,15 @@ func (r *Request) interrupt(visit *step.Visit) <-chan time.Time {
 		return nil
 	}
 	return time.After(2 * core.KillGrace)
+}
+
+// stops returns the signals that end a command. Under nohup, SIGHUP is not one.
+func stops() []os.Signal {
+	all := []os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGQUIT}
+	if !signal.Ignored(syscall.SIGHUP) {
+		all = append(all, syscall.SIGHUP)
+	}
+	return all
 }
 
 func signalled(s syscall.Signal) int { return 128 + int(s) }

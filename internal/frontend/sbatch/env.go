@@ -145,7 +145,7 @@ func (o placement) variables(p part) []string {
 			env = append(env, "SLURM_"+strings.ToUpper(strings.ReplaceAll(name, "-", "_"))+"="+value)
 		}
 	}
-	for _, name := range []string{"dependency", "qos"} {
+	for _, name := range []string{"dependency", "qos", "reservation"} {
 		if value := p[name].value; value != "" {
 			env = append(env, "SLURM_JOB_"+strings.ToUpper(name)+"="+value)
 		}

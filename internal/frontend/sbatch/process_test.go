@@ -64,7 +64,7 @@ func TestSlurmsUmaskVariable(t *testing.T) {
 func TestOptionsAreRepeatedInVariables(t *testing.T) {
 	for lines, want := range map[string]string{
 		"-d afterok:1001": "SLURM_JOB_DEPENDENCY=afterok:1001", "-q high": "SLURM_JOB_QOS=high", "-O": "SLURM_OVERCOMMIT=1",
-		"--ntasks-per-socket=2": "SLURM_NTASKS_PER_SOCKET=2", "--threads-per-core=1": "SLURM_THREADS_PER_CORE=1",
+		"--ntasks-per-socket=2": "SLURM_NTASKS_PER_SOCKET=2", "--threads-per-core=1": "SLURM_THREADS_PER_CORE=1", "--reservation=beam": "SLURM_JOB_RESERVATION=beam",
 		"--gpu-bind=closest": "SLURM_GPU_BIND=closest", "-m cyclic\nhetjob": "SLURM_DISTRIBUTION_HET_GROUP_1=cyclic",
 		"-n2 -c3 --gpus-per-task=1": "SLURM_TRES_PER_TASK=cpu=3,gres/gpu=1", "--tres-per-task=gres/gpu=2": "SLURM_GPUS_PER_TASK=2",
 		"hetjob\n-J ocean": "SLURM_JOB_NAME_HET_GROUP_1=ocean", "--export=NONE -D /scratch": "TUTTI_DIR=/home/ann/site",

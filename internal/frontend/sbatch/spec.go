@@ -68,7 +68,10 @@ func (r *reader) spec(whole part, parts []part, name string) *tuttiv1.JobSpec {
 			spec.NoRequeue = s.name == "no-requeue"
 		}
 	}
-	spec.KeepWaiting = strings.EqualFold(whole["kill-on-invalid-dep"].value, "no")
+	kill := whole["kill-on-invalid-dep"]
+	if spec.KeepWaiting = strings.EqualFold(kill.value, "no"); kill.value != "" && !spec.KeepWaiting && !strings.EqualFold(kill.value, "yes") {
+		r.reject(kill, "give yes or no")
+	}
 	// The parts start together, so each waits for what any of them does.
 	for _, p := range parts {
 		for _, after := range value(r, p, "dependency", r.parseAfter) {

@@ -85,6 +85,9 @@ func (r *rig) answer(call apitest.Call) (proto.Message, error) {
 		r.cancelled = append(r.cancelled, request.Id)
 		return &tuttiv1.CancelResponse{}, nil
 	case *tuttiv1.SubmitRequest:
+		if request.Recall && call.Group != 1 {
+			return nil, connect.NewError(connect.CodeNotFound, "only basalt makes jobs")
+		}
 		made := &tuttiv1.Summary{Id: core.JobID(1, uint64(slices.Index(r.keys, request.Spec.Key)+1))}
 		known := r.matching(call, func(job *tuttiv1.Summary) bool { return job.Id == made.Id })
 		return &tuttiv1.SubmitResponse{Job: append(known, made)[0]}, nil

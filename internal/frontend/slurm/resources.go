@@ -11,6 +11,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/site"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/text/hostlist"
 )
 
@@ -20,13 +21,16 @@ type resources struct{ cpus, gpus int }
 // saved reports whether the row is of a run that is over, whose nodes may have changed since.
 func (r *row) saved() bool { return r.finished() && r.started() != 0 }
 
-// nodesToCount fetches the nodes of the clusters whose rows saved no counts.
+// nodesToCount fetches the nodes of the clusters whose rows saved no counts. A partner does not list its nodes.
 func (c *command) nodesToCount(ctx context.Context, rows []*row) ([]node, error) {
 	var clusters []string
 	for _, r := range rows {
-		if !r.saved() && !slices.Contains(clusters, r.cluster) {
+		if !r.saved() && !jobspec.Remote(&tuttiv1.Piece{Cluster: r.cluster}) && !slices.Contains(clusters, r.cluster) {
 			clusters = append(clusters, r.cluster)
 		}
+	}
+	if len(clusters) == 0 {
+		return nil, nil
 	}
 	return c.nodes(ctx, clusters)
 }
@@ -48,17 +52,20 @@ func countResources(rows []*row, nodes []node) {
 		case r.saved():
 			r.has = resources{r.own(r.Cpus), r.own(r.Gpus)}
 		case r.hosts() == "":
-			r.has = resources{cpus: r.size * cmp.Or(fewestCPUs(kinds[r.cluster], r.request()), least[r.cluster])}
+			r.has = resources{cpus: r.size * cmp.Or(fewestCPUs(kinds[r.cluster], r.request()), least[r.cluster], r.askedCPUs())}
 		default:
 			names, _ := hostlist.Expand(r.hosts()) // the scheduler wrote it
 			r.has = resources{}
 			for _, name := range names {
-				r.has.cpus += cmp.Or(byName[name].cpus, least[r.cluster])
+				r.has.cpus += cmp.Or(byName[name].cpus, least[r.cluster], r.askedCPUs())
 				r.has.gpus += byName[name].gpus
 			}
 		}
 	}
 }
+
+// askedCPUs is the least that each node has.
+func (r *row) askedCPUs() int { return max(1, int(r.request().GetCpus())) }
 
 // fewestCPUs returns those of the smallest node that a piece may get, if the cluster has slices.
 func fewestCPUs(cluster *site.Cluster, piece *tuttiv1.Piece) (fewest int) {

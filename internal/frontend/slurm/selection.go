@@ -169,7 +169,7 @@ func merged(refs []reference) (joined []reference) {
 
 func (ref reference) covers(r *row) bool {
 	_, found := slices.BinarySearch(ref.indices, r.ArrayIndex)
-	return (ref.indices == nil || found && r.ArrayId != 0) && (ref.piece < 0 || ref.piece == r.piece && r.pieces > 1)
+	return (ref.indices == nil || found && r.ArrayId != 0) && (ref.piece < 0 || ref.piece == r.piece)
 }
 
 // parseStates also takes the states that no job is ever in here, since tools list them.
@@ -196,7 +196,7 @@ func parseStates(words list) (states []state, err error) {
 
 // wantsFinished reports whether a finished job could be in one of the states.
 func (s *selection) wantsFinished() bool {
-	return slices.ContainsFunc([]state{completed, failed, timedOut, cancelled}, func(st state) bool { return slices.Contains(s.states, st) })
+	return slices.ContainsFunc([]state{completed, failed, tooLate, timedOut, cancelled}, func(st state) bool { return slices.Contains(s.states, st) })
 }
 
 func hostSet(lists list) (map[string]bool, error) {

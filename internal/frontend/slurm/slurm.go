@@ -128,12 +128,12 @@ func timed(ctx context.Context) (_ context.Context, clock *time.Timer, stop func
 	}
 }
 
-// connected calls ask with an open client, and as much time as tools allow.
+// connected calls ask with an open client, and as much time for each answer as tools allow.
 func (c *command) connected(ctx context.Context, ask func(context.Context) error) error {
 	if err := c.open(); err != nil {
 		return err
 	}
-	ctx, _, stop := timed(ctx)
+	ctx, clock, stop := timed(ctx)
 	defer stop()
-	return ask(ctx)
+	return ask(client.OnAnswer(ctx, func() { clock.Reset(patience) }))
 }

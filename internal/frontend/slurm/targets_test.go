@@ -63,7 +63,8 @@ func TestScancelLeavesWhatRunsOnOtherClusters(t *testing.T) {
 	r.cancels("-M corvid 1001")
 	r.cancels("-M corvid 9000", 9000)
 	r.cancels("--me -p basalt,corvid", 1001, 2000, 9000)
-	r.cancels("1001+0")
+	r.cancels("1001+0", 1001)
+	r.cancels("1001+1")
 }
 
 func TestScancelReadsItsFiltersAsSlurmDoes(t *testing.T) {

@@ -36,11 +36,14 @@ func OnItsOwn(args []string) (*Solo, error) {
 		return nil, nil
 	}
 	s := &Solo{}
-	s.Args = []string{"srun"}
+	s.Args, s.Env = []string{"srun"}, []string{"SLURM_DEPENDENCY="} // The step would warn of that.
 	for {
 		flags := newFlags(&words{})
 		if flags.ParseAll(withPlainK(args), s.take) != nil || flags.NArg() == 0 {
 			return nil, nil //nolint:nilerr // The usual reading says what is wrong.
+		}
+		if err := s.takeVariables(flags); err != nil {
+			return nil, err
 		}
 		args, s.Interrupts.First = args[len(args)-flags.NArg():], cmp.Or(s.Interrupts.First, replyOf(flags, true))
 		next := slices.Index(args, ":")
@@ -62,6 +65,23 @@ func OnItsOwn(args []string) (*Solo, error) {
 		s.Args, s.Env = args, []string{"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0"}
 	}
 	return s, nil
+}
+
+// jobInputs are the variables that stand for an option outside a job, though sbatch has none like them. The first that is set counts.
+var jobInputs = [][2]string{
+	{"SLURM_NTASKS", "ntasks"}, {"SLURM_NPROCS", "ntasks"}, {"SLURM_JOB_NUM_NODES", "nodes"}, {"SLURM_NNODES", "nodes"}, {"SLURM_NTASKS_PER_NODE", "ntasks-per-node"},
+	{"SRUN_CPUS_PER_TASK", "cpus-per-task"}, {"SLURM_CPUS_PER_TASK", "cpus-per-task"}, {"SLURM_DEPENDENCY", "dependency"},
+}
+
+func (s *Solo) takeVariables(flags *pflag.FlagSet) error {
+	for _, input := range jobInputs {
+		if flag, value := flags.Lookup(input[1]), os.Getenv(input[0]); value != "" && !flag.Changed {
+			if err := s.take(flag, value); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *Solo) take(flag *pflag.Flag, value string) (err error) {

@@ -25,6 +25,8 @@ func checkOptions(piece *tuttiv1.Piece, maxLimit time.Duration) error {
 		case n > 0 && len(option.Or) > 0:
 			err = errors.New("it has alternatives of its own; list them all under the piece")
 		case script == nil:
+		case piece.Script == nil && !OnlyEnv(script):
+			err = errors.New("it has a script, and its piece has none, so that may run nothing: give the script before the first alternative")
 		case n == 0 || !OnlyEnv(script):
 			err = cmp.Or(checkScript(script, Remote(option)), checkInputs(script.Inputs))
 		case piece.Script == nil:

@@ -67,9 +67,11 @@ func KeepTimeOfDay(r *tuttiv1.Reservation, zone *time.Location) {
 		return
 	}
 	first, by := time.Unix(int64(r.Begin), 0).In(zone), 0.0
+	_, offset := first.Zone()
+	reading := first.UTC().Add(time.Duration(offset) * time.Second)
 	for n := int64(1); n < SlotsOf(r).Count() && len(r.Shifts) < mostShifts; n++ {
 		after := float64(n) * r.Period
-		if shift := first.AddDate(0, 0, int(after/units.Day.Seconds())).Sub(first).Seconds() - after; shift != by {
+		if shift := units.OnClock(reading.AddDate(0, 0, int(after/units.Day.Seconds())), zone).Sub(first).Seconds() - after; shift != by {
 			r.Shifts, by = append(r.Shifts, &tuttiv1.Reservation_Shift{Slot: uint32(n), By: shift}), shift
 		}
 	}

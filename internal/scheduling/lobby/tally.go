@@ -17,7 +17,10 @@ func newTally() *rows.Tally {
 func add(t *rows.Tally, job Job) {
 	t.Counts[job.State]++
 	addStart(t, job.Started)
-	t.Ended, t.ExitCode = max(t.Ended, int64(job.Ended)), max(t.ExitCode, job.ExitCode)
+	t.Ended = max(t.Ended, int64(job.Ended))
+	if job.State == tuttiv1.State_STATE_FAILED {
+		t.ExitCode = max(t.ExitCode, job.ExitCode)
+	}
 }
 
 func addStart(t *rows.Tally, started core.Time) (first bool) {

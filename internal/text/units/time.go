@@ -22,7 +22,7 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	for _, clock := range []string{"15:04:05", "15:04"} {
 		if t, err := time.Parse(clock, s); err == nil {
 			day := func(ahead int) time.Time {
-				return onClock(time.Date(now.Year(), now.Month(), now.Day()+ahead, t.Hour(), t.Minute(), t.Second(), 0, time.UTC), now.Location())
+				return OnClock(time.Date(now.Year(), now.Month(), now.Day()+ahead, t.Hour(), t.Minute(), t.Second(), 0, time.UTC), now.Location())
 			}
 			if day(0).Before(now) {
 				return day(1), nil
@@ -37,15 +37,15 @@ func ParseTime(text string, now time.Time) (time.Time, error) {
 	}
 	for _, clock := range []string{"T15:04:05", "T15:04", ""} {
 		if t, err := time.Parse(time.DateOnly+clock, s); err == nil {
-			return onClock(t, now.Location()), nil
+			return OnClock(t, now.Location()), nil
 		}
 	}
 	return time.Time{}, fmt.Errorf(`%.40q is not a time such as +2h, 18:30 or "2027-03-01 18:30"`, text)
 }
 
-// onClock returns when a zone's clocks show what reading does in UTC. If they skip that
+// OnClock returns when a zone's clocks show what reading does in UTC. If they skip that
 // time, it is as long after the skip as it would have been, and so never earlier than was meant.
-func onClock(reading time.Time, zone *time.Location) time.Time {
+func OnClock(reading time.Time, zone *time.Location) time.Time {
 	t := time.Date(reading.Year(), reading.Month(), reading.Day(), reading.Hour(), reading.Minute(), reading.Second(), reading.Nanosecond(), zone)
 	_, offset := t.Zone()
 	return t.Add(max(0, reading.Sub(t.Add(time.Duration(offset)*time.Second))))
