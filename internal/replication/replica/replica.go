@@ -161,7 +161,7 @@ func (r *Replica) Advance() (core.Time, error) {
 	}
 	due = min(due, r.clock.Advance())
 	if checkpoint := r.clock.Checkpoint(); checkpoint != nil {
-		r.store.SetClock(checkpoint)
+		r.store.SetClock(checkpoint, r.node.DiskIsSpare())
 	}
 	if r.clock.Stepped() && r.host != nil {
 		r.node.Resign("site time has jumped")

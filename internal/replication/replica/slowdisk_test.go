@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -23,5 +24,36 @@ func TestAFollowerWithASlowDiskRecoversUnderSteadyLoad(t *testing.T) {
 func TestAReplicaThatIsFarBehindHasNotRecovered(t *testing.T) {
 	for _, seed := range []uint64{50045, 50124} {
 		runFaults(t, seed)
+	}
+}
+
+func TestAGroupWithSlowDisksElectsALeader(t *testing.T) {
+	const ms = time.Millisecond
+	for _, delays := range [][2]time.Duration{{2200 * ms, 2200 * ms}, {5000 * ms, 5000 * ms}, {ms, 4000 * ms}, {4000 * ms, ms}, {ms, 9000 * ms}, {9000 * ms, 1000 * ms}} {
+		t.Run(fmt.Sprint(delays), func(t *testing.T) {
+			g := running(t, 3)
+			for i, m := range g.followers() {
+				m.diskDelay = delays[i]
+			}
+			g.run(20 * time.Second)
+			g.leader().crash()
+			g.await(5*time.Second+10*max(delays[0], delays[1]), "a leader", func() bool { return g.leader() != nil })
+		})
+	}
+}
+
+func TestAFullLeaderHandsOverBesideASlowFollower(t *testing.T) {
+	for _, delay := range []time.Duration{80 * time.Millisecond, time.Second} {
+		for slow := range 2 {
+			g := running(t, 3)
+			full := g.leader()
+			g.followers()[slow].diskDelay = delay
+			g.run(5 * time.Second)
+			full.setFreeSpace(1 << 20)
+			if g.run(10 * time.Second); g.settle(time.Second) == full {
+				t.Fatalf("it still leads beside a follower that takes %v", delay)
+			}
+			g.submit(1)
+		}
 	}
 }

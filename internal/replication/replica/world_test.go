@@ -84,6 +84,9 @@ type machine struct {
 	diskDelay   time.Duration
 	pausedUntil core.Time
 	trustDisk   bool
+	// bandwidth, if set, is the bytes that reach it in a second. Its link is busy until freeAt.
+	bandwidth float64
+	freeAt    core.Time
 	// least is what its credential says of the last restore.
 	least *wire.Descent
 	// failure is why the last process stopped, if it did so by itself.
@@ -349,7 +352,12 @@ func (p *process) Send(to core.Addr, envelope *wire.Envelope) {
 			receiver.batch(func() { receiver.core.Deliver(addrOf(from.number), envelope) })
 		}
 	}
-	g.after(g.delay+g.upTo(g.jitter), deliver)
+	var queued time.Duration
+	if m := g.machines[to.Replica]; m.bandwidth != 0 {
+		m.freeAt = max(g.now, m.freeAt).Add(core.DurationOf(float64(proto.Size(envelope)) / m.bandwidth))
+		queued = m.freeAt.Sub(g.now)
+	}
+	g.after(queued+g.delay+g.upTo(g.jitter), deliver)
 	if g.random.Float64() < g.stray {
 		g.after(g.upTo(5*time.Second), deliver)
 	}

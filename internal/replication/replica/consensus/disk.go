@@ -136,6 +136,14 @@ func (n *Node) writeTime() time.Duration {
 	return n.disk.took
 }
 
+// DiskIsSpare reports whether a write that nobody awaits may be made. A replica neither campaigns nor votes during one, so
+// a slow disk makes them only under a leader, and is idle for most of the time.
+func (n *Node) DiskIsSpare() bool {
+	const restFactor = 4
+	took := n.writeTime()
+	return took < ballot || n.Leader() != 0 && n.now().Sub(n.disk.began) > restFactor*took
+}
+
 func (n *Node) release(messages []*raftpb.Message) {
 	for _, m := range messages {
 		if m.GetTo() == n.id {

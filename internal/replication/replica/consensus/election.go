@@ -16,7 +16,8 @@ const (
 	stagger = 150 * time.Millisecond
 	// ballot is how long a campaign waits for votes. It doubles with each that
 	// fails, so that a voter with a slow disk is heard in the end.
-	ballot = 200 * time.Millisecond
+	ballot        = 200 * time.Millisecond
+	mostDoublings = 8
 	// crossing is how close two campaigns must be to split the vote. It is well
 	// under a ballot, so a replica that can never win does not hold up the others.
 	crossing = stagger / 2
@@ -106,11 +107,22 @@ func (n *Node) awaitResult() {
 	// Replicas that disagree about the last leader can share a turn, and split the
 	// vote. Next time they go by number, and after that by chance too.
 	n.election.lastLeader = 0
-	backoff := ballot<<min(n.election.failures, 4) - ballot
+	backoff := min(ballot<<min(n.election.failures, mostDoublings), n.longestBallot()) - ballot
 	wait := ballot + backoff + n.upTo(backoff) + 2*n.disk.cost + n.turn()
 	if due := n.now().Add(wait); n.election.patience == 0 || due > n.election.due {
 		n.election.due = due
 	}
+}
+
+// longestBallot lets the slowest voter that is up finish one write and make another.
+func (n *Node) longestBallot() time.Duration {
+	longest := 16 * ballot
+	for _, p := range n.peers {
+		if p.heard >= n.election.campaigned || n.up(p) {
+			longest = max(longest, 2*p.writeTime)
+		}
+	}
+	return longest
 }
 
 // turn returns how long this replica lets others campaign first. The last

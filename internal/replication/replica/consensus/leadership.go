@@ -22,8 +22,8 @@ const (
 	slowBeats  = 20
 	slowFactor = 4
 	slowMargin = 15 * time.Millisecond
-	// fullMargin is how much slower the others may be, and still relieve a full disk.
-	fullMargin = 50 * time.Millisecond
+	// A leader that cannot do its work hands over to disks of anySpeed. It goes on saving, as a follower.
+	anySpeed = time.Duration(core.Never)
 )
 
 // A leadership is one term as leader.
@@ -136,7 +136,7 @@ func (n *Node) lead() {
 	case n.leadership.lonelyBeats >= quorumBeats(n.grace()):
 		// The library would take up to twice as long, and not tell followers that still hear it.
 		n.Resign("it cannot hear a majority")
-	case n.disk.full && n.replaceable(n.writeTime()+fullMargin):
+	case n.disk.full && n.replaceable(anySpeed):
 		n.Resign("its disk is nearly full")
 	case n.leadership.slowBeats >= slowBeats:
 		n.Resign("its disk is far slower than the others'")
@@ -223,15 +223,21 @@ func (n *Node) progress(id uint64) (found tracker.Progress) {
 func (n *Node) up(p *peer) bool { return n.now().Sub(p.heard) < silence }
 
 // replaceable reports whether the other replicas include a majority that are up
-// and recovered, with disks that have room and write within the given time.
+// and recovered, with disks that write within the given time. A majority of the group must have room.
 func (n *Node) replaceable(within time.Duration) bool {
-	count := 0
+	count, roomy := 0, 1
+	if n.disk.full {
+		roomy = 0
+	}
 	for _, p := range n.peers {
-		if n.up(p) && !n.recovering(p) && !p.full && p.writeTime < within {
-			count++
+		if !n.up(p) || n.recovering(p) || p.writeTime >= within {
+			continue
+		}
+		if count++; !p.full {
+			roomy++
 		}
 	}
-	return count >= n.majority()
+	return min(count, roomy) >= n.majority()
 }
 
 func (n *Node) recovering(p *peer) bool { return n.now().Sub(p.probed) < 5*probeInterval }

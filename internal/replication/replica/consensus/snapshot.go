@@ -16,10 +16,11 @@ import (
 
 // Raft's snapshot message is only an offer. The follower keeps it from Raft
 // while it fetches the rows, a few chunks at a time, and either end repeats itself
-// after transferRetry.
+// after transferRetry. A chunk may merely be slow to cross. So a repeated fetch is answered with
+// an empty one, and the rows are sent again only if that arrives first.
 const (
 	transferRetry = 500 * time.Millisecond
-	// maxFetches bounds the tries for one chunk. The wait grows with each.
+	// The wait grows with each try for one chunk, up to maxFetches. An offer that is out of date is then dropped.
 	maxFetches = 6
 	// chunksInFlight delay a heartbeat no more than Raft's own messages may.
 	chunksInFlight = 4
@@ -49,7 +50,10 @@ type download struct {
 	// after is the last key staged.
 	after   []byte
 	fetches int
+	lost    bool
 	due     core.Time
+	// early has the latest chunks that came out of turn.
+	early []*wire.SnapshotChunk
 }
 
 func (d *download) index() uint64 { return d.offer.Snapshot.GetMetadata().GetIndex() }
@@ -91,17 +95,21 @@ func (n *Node) tendUploads() {
 	}
 }
 
-// answerFetch takes a fetch that follows a chunk in flight for its receipt. Any other starts the chunks afresh from there.
+// answerFetch takes a fetch that follows a chunk in flight for its receipt.
 func (n *Node) answerFetch(p *peer, fetch *wire.SnapshotFetch) {
 	u := p.upload
 	if u == nil || fetch.Index != u.view.Index() {
 		return
 	}
 	u.active = n.now()
-	if i := slices.IndexFunc(u.flight.ends, func(end []byte) bool { return bytes.Equal(end, fetch.After) }); i >= 0 {
-		u.flight.ends = u.flight.ends[i+1:]
-	} else {
-		u.flight = flight{after: fetch.After}
+	f := &u.flight
+	switch i := slices.IndexFunc(f.ends, func(end []byte) bool { return bytes.Equal(end, fetch.After) }); {
+	case fetch.Lost, len(f.ends) == 0 && !f.last:
+		*f = flight{after: fetch.After}
+	case i >= 0:
+		f.ends = f.ends[i+1:]
+	default:
+		n.send(p.id, &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Chunk{Chunk: &wire.SnapshotChunk{Index: fetch.Index, After: fetch.After}}})
 	}
 	n.sendChunk(p, u)
 }
@@ -157,26 +165,46 @@ func (n *Node) retryDownload() core.Time {
 	case n.store.Sated() && n.disk.writing:
 		// The disk sets the pace.
 		return core.Never
-	case d.fetches == maxFetches:
+	case d.fetches == maxFetches && !n.stillWants(d):
 		n.endDownload()
 		return core.Never
 	}
-	d.fetches++
+	d.fetches = min(d.fetches+1, maxFetches)
 	d.due = n.now().Add(transferRetry * time.Duration(d.fetches))
 	n.send(d.offer.GetFrom(), &wire.ReplicaMessage{Body: &wire.ReplicaMessage_Fetch{
-		Fetch: &wire.SnapshotFetch{Index: d.index(), After: d.after},
+		Fetch: &wire.SnapshotFetch{Index: d.index(), After: d.after, Lost: d.lost},
 	}})
+	d.lost = false
 	return d.due
+}
+
+func (n *Node) stillWants(d *download) bool {
+	status := n.raft.BasicStatus()
+	return status.GetTerm() == d.offer.GetTerm() && status.GetCommit() < d.index()
 }
 
 func (n *Node) takeChunk(p *peer, chunk *wire.SnapshotChunk) {
 	d := n.download
-	if d == nil || p.id != d.offer.GetFrom() || chunk.Index != d.index() || !bytes.Equal(chunk.After, d.after) {
+	if d == nil || p.id != d.offer.GetFrom() || chunk.Index != d.index() {
+		return
+	}
+	isNext := func(c *wire.SnapshotChunk) bool { return bytes.Equal(c.After, d.after) }
+	if !isNext(chunk) {
+		if len(chunk.Rows) > 0 {
+			d.early = append(slices.Delete(d.early, 0, len(d.early)/chunksInFlight), chunk)
+		}
+		return
+	}
+	if d.lost = len(chunk.Rows) == 0 && !chunk.Last; d.lost {
+		d.fetches, d.due = 0, n.now()
 		return
 	}
 	n.store.Stage(chunk.Rows)
 	if !chunk.Last {
 		d.after, d.fetches, d.due = chunk.Rows[len(chunk.Rows)-1].Key, 0, n.now()
+		if i := slices.IndexFunc(d.early, isNext); i >= 0 {
+			n.takeChunk(p, d.early[i])
+		}
 		return
 	}
 	// Raft installs the staged rows during the drain, if it still wants them.

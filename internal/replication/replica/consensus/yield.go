@@ -2,7 +2,7 @@ package consensus
 
 // Yield is Resign, if the other replicas could go on without this one.
 func (n *Node) Yield(reason string) {
-	if n.replaceable(n.writeTime() + fullMargin) {
+	if n.replaceable(anySpeed) {
 		n.Resign(reason)
 	}
 }

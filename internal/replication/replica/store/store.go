@@ -177,7 +177,10 @@ func (s *Store) Empty() bool { return s.state.Last.GetIndex() == 0 }
 func (s *Store) Clock() []byte { return s.state.Clock }
 
 // SetClock saves a checkpoint of site time, which is not replicated.
-func (s *Store) SetClock(checkpoint []byte) { s.state.Clock, s.urgent = checkpoint, true }
+// Unless it is urgent, it waits for a write that is needed anyway.
+func (s *Store) SetClock(checkpoint []byte, urgent bool) {
+	s.state.Clock, s.urgent = checkpoint, s.urgent || urgent
+}
 
 // Full reports whether the disk is nearly full. A file system that cannot tell
 // never is.
