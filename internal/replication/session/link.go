@@ -22,6 +22,9 @@ const (
 // which takes about 200 ms, before the link itself is suspected.
 const triesBeforeDetour = 3
 
+// Scripts may only be slow to cross, and copies of them would jam a narrow link. So their way is suspected only once its proof is as old as bulkPatience.
+const bulkPatience = Timeout * 2 / 3
+
 // A link is what a table knows of one peer, across sessions.
 type link struct {
 	table *Table
@@ -165,15 +168,19 @@ func (l *link) send(to core.Addr, segment *wire.Segment, relayed bool, now core.
 		envelope.Stamp = &wire.Stamp{Wall: int64(config.World.Wall())}
 	}
 	// Only the driving end suspects, or thousands of agents would add to a busy leader's load.
-	if l.drives() && l.addr.Partner() == 0 && l.unanswered() >= triesBeforeDetour {
+	if l.drives() && l.addr.Partner() == 0 && l.unanswered(now) >= triesBeforeDetour {
 		config.Suspect(to)
 	}
 	config.World.Send(to, envelope)
 }
 
-func (l *link) unanswered() int {
-	if l.session != nil {
-		return l.session.retries
+func (l *link) unanswered(now core.Time) int {
+	switch s := l.session; {
+	case s == nil:
+		return l.hellos
+	case s.out.window.ofAgent && s.out.bytes > cheapBytes && now.Sub(s.proof) < bulkPatience:
+		return 0
+	default:
+		return s.retries
 	}
-	return l.hellos
 }

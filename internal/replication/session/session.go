@@ -78,6 +78,7 @@ func (s *Session) deliver(segment *wire.Segment, now core.Time) {
 		sample := max(now.Sub(echo)-time.Duration(segment.Held), 0)
 		s.roundTrip = max(sample, s.roundTrip-s.roundTrip/8)
 		s.proof, s.retries = echo, 0
+		s.out.window.path = min(s.out.window.path, sample)
 	}
 	s.out.acknowledge(segment.Ack, s.proof, now)
 	if !l.relayed {
@@ -138,7 +139,11 @@ func (s *Session) expiresAt() core.Time {
 // retry returns how long to wait for an answer.
 func (s *Session) retry() time.Duration {
 	if s.link.relayed {
-		return s.link.table.carrier.Patience() << min(s.retries/2, mostDoublings)
+		patience := s.link.table.carrier.Patience()
+		if s.out.window.binds && s.out.bytes > cheapBytes {
+			patience += quickAck + 2*s.roundTrip // The window lets so long a queue form.
+		}
+		return patience << min(s.retries/2, mostDoublings)
 	}
 	return 2*s.roundTrip + min(leastRetry<<min(s.retries, 8), mostRetry)
 }

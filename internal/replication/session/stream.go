@@ -115,7 +115,13 @@ func (o *outbox) next(now core.Time) *chunk {
 		c.sentAt = now
 		return c
 	}
-	if len(o.queue)+len(o.rest) == 0 || o.bytes >= o.window.bytes() || len(o.flight) >= windowSegments {
+	if len(o.queue)+len(o.rest) == 0 {
+		return nil
+	}
+	if o.window.ofAgent {
+		o.window.bind(len(o.rest) > 0 || proto.Size(o.queue[0]) > bulkBytes, now)
+	}
+	if o.bytes >= o.window.bytes() || len(o.flight) >= windowSegments {
 		return nil
 	}
 	if len(o.flight) == 0 {
@@ -138,7 +144,7 @@ func (o *outbox) cut() *chunk {
 			if o.weighed && size <= most {
 				weight += core.Weight(&wire.Segment{Messages: o.queue[n : n+1]})
 			}
-			if c.bytes+size > most || weight > SegmentBytes {
+			if c.bytes+size > most || weight > SegmentBytes || !o.window.binds && size > bulkBytes {
 				break
 			}
 			c.bytes += size

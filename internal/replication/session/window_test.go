@@ -49,3 +49,30 @@ func TestANarrowLinkKeepsItsSessionHoweverDistantThePeer(t *testing.T) {
 		}
 	}
 }
+
+func TestAgentsKeepTheirSessionsWhileScriptsShareANarrowLink(t *testing.T) {
+	const agents, scripts, size = 16, 8, 1 << 20
+	for _, settings := range []string{"", "agents_per_relay = 16"} {
+		for _, bandwidth := range []float64{600e3, 2.5e6, 12e6} {
+			tr, freeAt := newTree(t, agents, settings), core.Time(0)
+			tr.delay = func(h hop) time.Duration {
+				if h.from != leaderAddr {
+					return time.Millisecond
+				}
+				freeAt = max(tr.now, freeAt).Add(core.DurationOf(float64(proto.Size(h.envelope)) / bandwidth))
+				return freeAt.Sub(tr.now)
+			}
+			for i := range scripts {
+				tr.leader.say(agentAt(agents-i).Peer, note(1, 1, size))
+			}
+			tr.run(core.DurationOf(1.5 * scripts * size / bandwidth))
+			arrived := 0
+			for i := range scripts {
+				arrived += len(tr.nodes[agentAt(agents-i)].received)
+			}
+			if arrived != scripts || tr.leader.closes > 0 {
+				t.Errorf("with %q and %g bytes a second, %d scripts arrived and %d sessions ended", settings, bandwidth, arrived, tr.leader.closes)
+			}
+		}
+	}
+}

@@ -16,31 +16,52 @@ import (
 )
 
 // A launch copies its script to the log and to an agent, and one short command can
-// make an array that fills the cluster. So starts wait, in order, while scriptsInFlight
+// make an array that fills the cluster. So starts wait, in order, while too many
 // bytes are on their way, or the batch has named enough nodes. A pass looks again after dispatchPause.
+//
+// A script must arrive by its start's deadline, however narrow the link. So the limit grows
+// while it is reached and starts are prompt, and shrinks while they are tardy.
 const (
-	scriptsInFlight = 8 << 20
-	dispatchPause   = 10 * time.Millisecond
+	leastInFlight, firstInFlight, mostInFlight = 256 << 10, 512 << 10, 8 << 20
+
+	promptStart, tardyStart = core.StartDeadline / 10, core.StartDeadline / 2
+	dispatchPause           = 10 * time.Millisecond
 )
 
 // A dispatcher counts the scripts whose start has been ordered and not confirmed.
 type dispatcher struct {
 	sent  []sentScript
 	bytes int
-	timer timers.Timer
+	// leeway is what the limit has over firstInFlight.
+	leeway int
+	// lookedAt is when all that are listed were last known to be on their way.
+	lookedAt core.Time
+	timer    timers.Timer
 }
 
 type sentScript struct {
 	run   *fleet.Run
 	bytes int
-	// From until on it can no longer start, even if its agent is silent.
-	until core.Time
+	at    core.Time
 }
 
-// inFlight forgets the scripts that have arrived, and returns the size of the rest.
+func (d *dispatcher) limit() int { return firstInFlight + d.leeway }
+
+// inFlight forgets the scripts that have arrived or can no longer start, and returns the size of the rest.
 func (d *dispatcher) inFlight(now core.Time) int {
-	d.sent = slices.DeleteFunc(d.sent, func(s sentScript) bool { return launched(s.run) || s.until <= now })
-	d.bytes = 0
+	limit := d.limit()
+	d.sent = slices.DeleteFunc(d.sent, func(s sentScript) bool {
+		switch took := now.Sub(s.at); {
+		case !launched(s.run) && took < core.StartDeadline:
+			return false
+		case d.lookedAt.Sub(s.at) > tardyStart:
+			limit -= s.bytes / 2
+		case took < promptStart && d.bytes >= d.limit():
+			limit += s.bytes / 2
+		}
+		return true
+	})
+	d.leeway, d.lookedAt, d.bytes = min(max(limit, leastInFlight), mostInFlight)-firstInFlight, now, 0
 	for _, s := range d.sent {
 		d.bytes += s.bytes
 	}
@@ -75,7 +96,7 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 
 func (c *Child) mayDispatch() bool {
 	d := &c.dispatcher
-	return (d.bytes < scriptsInFlight || d.inFlight(c.env.Now()) < scriptsInFlight) && c.fleet.MayName()
+	return (d.bytes < d.limit() || d.inFlight(c.env.Now()) < d.limit()) && c.fleet.MayName()
 }
 
 // launch reports whether the nodes were there.
@@ -90,7 +111,7 @@ func (c *Child) launch(j *job, take []int32) bool {
 		return false
 	}
 	if d := &c.dispatcher; size > 0 {
-		d.sent, d.bytes = append(d.sent, sentScript{run, size, now.Add(core.StartDeadline)}), d.bytes+size
+		d.sent, d.bytes = append(d.sent, sentScript{run, size, now}), d.bytes+size
 	}
 	c.markRunning(j, run, now)
 	return true

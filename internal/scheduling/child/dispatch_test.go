@@ -3,10 +3,14 @@ package child
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -33,7 +37,30 @@ func TestLargeScriptsAreLaunchedAFewAtATimeAndInOrder(t *testing.T) {
 			t.Fatalf("at %g s, %d starts were ordered, want %d", seconds, len(sent), want)
 		}
 	}
-	wantOrdered(0, scriptsInFlight/jobspec.MaxScript)
+	r.dispatcher.leeway = mostInFlight - firstInFlight
+	wantOrdered(0, mostInFlight/jobspec.MaxScript)
 	wantOrdered(1, 0)
-	wantOrdered(core.StartDeadline.Seconds(), 16-scriptsInFlight/jobspec.MaxScript)
+	wantOrdered(core.StartDeadline.Seconds(), 16-mostInFlight/jobspec.MaxScript)
+}
+
+func TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime(t *testing.T) {
+	const size = 1_000_000
+	for _, bandwidth := range []float64{600e3, 2.5e6, 1e9} {
+		var d dispatcher
+		var arrivals timers.Queue
+		var freeAt core.Time
+		for now := zero; now < zero.Add(time.Minute); now = now.Add(dispatchPause) {
+			for arrivals.Run(now); d.inFlight(now) < d.limit(); {
+				run := &fleet.Run{}
+				d.sent, freeAt = append(d.sent, sentScript{run, size, now}), max(now, freeAt).Add(core.DurationOf(size/bandwidth))
+				arrivals.Set(&timers.Timer{}, freeAt, func() { run.Status = &wire.RunStatus{Started: 1} })
+			}
+			if late := freeAt.Sub(now); late >= core.StartDeadline {
+				t.Fatalf("at %g bytes a second, a script takes %v", bandwidth, late)
+			}
+		}
+		if bandwidth == 1e9 && d.limit() != mostInFlight {
+			t.Errorf("a wide link is given only %d bytes", d.limit())
+		}
+	}
 }
