@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -40,5 +41,27 @@ func TestASmallRequestCannotHaveAHugeAnswer(t *testing.T) {
 	answer := must(client.SubmitBatch(t.Context(), batch))
 	if size, last := proto.Size(answer), answer.Results[repeats-1].Job; size > endpoint.MaxAnswerBytes || last.Id != wide.Id {
 		t.Errorf("the batch's answer has %d bytes, and ends with job %d", size, last.Id)
+	}
+}
+
+func TestUnreadAnswersCountAgainstTheirUser(t *testing.T) {
+	large := &tuttiv1.StatusResponse{Name: strings.Repeat("n", 20<<20)}
+	g := newGroup(t, func(call *core.Call) { reply(call, large) })
+	ask := func(user string) *http.Response {
+		client, url := g.http(g.user(user, false), 1)
+		return must(client.Post(url+"/tutti.v1.Scheduler/Status", "application/proto", nil))
+	}
+	answered := 0
+	for range 12 {
+		response := ask("ann")
+		defer response.Body.Close()
+		if response.StatusCode == http.StatusOK {
+			answered++
+		}
+	}
+	others := ask("bob")
+	defer others.Body.Close()
+	if answered != 8 || others.StatusCode != http.StatusOK {
+		t.Errorf("%d answers are left unread, and another user is told %s", answered, others.Status)
 	}
 }

@@ -64,12 +64,10 @@ func (g *Gateway) exchange(ctx context.Context, l *lane, owner string, requests 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	case ok := <-served:
-		info, _ := connect.CallInfoForServerContext(ctx)
 		if !ok {
-			info.ResponseHeader().Set(endpoint.RetryHeader, retryAfter)
-			g.metrics.refusals.WithLabelValues(byOverload).Inc()
-			return nil, overloaded(user)
+			return nil, g.shed(ctx, user)
 		}
+		info, _ := connect.CallInfoForServerContext(ctx)
 		for _, a := range answers {
 			g.metrics.countFailure(a.err)
 		}

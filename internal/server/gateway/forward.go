@@ -36,7 +36,7 @@ func (g *Gateway) newForwarders() []*httputil.ReverseProxy {
 		ForceAttemptHTTP2:     true,
 		DisableCompression:    true,
 		ResponseHeaderTimeout: 30 * time.Second,
-		HTTP2:                 &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second},
+		HTTP2:                 &http.HTTP2Config{SendPingTimeout: time.Second, PingTimeout: 2 * time.Second, MaxReceiveBufferPerStream: 2 * largeWrite},
 		TLSHandshakeTimeout:   2 * time.Second,
 		DialContext:           (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
 		IdleConnTimeout:       10 * time.Second,
@@ -66,11 +66,14 @@ func forwardedCaller(header http.Header) pki.Identity {
 	return pki.Identity{User: user, Admin: header.Get(adminHeader) == "true", Generation: generation}
 }
 
+func isCall(r *http.Request) bool {
+	return strings.HasPrefix(r.URL.Path, "/"+tuttiv1connect.SchedulerName+"/")
+}
+
 // forward passes a call to the leader, if that is another replica, so that a client
 // as simple as curl may ask any. It reports whether it did.
 func (g *Gateway) forward(w http.ResponseWriter, r *http.Request) bool {
-	if r.Header.Get(endpoint.ForwardHeader) == endpoint.ForwardNo ||
-		!strings.HasPrefix(r.URL.Path, "/"+tuttiv1connect.SchedulerName+"/") {
+	if r.Header.Get(endpoint.ForwardHeader) == endpoint.ForwardNo || !isCall(r) {
 		return false
 	}
 	for waited := time.Duration(0); g.leader.Load() == 0 && waited < electionWait; waited += electionPoll {

@@ -44,7 +44,8 @@ type Gateway struct {
 	metrics    metrics
 	// monitored holds the paths that a monitor may ask for.
 	monitored map[string]bool
-	budget    *admit.Budget
+	// budget is for requests.
+	budget, answers *admit.Budget
 	// longListings has a key for each user whose last listing had over longListing jobs.
 	longListings sync.Map
 	mux          *http.ServeMux
@@ -67,6 +68,7 @@ func New(credential *pki.Credential, s *site.Site, log *slog.Logger, wake func()
 		monitored:  map[string]bool{},
 		lanes:      newLanes(wake),
 		budget:     admit.NewBudget(memoryBudget),
+		answers:    admit.NewBudget(answerBudget),
 		mux:        http.NewServeMux(),
 		errors:     connecthttp.NewErrorWriter(),
 	}
@@ -153,6 +155,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer end()
 	v := &visit{caller: caller, over: over}
 	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+	if isCall(r) {
+		w = impatientWriter{w, readerPatience}
+	}
 	if forwarded || !g.forward(w, r) {
 		g.serveHere(w, r, caller)
 	}

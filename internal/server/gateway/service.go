@@ -27,8 +27,14 @@ func one[Response proto.Message](ctx context.Context, g *Gateway, l *lane, owner
 	}
 	// Only a question can have so large an answer, so nothing has been changed.
 	response := answers[0].build()
-	if proto.Size(response) > endpoint.MaxAnswerBytes {
+	size := proto.Size(response)
+	if size > endpoint.MaxAnswerBytes {
 		return none, connect.Errorf(connect.CodeResourceExhausted, "the answer would pass %d MiB: ask about fewer jobs", endpoint.MaxAnswerBytes>>20)
+	}
+	if l != &g.lanes.changes {
+		if err := g.claimAnswer(ctx, size); err != nil {
+			return none, err
+		}
 	}
 	return response.(Response), nil
 }

@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"testing"
+	"time"
+)
+
+func TestAClientThatStopsReadingIsCutOff(t *testing.T) {
+	result := make(chan error, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		_, err := impatientWriter{w, 100 * time.Millisecond}.Write(make([]byte, 128<<20))
+		result <- err
+	}))
+	defer server.Close()
+	response, err := server.Client().Get(server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	select {
+	case err = <-result:
+	case <-time.After(30 * time.Second):
+	}
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the write has ended with %v, or not at all", err)
+	}
+}
