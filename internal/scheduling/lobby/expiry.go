@@ -94,7 +94,26 @@ func (l *Lobby) beginRound() {
 	r := &round{cutoff: l.env.Now().Add(-l.site.Policy.Keep), staying: map[uint64]bool{}}
 	l.expiry.round = r
 	l.expiry.spare(l.host.Unheard()...)
-	l.expireAll(r, l.oldJobs, 0, func() { l.expireAll(r, l.oldArrays, 0, l.awaitRound) })
+	l.expireAll(r, l.oldJobs, 0, func() { l.expireAll(r, l.oldArrays, 0, l.expireBases) })
+}
+
+// expireBases ends a round. It removes the expired jobs' texts that other scripts were stowed against.
+func (l *Lobby) expireBases() {
+	estate := l.Scripts.Estate()
+	if estate == nil {
+		l.awaitRound()
+		return
+	}
+	var err error
+	var settle func()
+	settle = func() {
+		if err != nil || l.Scripts.Settle(estate) {
+			l.awaitRound()
+		} else {
+			l.env.WhenSaved(settle)
+		}
+	}
+	l.env.Browse(func(archive core.Archive) { err = estate.Search(archive, l.group) }, settle)
 }
 
 // expireAll removes what a finder finds, a slice in each batch, and then calls done.

@@ -6,6 +6,7 @@ package stowage
 
 import (
 	"cmp"
+	"math"
 
 	"google.golang.org/protobuf/proto"
 
@@ -34,16 +35,18 @@ type Stowage struct {
 	// recent has the bases that this leader has lately used, by user and latest first, and known has them by number.
 	recent map[string][]*base
 	known  map[uint64]*base
+	// No base after lastOrphan is one.
+	lastOrphan uint64
 }
 
 // New does not use env.
 func New(env core.SchedulerEnv) *Stowage {
-	return &Stowage{env: env, recent: map[string][]*base{}, known: map[uint64]*base{}}
+	return &Stowage{env: env, recent: map[string][]*base{}, known: map[uint64]*base{}, lastOrphan: math.MaxUint64 - 1}
 }
 
 // Stow saves the scripts of a new job or array, and returns its spec with stubs.
 func (s *Stowage) Stow(id uint64, spec *tuttiv1.JobSpec) *tuttiv1.JobSpec {
-	row, number := &rows.StowedScripts{}, id/core.MaxGroups<<16
+	row, number := &rows.StowedScripts{}, id/core.MaxGroups<<textBits
 	pack := func(part *tuttiv1.Script) *rows.StowedText {
 		text, _ := proto.MarshalOptions{Deterministic: true}.Marshal(part) // It came encoded.
 		number++
@@ -189,9 +192,11 @@ func (s *Stowage) Size(id uint64) (size int) {
 
 // Drop removes a job's scripts, and the bases that no other needs.
 func (s *Stowage) Drop(id uint64) {
-	for _, script := range s.stowed(id) {
-		s.release(script.Env.Base)
-		s.release(script.Rest.Base)
+	for number, text := range textsOf(id, s.stowed(id)) {
+		s.release(text.Base)
+		if text.Base == number {
+			s.orphan(number)
+		}
 		s.env.Delete(core.NumberKey(scriptTable, id))
 	}
 }
