@@ -123,15 +123,15 @@ func checkArray(spec *tuttiv1.JobSpec) error {
 		return err
 	}
 	underway := min(len(indices), cmp.Or(int(spec.Array.Throttle), MaxTasks))
-	if each := scriptBytes(spec); len(spec.Pieces) > 1 && underway*each > maxEnsembleBytes {
+	if each := ScriptBytes(spec); len(spec.Pieces) > 1 && underway*each > maxEnsembleBytes {
 		return fmt.Errorf("each task has %d bytes of scripts and environment, so at most %d may be under way at once: "+
 			"give the array a throttle, as in %%%[2]d", each, maxEnsembleBytes/each)
 	}
 	return checkSize("the array, with a name, comment and pieces for each task,", len(indices)*proto.Size(TaskSpec(spec)), maxTaskBytes)
 }
 
-// scriptBytes is the size of what the pieces that have scripts are sent.
-func scriptBytes(spec *tuttiv1.JobSpec) (bytes int) {
+// ScriptBytes is the size of what the pieces that have scripts are sent.
+func ScriptBytes(spec *tuttiv1.JobSpec) (bytes int) {
 	for i, piece := range spec.Pieces {
 		most := 0
 		if piece.Script != nil {

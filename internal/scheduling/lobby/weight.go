@@ -1,6 +1,8 @@
 package lobby
 
 import (
+	"cmp"
+
 	"connectrpc.com/connect/v2"
 	"google.golang.org/protobuf/proto"
 
@@ -63,7 +65,22 @@ func (l *Lobby) arrayWeight(spec *tuttiv1.JobSpec) int {
 			weight += len(d.Indices) + len(indices)*dependencyWeight
 		}
 	}
-	return weight
+	return weight + l.moreCopies(spec, len(indices))*jobspec.ScriptBytes(spec)
+}
+
+// moreCopies returns how many of an array's scripts its clusters may have, beyond one. Each hold has its own.
+func (l *Lobby) moreCopies(spec *tuttiv1.JobSpec, tasks int) int {
+	if l.group != core.ParentGroup || jobspec.Singleton(spec) {
+		return 0
+	}
+	if len(spec.Pieces) == 1 {
+		nodes := 1
+		for _, c := range l.site.Clusters {
+			nodes = max(nodes, len(c.Nodes))
+		}
+		tasks = min(tasks, nodes)
+	}
+	return min(tasks, cmp.Or(int(spec.Array.Throttle), tasks)) - 1
 }
 
 // countArray adds an array to its owner's weight and namesakes, or with a sign of -1 takes it off.
