@@ -6,13 +6,11 @@ import (
 	"tutti/internal/contract/tether"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/pilot"
+	"tutti/internal/scripts/tunnel"
 )
 
-// A job keeps its nodes for up to deliveryTime for what a script that has completed has sent, and lastWordsTime for any other's.
-const (
-	deliveryTime  = 10 * time.Minute
-	lastWordsTime = 20 * time.Second
-)
+// deliveryTime is how long a job may keep its nodes for what a script that has completed has sent.
+const deliveryTime = 10 * time.Minute
 
 // boards returns the ways to the bridge's replicas for a visit, which begin as any call does.
 func (f *flight) boards(passage *wire.Passage) []tether.Dialer {
@@ -27,18 +25,14 @@ func (f *flight) boards(passage *wire.Passage) []tether.Dialer {
 
 // deliverLastWords keeps the job's nodes until the tunnels are empty. A script that was stopped may have nobody left to hear it.
 func (f *flight) deliverLastWords() {
-	if state := f.scripts.state; pilot.ByItself(state.GetOutcome()) && !state.Killed {
-		select {
-		case <-f.scripts.DrainTunnels():
-		case <-time.After(lastWordsTime):
-		}
+	if state := f.scripts.state; pilot.ByItself(state.GetOutcome()) && !state.Killed && f.deliversUntil == 0 {
+		<-f.scripts.DrainTunnels()
 	}
 }
 
 // isDelivering reports whether a script that has completed still has bytes in its tunnels. Its bridge then leaves it its job.
 func (f *flight) isDelivering(state *wire.ShareState) bool {
-	completed := state.GetPhase() == wire.ShareState_PHASE_ENDED && state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !state.Killed
-	if f.deliversUntil == 0 && completed && f.scripts != nil && len(f.scripts.order.GetSetting().GetMeeting().GetSites()) > 0 {
+	if f.deliversUntil == 0 && tunnel.Completed(state) && f.scripts != nil && len(f.scripts.order.GetSetting().GetMeeting().GetSites()) > 0 {
 		f.deliversUntil = f.Now().Add(deliveryTime)
 		drained := f.scripts.DrainTunnels()
 		go func() {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -21,8 +22,10 @@ import (
 const (
 	// mostConnections bounds those of one piece, in and out.
 	mostConnections = 4096
-	// linger is how long a script's last bytes wait for a far piece that is out of reach.
+	// linger is how long a completed script's last bytes wait for a far piece that is out of reach.
 	linger = time.Hour
+	// shortLinger is all that those of any other have, whose partners are being stopped.
+	shortLinger = 20 * time.Second
 )
 
 // Boards gives the ways to a cluster's replicas.
@@ -43,6 +46,8 @@ type End struct {
 	running, life  context.Context
 	stop, finish   context.CancelFunc
 	places, memory *semaphore.Weighted
+
+	completed atomic.Bool
 
 	mu sync.Mutex
 	// visitors has the latest tunnel from each far piece.
@@ -67,10 +72,22 @@ func NewEnd(order *wire.StartShare, boards Boards) *End {
 	return e
 }
 
+// Completed reports whether a script has come to its own good end, so that its partners go on.
+func Completed(state *wire.ShareState) bool {
+	return state.GetPhase() == wire.ShareState_PHASE_ENDED && state.Outcome == wire.Outcome_OUTCOME_COMPLETED && !state.Killed
+}
+
+// Follow takes a state of the script's.
+func (e *End) Follow(state *wire.ShareState) { e.completed.Store(Completed(state)) }
+
 // Close follows the script's end. It returns once the far pieces have all that the script wrote, have ended, or have long been out of reach.
 func (e *End) Close() {
 	defer e.finish()
-	go e.giveUpIfAlone()
+	if e.completed.Load() {
+		go e.giveUpIfAlone()
+	} else {
+		defer time.AfterFunc(shortLinger, e.finish).Stop()
+	}
 	e.stop()
 	if e.places.Acquire(e.life, mostConnections) != nil {
 		return

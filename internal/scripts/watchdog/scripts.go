@@ -276,7 +276,7 @@ func (s *Scripts) News() []*wire.ShareState {
 		}
 		s.mu.Unlock()
 	}
-	return s.takeNews()
+	return s.tellTunnels(s.takeNews())
 }
 
 func (s *Scripts) isClosed() bool {

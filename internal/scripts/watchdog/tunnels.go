@@ -50,6 +50,16 @@ func (s *Scripts) withTunnels(order *wire.StartShare) *wire.StartShare {
 	return order
 }
 
+// tellTunnels returns the news that it is given.
+func (s *Scripts) tellTunnels(news []*wire.ShareState) []*wire.ShareState {
+	for _, state := range news {
+		if end := s.tunnels[state.Share]; end != nil {
+			end.Follow(state)
+		}
+	}
+	return news
+}
+
 func (s *Scripts) closeTunnels(share uint64) {
 	if end := s.tunnels[share]; end != nil {
 		delete(s.tunnels, share)
