@@ -256,7 +256,7 @@ func TestAnExitWithZeroCountsForNothingAfterANodeHasKilledTheScriptsTasks(t *tes
 	}
 }
 
-func TestAScriptThatFailsInACutBetweenItsNodesHasLostOne(t *testing.T) {
+func TestAScriptThatFailsInACutBetweenItsNodesIsInDoubt(t *testing.T) {
 	for code, want := range []wire.Outcome{completed, nodeFailure} {
 		for cutOff := range 2 {
 			for _, length := range []time.Duration{25 * time.Second, 3 * time.Minute} {
@@ -270,7 +270,29 @@ func TestAScriptThatFailsInACutBetweenItsNodesHasLostOne(t *testing.T) {
 				w.connectAll()
 				w.pass(10 * time.Second)
 				w.wantEnded(job1, want)
+				if got := w.status(job1); (got.Basis == wire.Basis_BASIS_TWO_READINGS) != (code != 0) {
+					t.Errorf("after an exit with %d it is %v", code, got)
+				}
 			}
+		}
+	}
+}
+
+func TestAScriptThatFailsForANodeThatHasDiedIsInNoDoubt(t *testing.T) {
+	for _, reboots := range []bool{false, true} {
+		w := newWorld(t, newCluster(2, 1, 1))
+		actors := withActors(w)
+		plot{limit: time.Hour, exit: 10 * time.Second, code: 1}.begin(w, actors)
+		w.pass(time.Second)
+		w.restart(w.hosts[1])
+		actors[1].dead, actors[0].state.Unreached = true, true
+		if w.pass(time.Minute); reboots {
+			w.connectAll()
+		}
+		w.pass(2 * time.Minute)
+		w.wantEnded(job1, nodeFailure)
+		if got := w.status(job1); got.Basis == wire.Basis_BASIS_TWO_READINGS {
+			t.Errorf("it would be held: %v", got)
 		}
 	}
 }

@@ -80,12 +80,15 @@ func (r *Run) cause(presumed *rows.FleetLosses) *wire.End {
 	}
 }
 
+// failedInACut is the detail of a failure that may be the script's own, or the network's.
+const failedInACut = "its script failed while its nodes were cut off from each other"
+
 // cut returns the loss to which a script's failure is put down if it could not reach all of its nodes, or nil.
 func (r *Run) cut() *wire.End {
 	if !r.row.Unreached {
 		return nil
 	}
-	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Own.At, Detail: "its script failed while its nodes were cut off from each other", CostsTry: true}
+	return &wire.End{Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, At: r.row.Own.At, Detail: failedInACut, CostsTry: true}
 }
 
 // dateMiss returns a failure to start, which may be nil, as of when the run's work could have felt it.
@@ -160,6 +163,9 @@ func (r *Run) basis(cause *wire.End) wire.Basis {
 	unheard := func(s *share) bool { return s.row.Presumed != nil && !s.row.Dead }
 	if jobspec.Lost(cause.Outcome) && (r.row.Traceless || slices.ContainsFunc(r.lost, unheard)) {
 		return wire.Basis_BASIS_SILENCE
+	}
+	if cause.Detail == failedInACut {
+		return wire.Basis_BASIS_TWO_READINGS
 	}
 	return wire.Basis_BASIS_UNSPECIFIED
 }
