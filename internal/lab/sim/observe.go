@@ -71,6 +71,7 @@ func (s observedScheduler) Start() {
 	s.life.ledAt = s.life.sim.now
 	s.life.sim.logf("%s starts its scheduler", s.life.actor.name)
 	s.scheduler.Start()
+	s.life.work = 0 // The followers have been told to wait for it.
 }
 
 func (s observedScheduler) Serve(call *core.Call) { s.scheduler.Serve(call) }
@@ -82,6 +83,7 @@ type observedEnv struct {
 }
 
 func (e *observedEnv) Put(key core.Key, row proto.Message) {
+	e.life.work++
 	if key.Live() {
 		e.life.rows[key] = true
 	}
@@ -89,6 +91,7 @@ func (e *observedEnv) Put(key core.Key, row proto.Message) {
 }
 
 func (e *observedEnv) Delete(key core.Key) {
+	e.life.work++
 	delete(e.life.rows, key)
 	e.SchedulerEnv.Delete(key)
 }

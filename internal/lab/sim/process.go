@@ -47,6 +47,8 @@ type life struct {
 	// ledAt is when its latest scheduler started, and rows are the newest one's live rows.
 	ledAt core.Time
 	rows  map[core.Key]bool
+	// work is what its present batch has done.
+	work int
 }
 
 func (f *full) newProcess(addr core.Addr) *process {
