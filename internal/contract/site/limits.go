@@ -1,6 +1,10 @@
 package site
 
-import "tutti/internal/text/tomlfile"
+import (
+	"math"
+
+	"tutti/internal/text/tomlfile"
+)
 
 // By default one user may fill the largest queue that is known to fit in memory,
 // and submit about as fast as a scheduler can save.
@@ -33,6 +37,21 @@ func (p *Policy) MaxMemory(user string) int {
 		return max(jobs, defaultMaxJobs) * memoryPerJob
 	}
 	return min(defaultMaxJobs*memoryPerJob, p.MachineMemory/usersPerMachine)
+}
+
+// WholeMemory is MaxMemory for all users together. It is half of the machine's, or enough for any higher max_jobs beside that.
+func (p *Policy) WholeMemory() int {
+	if p.MachineMemory == 0 {
+		return math.MaxInt
+	}
+	most := p.maxJobs.usual
+	for _, jobs := range p.maxJobs.byUser {
+		most = max(most, jobs)
+	}
+	if most <= defaultMaxJobs {
+		return p.MachineMemory / 2
+	}
+	return p.MachineMemory/2 + 2*most*memoryPerJob
 }
 
 // MaxRate returns how many requests a user may make of each scheduler in a second,

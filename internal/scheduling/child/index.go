@@ -19,7 +19,8 @@ type jobIndex struct {
 	byUser map[string]*[]*job
 	count  int
 	// weights adds up those of each user's jobs.
-	weights map[string]int
+	weights     map[string]int
+	wholeWeight int
 	// lingering has, by user, the jobs that have finished but still have nodes or a fence.
 	lingering map[string]map[uint64]bool
 }
@@ -79,7 +80,7 @@ func (x *jobIndex) add(j *job) {
 	}
 	p[offset], j.index, *own = j, len(*own), append(*own, j)
 	x.count++
-	x.weights[j.spec.User] += lobby.Weight(core.GroupOf(j.ID), j.spec)
+	x.weigh(j, 1)
 	x.note(j)
 }
 
@@ -107,11 +108,17 @@ func (x *jobIndex) remove(j *job) {
 	jobs[j.index], jobs[last].index = jobs[last], j.index
 	jobs[last], *own = nil, jobs[:last]
 	delete(x.lingering[j.spec.User], j.ID)
-	x.weights[j.spec.User] -= lobby.Weight(core.GroupOf(j.ID), j.spec)
+	x.weigh(j, -1)
 	if last == 0 {
 		delete(x.weights, j.spec.User)
 		delete(x.lingering, j.spec.User)
 		delete(x.byUser, j.spec.User)
 	}
 	x.count--
+}
+
+func (x *jobIndex) weigh(j *job, sign int) {
+	weight := sign * lobby.Weight(core.GroupOf(j.ID), j.spec)
+	x.weights[j.spec.User] += weight
+	x.wholeWeight += weight
 }

@@ -53,6 +53,8 @@ func (c host) Unfinished(user string) int { return c.jobs.unfinished(user) }
 
 func (c host) Weight(user string) int { return c.jobs.weights[user] }
 
+func (c host) WholeWeight() int { return c.jobs.wholeWeight }
+
 func (c host) Archived(id uint64) *tuttiv1.Summary {
 	if row := c.findJob(id); row != nil {
 		return viewOfRow(row).summary(outlook{})

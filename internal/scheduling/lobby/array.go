@@ -34,6 +34,8 @@ type array struct {
 	// underway has the tasks that it found promised or running, and waiting says that it found others unfinished.
 	underway []uint64
 	waiting  bool
+	// taskWeight is zero until it is needed.
+	taskWeight int
 }
 
 // createArray gives the array the ticket's dependencies, and each task its hold.

@@ -12,6 +12,7 @@ import (
 type growth struct {
 	byJob  map[uint64]grown
 	byUser map[string]int
+	whole  int
 }
 
 type grown struct {
@@ -30,11 +31,13 @@ func (g *growth) add(id uint64, user string, weight int) {
 	}
 	g.byJob[id] = grown{user, g.byJob[id].weight + weight}
 	g.byUser[user] += weight
+	g.whole += weight
 }
 
 func (g *growth) drop(id uint64) {
 	if was, ok := g.byJob[id]; ok {
 		g.byUser[was.user] -= was.weight
+		g.whole -= was.weight
 		delete(g.byJob, id)
 	}
 }

@@ -60,6 +60,8 @@ type Host interface {
 	Unfinished(user string) int
 	// Weight adds up the [Weight] of a user's live jobs.
 	Weight(user string) int
+	// WholeWeight does so for all users.
+	WholeWeight() int
 	// Archived describes any other job, or returns nil.
 	Archived(id uint64) *tuttiv1.Summary
 	// HadScript reports whether such a job had one of its own.
@@ -166,9 +168,11 @@ type Lobby struct {
 	arrays    map[uint64]*array
 	// arrayWeights adds up those of each user's arrays, without their tasks.
 	arrayWeights map[string]int
-	growth       growth
-	chores       chores
-	sweeps       sweeps
+	// allArrays is their sum.
+	allArrays int
+	growth    growth
+	chores    chores
+	sweeps    sweeps
 	// watches has an entry for each job, anywhere, whose end is awaited here.
 	watches map[uint64]*watch
 	// ends lists the watches whose end is yet to be passed on. That, or reseating, has gone on since behindSince.

@@ -94,6 +94,7 @@ func (l *Lobby) countArray(a *array, sign int) {
 		registrar.Register(a.row.User, *a.row.Name, a.row.Id, sign > 0)
 	}
 	l.arrayWeights[a.row.User] += sign * int(a.row.Weight)
+	l.allArrays += sign * int(a.row.Weight)
 	if l.arrayWeights[a.row.User] == 0 {
 		delete(l.arrayWeights, a.row.User)
 	}
@@ -115,16 +116,31 @@ func (l *Lobby) weightOf(spec *tuttiv1.JobSpec) int {
 
 func (l *Lobby) affords(user string, more int) error {
 	has := l.host.Weight(user) + l.arrayWeights[user] + l.growth.byUser[user]
+	all := l.host.WholeWeight() + l.allArrays + l.growth.whole
 	for _, a := range l.chores.line {
-		if a.row.User == user && a.unborn() > 0 {
-			has += a.unborn() * Weight(l.group, jobspec.TaskSpec(l.specOf(a)))
+		if a.unborn() > 0 && a.taskWeight == 0 {
+			a.taskWeight = Weight(l.group, jobspec.TaskSpec(l.outlineOf(a)))
+		}
+		if all += a.unborn() * a.taskWeight; a.row.User == user {
+			has += a.unborn() * a.taskWeight
 		}
 	}
 	limit := l.site.Policy.MaxMemory(user)
 	if has+more <= limit {
-		return nil
+		return l.hasRoom(user, has+more, all+more)
 	}
 	return connect.Errorf(connect.CodeFailedPrecondition,
 		"%s's unfinished jobs count for %.1f MB of the scheduler's memory, and %.1f MB more would pass the limit of %d MB, which grows with max_jobs; nothing was submitted or changed",
 		user, float64(has)/1e6, float64(more)/1e6, limit/1e6)
+}
+
+// hasRoom lets a user have as much of the scheduler's memory as would still be free, so that the busiest are refused first.
+func (l *Lobby) hasRoom(user string, own, all int) error {
+	whole := l.site.Policy.WholeMemory()
+	if own <= whole-all {
+		return nil
+	}
+	return connect.Errorf(connect.CodeFailedPrecondition,
+		"the scheduler's memory is too full: unfinished jobs would count for %.1f of its limit of %d MB, and %s's for %.1f MB, "+
+			"which is more than would be left; nothing was submitted or changed", float64(all)/1e6, whole/1e6, user, float64(own)/1e6)
 }

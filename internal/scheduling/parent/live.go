@@ -23,6 +23,7 @@ func (p *Parent) admit(s *rows.ParentSubmission) *workflow {
 	}
 	p.byUser[w.spec.User][w.id] = w
 	p.weights[w.spec.User] += w.memory()
+	p.wholeWeight += w.memory()
 	for _, pt := range w.parts {
 		pt.link.parts[w.id] = pt
 	}
@@ -56,6 +57,7 @@ func (p *Parent) evict(w *workflow) {
 	delete(p.unsure, w.id)
 	delete(p.byUser[w.spec.User], w.id)
 	p.weights[w.spec.User] -= w.memory()
+	p.wholeWeight -= w.memory()
 	if len(p.byUser[w.spec.User]) == 0 {
 		delete(p.byUser, w.spec.User)
 		delete(p.weights, w.spec.User)

@@ -116,6 +116,8 @@ func (p host) Unfinished(user string) int { return len(p.byUser[user]) }
 
 func (p host) Weight(user string) int { return p.weights[user] }
 
+func (p host) WholeWeight() int { return p.wholeWeight }
+
 func (p host) Archived(id uint64) *tuttiv1.Summary { return p.finished(id).GetSummary() }
 
 // SetTicket closes only the ticket of a workflow that has not had go, so giving up

@@ -1,10 +1,12 @@
 package parent
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
 func TestAnEnsemblesScriptCountsForEachTaskThatMayBeHeld(t *testing.T) {
@@ -23,4 +25,57 @@ func TestAnEnsemblesScriptCountsForEachTaskThatMayBeHeld(t *testing.T) {
 			t.Errorf("with a throttle of %d, %d fitted into 100 MB", throttle, taken)
 		}
 	}
+}
+
+func TestManyUsersTogetherCannotFillTheMemory(t *testing.T) {
+	const machine = 16_000_000
+	r := newRig(t)
+	r.site.Policy.MachineMemory = machine
+	submit := func(user string, array *tuttiv1.Array) error {
+		s := spec("a", "b")
+		s.User, s.Held, s.Array = user, true, array
+		return r.call(user, &tuttiv1.SubmitRequest{Spec: s}).Err
+	}
+	hundred, taken := &tuttiv1.Array{Indices: "1-100"}, 0
+	for taken < 20 && submit(fmt.Sprint("u", taken), hundred) == nil {
+		taken++
+	}
+	if r.failOver(); taken != 5 || submit("late", hundred) == nil {
+		t.Fatalf("%d arrays of 1.2 MB were taken, or a new leader took another", taken)
+	}
+	if err := submit("modest", nil); err != nil {
+		t.Errorf("a single workflow: %v", err)
+	}
+	if r.call("u0", &tuttiv1.CancelRequest{Id: first}); submit("late", hundred) != nil {
+		t.Error("a cancel made no room")
+	}
+}
+
+func TestArraysCountTowardTheWholeMemory(t *testing.T) {
+	r, taken := newRig(t), 0
+	r.site.Policy.MachineMemory = 16_000_000
+	for i := range 20 {
+		s, script := spec("a", "b"), &tuttiv1.Script{Text: strings.Repeat("#", 500_000), Dir: "/"}
+		s.User, s.Held, s.Array, s.Pieces[0].Script, s.Pieces[1].Script = fmt.Sprint("u", i), true, &tuttiv1.Array{Indices: "0"}, script, script
+		if r.call(s.User, &tuttiv1.SubmitRequest{Spec: s}).Err == nil {
+			taken++
+		}
+	}
+	if taken != 6 {
+		t.Errorf("%d arrays of 1 MB were taken", taken)
+	}
+}
+
+func TestAJobsEventsCountTowardItsWeight(t *testing.T) {
+	r := newRig(t)
+	r.submit(spec("a", "b"))
+	before := r.wholeWeight
+	for i := range int32(maxHistory) {
+		response[*tuttiv1.UpdateResponse](r, r.call("admin", &tuttiv1.UpdateRequest{Id: first, Priority: new(i + 1)}))
+	}
+	var err error
+	if r.wholeWeight == before {
+		err = fmt.Errorf("%d events count for nothing", len(r.live[first].row.History))
+	}
+	knownbug.Expect(t, "jobs' events count for nobody", err)
 }

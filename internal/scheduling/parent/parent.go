@@ -49,8 +49,9 @@ type Parent struct {
 	running  *runner
 
 	// byUser has the live workflows by owner, and weights adds up each owner's.
-	byUser  map[string]map[uint64]*workflow
-	weights map[string]int
+	byUser      map[string]map[uint64]*workflow
+	weights     map[string]int
+	wholeWeight int
 	// lastSubmitted is the latest of any workflow that has been loaded.
 	lastSubmitted core.Time
 	// active has the workflows that did more than wait for their turn at their last
