@@ -88,8 +88,7 @@ func TestAFailedPrologOrEpilogTakesOutItsNode(t *testing.T) {
 }
 
 func TestAnAgentThatRestartsRunsEachEpilogOnce(t *testing.T) {
-	const oneNode = "name = 'one'\n[[cluster]]\nname = 'ash'\n[[cluster.nodes]]\nnames = 'ash1'\ncpus = 1\nmemory = '1G'\n"
-	s := newSiteWithPrograms(t, oneNode, "", map[string]string{
+	s := newSiteWithPrograms(t, loneNodeSite, "", map[string]string{
 		"prolog": noted("begins") + awaitFile("prepared") + noted("ends"),
 		"epilog": noted("begins") + awaitFile("tidied") + noted("ends"),
 	})

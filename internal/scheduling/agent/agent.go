@@ -71,6 +71,9 @@ func New(env core.Env, cluster *site.Cluster, number int, scripts Scripts) *Agen
 		n := &node{index: int32(i), name: name}
 		a.nodes[n.index], a.named[name] = n, n
 	}
+	if cluster.HasSlices() {
+		a.findNeighbours(cluster.Naming())
+	}
 	if scripts != nil {
 		a.adopt()
 	}
@@ -131,7 +134,9 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_ScriptPart:
 		a.takePart(order.ScriptPart)
 	case *wire.ToAgent_Dismiss:
-		a.dismiss(a.own(order.Dismiss.Nodes), nil)
+		a.dismiss(a.own(order.Dismiss.Nodes))
+	case *wire.ToAgent_RenewStageIns:
+		a.renewStageIns(order.RenewStageIns)
 	case *wire.ToAgent_Arm:
 		a.arm(order.Arm)
 	case *wire.ToAgent_Start:
@@ -165,7 +170,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 	case *wire.ToAgent_Check:
 		a.checkMachine(order.Check.Launch)
 	case *wire.ToAgent_TroublesSaved:
-		a.health.confirm(order.TroublesSaved)
+		a.confirm(order.TroublesSaved)
 	case *wire.ToAgent_ReadClock:
 		a.clockWanted = true
 	}
@@ -174,6 +179,7 @@ func (a *Agent) Receive(_ core.Peer, msg *wire.Message) {
 // Advance does what is due, and reports all changes in one message.
 func (a *Agent) Advance() core.Time {
 	a.catchUp()
+	a.unpark()
 	if a.clockWanted || a.hasSteps() || len(a.changedShares) > 0 || len(a.changedNodes) > 0 || len(a.health.untold) > 0 {
 		a.send(a.takeReport())
 	}

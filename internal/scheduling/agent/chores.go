@@ -2,6 +2,7 @@ package agent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"tutti/internal/contract/core"
@@ -25,22 +26,62 @@ type Chores interface {
 	Run(chore *wire.Chore, done func(trouble string))
 	// Stop kills a stage-in, whose done still follows.
 	Stop(chore *wire.Chore)
+	// Renew puts off a stage-in's fence.
+	Renew(chore *wire.Chore, fence int64)
 	// Owe notes an epilog that must be run for a node, whatever becomes of this agent.
 	Owe(epilog *wire.Chore)
-	// Owed returns those that earlier incarnations noted and did not run.
+	// Owed returns those that earlier incarnations noted and did not see end, after any prologs of which that is true.
 	Owed() []*wire.Chore
+	// Unsaved returns, by node, the reasons for the failures that they saw and no scheduler has saved.
+	Unsaved() map[string]string
+	// Saved says that a scheduler has saved one.
+	Saved(node, reason string)
 }
 
-// SetChores comes before any session. It runs the epilogs that are owed, unless their jobs are still running.
+// SetChores comes before any session. It takes up what earlier incarnations have left.
 func (a *Agent) SetChores(chores Chores) {
 	a.chores = chores
+	unsaved := chores.Unsaved()
+	for _, n := range slices.SortedFunc(maps.Values(a.nodes), byIndex) {
+		if reason := unsaved[n.name]; reason != "" {
+			a.blame([]int32{n.index}, reason, "")
+		}
+		if s := n.share; s != nil && (chores.Has(prolog) || s.order.Task.GetPrepareLimit() > 0) {
+			a.keepFor(s.order, []*node{n})
+		}
+	}
+	var left []*node
 	for _, owed := range chores.Owed() {
-		if n := a.named[owed.Node]; n != nil {
-			if n.owed = owed.Job; n.share == nil {
-				a.tidy([]*node{n}, nil)
+		switch n := a.named[owed.Node]; {
+		case n == nil:
+		case owed.Kind == prolog && n.share == nil:
+			a.setStep([]*node{n}, tidying)
+			a.run(a.beginTask(owed, []*node{n}, a.endProlog))
+		case owed.Kind == epilog:
+			n.owed, n.after, n.end = owed.Job, owed.Job.Job, cmp.Or(a.lastEnd(n, owed.Job), owed.End)
+			if n.share == nil {
+				left = append(left, n)
+				a.keepFor(n.owed, []*node{n}) // No epilog may begin until all the slices are known.
 			}
 		}
 	}
+	for _, n := range left {
+		if n.end.GetRebooted() {
+			a.dismiss([]*node{n})
+		} else {
+			a.leave([]*node{n}, n.owed, n.end)
+		}
+	}
+}
+
+// lastEnd returns that of an attempt's last share on a node, or nil if that has been forgotten.
+func (a *Agent) lastEnd(n *node, job *wire.StartShare) (end *wire.ShareState) {
+	for _, id := range slices.Sorted(maps.Keys(a.shares)) {
+		if s := a.shares[id]; s.job == job.Job && s.order.GetAttempt() == job.Attempt && slices.Contains(s.nodes, n.index) && s.state.Ended >= end.GetEnded() {
+			end = s.snapshot()
+		}
+	}
+	return end
 }
 
 // A task is one kind of chore for one job, on a real node or on simulated ones that take equally long.
@@ -68,11 +109,15 @@ func (a *Agent) perform(chore *wire.Chore, nodes []*node, draw uint64, done func
 			continue
 		}
 		for _, n := range alike {
-			t := a.beginTask(&wire.Chore{Kind: chore.Kind, Node: n.name, Job: chore.Job, Limit: chore.Limit, End: chore.End}, []*node{n}, done)
-			t.real = true
-			a.chores.Run(t.Chore, func(trouble string) { a.endTask(t, t.nodes, trouble) })
+			own := &wire.Chore{Kind: chore.Kind, Node: n.name, Job: chore.Job, Limit: chore.Limit, End: chore.End, Fence: chore.Fence}
+			a.run(a.beginTask(own, []*node{n}, done))
 		}
 	}
+}
+
+func (a *Agent) run(t *task) {
+	t.real = true
+	a.chores.Run(t.Chore, func(trouble string) { a.endTask(t, t.nodes, trouble) })
 }
 
 func (a *Agent) beginTask(chore *wire.Chore, nodes []*node, done func([]*node, string)) *task {
@@ -96,7 +141,7 @@ func (a *Agent) endTask(t *task, nodes []*node, trouble string) {
 		}
 	}
 	a.witnessChore(t, wire.Witness_KIND_CHORE_ENDED, nodes, trouble)
-	if trouble == "" && t.Kind != stage {
+	if inherited := t.Job.Job == 0; trouble == "" && t.Kind != stage && !inherited {
 		took := &wire.ChoreTime{Kind: t.Kind, Job: t.Job.Job, Nodes: indices(nodes), Took: int64(a.env.Now().Sub(t.began))}
 		a.choreTimes = append(a.choreTimes, took)
 	}

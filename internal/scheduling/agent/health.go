@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"tutti/internal/contract/site"
@@ -62,9 +63,8 @@ func (a *Agent) FoundSick(node, words string) {
 
 // blame reports that a prolog or an epilog has failed on some nodes.
 func (a *Agent) blame(nodes []int32, what, words string) {
-	h, trouble := &a.health, &wire.Trouble{Nodes: slices.Clone(nodes), Reason: what + words, Number: a.env.Random() | 1}
-	h.unsaved, h.untold = append(h.unsaved, trouble), append(h.untold, trouble)
-	if h.interval > 0 {
+	a.tellTrouble(nodes, what+words)
+	if h := &a.health; h.interval > 0 {
 		for _, i := range nodes {
 			h.doubted[i] = h.rounds + 1
 		}
@@ -72,8 +72,24 @@ func (a *Agent) blame(nodes []int32, what, words string) {
 	}
 }
 
-func (h *health) confirm(saved *wire.TroublesSaved) {
-	h.unsaved = slices.DeleteFunc(h.unsaved, func(t *wire.Trouble) bool { return slices.Contains(saved.Numbers, t.Number) })
+func (a *Agent) tellTrouble(nodes []int32, reason string) {
+	h, trouble := &a.health, &wire.Trouble{Nodes: slices.Clone(nodes), Reason: reason, Number: a.env.Random() | 1}
+	h.unsaved, h.untold = append(h.unsaved, trouble), append(h.untold, trouble)
+}
+
+// confirm drops the failures that a scheduler has saved.
+func (a *Agent) confirm(saved *wire.TroublesSaved) {
+	a.health.unsaved = slices.DeleteFunc(a.health.unsaved, func(t *wire.Trouble) bool {
+		if !slices.Contains(saved.Numbers, t.Number) {
+			return false
+		}
+		if a.chores != nil {
+			for _, n := range a.own(t.Nodes) {
+				a.chores.Saved(n.name, t.Reason)
+			}
+		}
+		return true
+	})
 }
 
 // checkHealthInTime sees to the next simulated check. Those that could only pass are left out.
@@ -114,8 +130,9 @@ func (a *Agent) hearHealth(nodes []int32, words []string) {
 			mended = true
 		}
 	}
+	h.unsaved = slices.DeleteFunc(h.unsaved, func(t *wire.Trouble) bool { return strings.HasPrefix(t.Reason, HealthFailed) })
 	for _, said := range slices.Sorted(maps.Keys(failed)) {
-		h.untold = append(h.untold, &wire.Trouble{Nodes: failed[said], Reason: HealthFailed + said})
+		a.tellTrouble(failed[said], HealthFailed+said)
 	}
 	if mended {
 		a.checkMachine(nil)

@@ -145,18 +145,16 @@ func (a *Agent) end(s *share, at core.Time, outcome wire.Outcome) {
 	if s.state.Port != 0 {
 		a.scripts.Release(s.state.Share)
 	}
-	var used []*node
+	var left []*node
 	for _, i := range s.nodes {
 		if n := a.nodes[i]; n != nil && n.share == s {
-			if n.share = nil; n.step != idle || n.owed != nil {
-				used = append(used, n)
-			}
+			n.share, left = nil, append(left, n)
 		}
 	}
 	if s.state.Ran {
 		a.witness(s, wire.Witness_KIND_RUN_ENDED, at)
 	}
-	a.vacate(s, used)
+	a.vacate(s, left)
 	a.mention(s)
 }
 

@@ -55,7 +55,7 @@ func (a *Agent) SetProlog(nodeNames []string, prologTakes, epilogTakes *Takes) {
 		}
 	}
 	a.refuseOn(outdated, "its nodes now need a prolog")
-	a.dismiss(outdated, nil)
+	a.dismiss(outdated)
 }
 
 // SetAilment is SetSick for any ailment.
@@ -109,7 +109,7 @@ func (a *Agent) crash(n *node) {
 	} else if t != nil {
 		a.witnessChore(t, wire.Witness_KIND_CHORE_ENDED, []*node{n}, "the node failed")
 	}
-	n.task, n.order, n.owed = nil, nil, nil
+	n.task, n.order, n.owed, n.end, n.after = nil, nil, nil, nil, 0
 	if n.step != idle {
 		a.setStep([]*node{n}, idle)
 	}

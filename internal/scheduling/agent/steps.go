@@ -5,13 +5,13 @@ import (
 	"slices"
 
 	"tutti/internal/contract/site"
+	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // A node's steps around a job. It may leave for tidying from any, and a share that takes it changes none until it has run.
 //
-//	idle ─> inProlog ─> prepared ─> staging ─> staged ─> tidying ─> idle
+//	idle ─> inProlog ─> prepared ─> staging ─> staged ─> used ─> tidying ─> idle
 //	                                   └─────> unstaged
 const (
 	idle     = wire.NodeStep_NODE_STEP_UNSPECIFIED
@@ -20,11 +20,12 @@ const (
 	staging  = wire.NodeStep_NODE_STEP_STAGING
 	staged   = wire.NodeStep_NODE_STEP_STAGED
 	unstaged = wire.NodeStep_NODE_STEP_STAGE_FAILED
+	used     = wire.NodeStep_NODE_STEP_USED
 	tidying  = wire.NodeStep_NODE_STEP_TIDYING
 )
 
 // preparing is an agent's account of what its nodes do before and after jobs. The invariants:
-//  1. A share takes a node that has a prolog only after one for its job, with no run since.
+//  1. A share takes a node that has a prolog only after one for its job, with no run since but of the piece that it starts again.
 //  2. A node that has been used for a job is idle again only after its epilog.
 //  3. A prolog runs to its end or its limit, even if its job no longer wants the node.
 type preparing struct {
@@ -32,6 +33,9 @@ type preparing struct {
 	programs *site.Programs
 	// ahead has, by key, as much of each script as has been sent ahead of its start.
 	ahead map[uint64]*wire.ScriptPart
+	// parked has the slices whose prolog or epilog may be waiting for their neighbours.
+	parked     []*node
+	stageTimer timers.Timer
 	// What the next report must mention.
 	steppedNodes               []*node
 	choreTimes                 []*wire.ChoreTime
@@ -46,6 +50,14 @@ type readiness struct {
 	task  *task
 	// owed is the job that it has been used for since its last epilog, or nil.
 	owed *wire.StartShare
+	// end is how that job's share ended, and after its id from when its code begins until the epilog has ended.
+	end   *wire.ShareState
+	after uint64
+	// machine has all the slices of its machine, if it is one.
+	machine []*node
+	parked  bool
+	// fence is its stage-in's.
+	fence int64
 	// trouble says why its stage-in failed.
 	trouble string
 	// failure is the end of that stage-in, if it was a real one.
@@ -67,7 +79,7 @@ func (a *Agent) prepare(order *wire.PrepareNodes) {
 	nodes := a.own(order.Nodes)
 	a.steppedNodes = append(a.steppedNodes, nodes...)
 	nodes = slices.DeleteFunc(nodes, func(n *node) bool {
-		return n.down || n.share != nil || n.step != idle && n.order.GetBerth() != order.Berth
+		return n.down || n.share != nil || (n.step != idle || order.StageLimit > 0) && n.order.GetBerth() != order.Berth
 	})
 	a.proceed(order, nodes)
 }
@@ -75,16 +87,17 @@ func (a *Agent) prepare(order *wire.PrepareNodes) {
 // proceed takes nodes as far as an order asks.
 func (a *Agent) proceed(order *wire.PrepareNodes, nodes []*node) {
 	for _, n := range nodes {
-		n.order = order
+		n.order, n.fence = order, max(n.fence, order.Fence)
+	}
+	if order.Fence != 0 {
+		a.tellStageInsSoon()
 	}
 	for _, alike := range groupBy(nodes, func(n *node) wire.NodeStep { return n.step }) {
 		switch step := alike[0].step; {
 		case step == idle:
 			a.runProlog(order, alike)
 		case step == prepared && order.StageLimit > 0:
-			a.owe(order.Job, alike)
-			a.setStep(alike, staging)
-			a.perform(&wire.Chore{Kind: stage, Job: order.Job, Limit: order.StageLimit}, alike, 0, a.endStage)
+			a.stageIn(order, alike)
 		}
 	}
 	for _, alike := range groupBy(nodes, func(n *node) *share { return n.share }) {
@@ -101,7 +114,7 @@ func (a *Agent) resume(nodes []*node, step wire.NodeStep) {
 	for _, alike := range groupBy(nodes, func(n *node) likeness { return likeness{n.order, n.step == tidying} }) {
 		order := alike[0].order
 		if step != idle && (order == nil || alike[0].step == tidying) {
-			a.tidy(alike, nil)
+			a.tidy(alike)
 			continue
 		}
 		if a.setStep(alike, step); order != nil {
@@ -113,11 +126,14 @@ func (a *Agent) resume(nodes []*node, step wire.NodeStep) {
 func (a *Agent) runProlog(order *wire.PrepareNodes, nodes []*node) {
 	a.owe(order.Job, nodes)
 	a.setStep(nodes, inProlog)
-	for _, alike := range groupBy(nodes, func(n *node) bool { return a.has(n, prolog) }) {
-		if a.has(alike[0], prolog) {
+	for _, alike := range groupBy(nodes, func(n *node) [2]bool { return [2]bool{n.awaitsEpilogs(), a.has(n, prolog)} }) {
+		switch {
+		case alike[0].awaitsEpilogs():
+			a.park(alike)
+		case a.has(alike[0], prolog):
 			chore := &wire.Chore{Kind: prolog, Job: order.Job, Limit: int64(a.programs.Prolog.Limit)}
 			a.perform(chore, alike, order.Berth+uint64(order.Round), a.endProlog)
-		} else {
+		default:
 			a.resume(alike, prepared)
 		}
 	}
@@ -134,81 +150,13 @@ func (a *Agent) endProlog(nodes []*node, trouble string) {
 	a.resume(nodes, prepared)
 }
 
-// StageFailed begins the reason of a job whose stage-in has.
-const StageFailed = jobspec.StageFailed
-
-func (a *Agent) endStage(nodes []*node, trouble string) {
-	if trouble == "" {
-		a.resume(nodes, staged)
-		return
-	}
-	for _, n := range nodes {
-		n.trouble = trouble
-	}
-	a.resume(nodes, unstaged)
-	a.refuseOn(nodes, StageFailed+": "+trouble)
-}
-
-func (a *Agent) owe(job *wire.StartShare, nodes []*node) {
-	for _, n := range nodes {
-		if n.owed == nil && a.has(n, epilog) {
-			if n.owed = job; n.takes[epilog] == nil {
-				a.chores.Owe(&wire.Chore{Kind: epilog, Node: n.name, Job: job, Limit: int64(a.programs.Epilog.Limit)})
-			}
-		}
-	}
-}
-
-// dismiss leaves alone a node that a share has. Each is mentioned in any case.
-func (a *Agent) dismiss(nodes []*node, end *wire.ShareState) {
-	a.steppedNodes = append(a.steppedNodes, nodes...)
-	var done []*node
-	for _, n := range nodes {
-		if n.share != nil {
-			continue
-		}
-		if n.order = nil; n.task == nil {
-			done = append(done, n)
-			continue
-		}
-		if n.step = tidying; n.task.Kind == stage {
-			a.stopTask(n)
-		}
-	}
-	a.tidy(done, end)
-}
-
-// tidy runs the epilogs that some nodes are owed.
-func (a *Agent) tidy(nodes []*node, end *wire.ShareState) {
-	for _, alike := range groupBy(nodes, func(n *node) *wire.StartShare { return n.owed }) {
-		job := alike[0].owed
-		for _, n := range alike {
-			n.owed, n.trouble, n.failure = nil, "", nil
-		}
-		if job == nil || !a.has(alike[0], epilog) {
-			a.resume(alike, idle)
-			continue
-		}
-		a.setStep(alike, tidying)
-		chore := &wire.Chore{Kind: epilog, Job: job, Limit: int64(a.programs.Epilog.Limit), End: end}
-		a.perform(chore, alike, job.Job<<8+uint64(job.Attempt), a.endEpilog)
-	}
-}
-
-func (a *Agent) endEpilog(nodes []*node, trouble string) {
-	if trouble != "" {
-		a.blame(indices(nodes), EpilogFailed, trouble)
-		a.refuseOn(nodes, EpilogFailed+trouble)
-	}
-	a.resume(nodes, idle)
-}
-
 // isReady reports whether a share of a job may have the node.
 func (a *Agent) isReady(n *node, job uint64) bool {
 	if n.step == idle {
 		return n.order == nil && !a.has(n, prolog)
 	}
-	return n.order.GetJob().GetJob() == job && (n.step == staged || n.step == prepared && n.order.StageLimit == 0)
+	again := n.step == used && n.share.late != nil
+	return n.order.GetJob().GetJob() == job && (again || n.step == staged || n.step == prepared && n.order.StageLimit == 0)
 }
 
 // refuseUnready ends a share that has a node which is not prepared for it, and reports whether it has.
@@ -222,14 +170,6 @@ func (a *Agent) refuseUnready(s *share) bool {
 	return false
 }
 
-// vacate follows the end of a share. One that did not run leaves prepared nodes as they are, for another to take.
-func (a *Agent) vacate(s *share, nodes []*node) {
-	nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n.step != idle && !s.state.Ran && s.late == nil })
-	if len(nodes) > 0 {
-		a.dismiss(nodes, s.snapshot())
-	}
-}
-
 // armLate has a share that joins a running piece prepare its own nodes, and answer only then.
 func (a *Agent) armLate(s *share, order *wire.ArmShare) {
 	if s.late == nil {
@@ -239,6 +179,11 @@ func (a *Agent) armLate(s *share, order *wire.ArmShare) {
 			return
 		}
 		s.late = order
+		for _, n := range nodes {
+			if n.parked && n.step == tidying && n.task == nil && n.after == s.job {
+				a.setStep([]*node{n}, used)
+			}
+		}
 		a.proceed(order.Prepare, slices.DeleteFunc(nodes, func(n *node) bool { return n.order == nil && a.isReady(n, s.job) && order.Prepare.StageLimit == 0 }))
 	}
 	s.late = order // A later one may ask for a port.
@@ -295,14 +240,16 @@ func describeSteps(nodes []*node) (steps []*wire.NodeSteps) {
 		berth   uint64
 		trouble string
 		failure *wire.ShareState
+		stages  bool
+		after   uint64
 	}
 	for _, alike := range groupBy(nodes, func(n *node) likeness {
-		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure}
+		return likeness{n.step, n.order.GetBerth(), n.trouble, n.failure, n.stages(), n.after}
 	}) {
 		n := alike[0]
 		steps = append(steps, &wire.NodeSteps{
 			Nodes: indices(alike), Step: n.step, Berth: n.order.GetBerth(), Trouble: n.trouble,
-			Failure: n.failure,
+			Failure: n.failure, Stages: n.stages(), After: n.after,
 		})
 	}
 	return steps

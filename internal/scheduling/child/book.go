@@ -85,6 +85,9 @@ func (b *book) restore(saved []*rows.ChildHold) {
 			}
 		}
 		b.closeBerths(h)
+		if row.Phase == ended {
+			b.preparer.noteLingering(h)
+		}
 		b.layFallback(h)
 	}
 }

@@ -52,6 +52,7 @@ type Child struct {
 	preparer   preparer
 	keeper     keeper
 	times      timekeeper
+	lingering  lingering
 }
 
 var (
@@ -85,6 +86,7 @@ func New(env core.SchedulerEnv, s *site.Site, group int) *Child {
 	}
 	c.preparer = preparer{Child: c, open: map[uint64]*preparation{}}
 	c.times = timekeeper{Child: c, row: &rows.ChildLeads{}, lastTimed: map[int][2]uint64{}}
+	c.lingering = lingering{jobs: map[uint64]bool{}, holds: map[uint64][]uplink.Attempt{}}
 	c.fleet.SetChoreTimer(&c.times)
 	c.book = book{
 		env: env, timers: &c.timers, clock: &c.clock, fleet: c.fleet, planner: c.planner, occupancy: &c.occupancy, preparer: &c.preparer,
@@ -136,6 +138,7 @@ func (c *Child) Advance() core.Time {
 	c.planner.Age(now)
 	c.timers.RunSome(now, timersInBatch)
 	c.countCapacity()
+	c.followLingering()
 	if c.fleet.Settled() {
 		c.fleet.Thaw(c.occupancy.allowOvertime)
 		c.planner.KeepReservations()
@@ -154,7 +157,7 @@ func (c *Child) Advance() core.Time {
 	}
 	c.forecastArrivals()
 	next := c.fleet.Advance()
-	if c.preparer.behind() {
+	if c.preparer.behind() || c.fleet.AnyLeft() {
 		next = now
 	}
 	c.book.sendReports()

@@ -82,7 +82,7 @@ func (c *Child) dispatch(starts []planner.Start) (left []planner.Start) {
 		j := c.jobs.get(s.Entry.ID)
 		c.planner.NoteOvertaken(s.Entry)
 		overdue := c.env.Now() > jobspec.LastStart(j.spec) // It fails once the clock is no guess.
-		stays := overdue || j.standIn != nil || c.lobby.Stays(j.ID)
+		stays := overdue || j.standIn != nil || c.lobby.Stays(j.ID) || c.lingers(j.ID)
 		asPlanned := stays || c.trim(j, &s)
 		if stays || !c.start(j, s) {
 			left = append(left, starts[i])

@@ -67,6 +67,9 @@ func (b *book) nodesToArm(h *hold, now core.Time) [][]int32 {
 	if h.Row.Phase == preparing {
 		return h.preparedNodes()
 	}
+	if b.fleet.Lingers(h.id.Job) {
+		return nil
+	}
 	takes := b.planner.NodesToArm(&h.Hold, b.fleet.Free(), now)
 	if takes != nil {
 		b.planner.NoteOvertaken(b.planner.Part(h.id.Job))
@@ -161,6 +164,8 @@ func (b *book) holdChanged(h *hold) {
 	if row.Phase != ended && !h.anyRun(func(s *wire.RunStatus) bool { return s.GetEnded() == 0 }) {
 		row.Phase = ended
 		b.save(h)
+		b.closeBerths(h)
+		b.preparer.noteLingering(h)
 	}
 	b.closeBerths(h)
 	b.layFallback(h)

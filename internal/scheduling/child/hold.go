@@ -55,6 +55,8 @@ type hold struct {
 	// nodes is the host list that was last witnessed.
 	nodes      string
 	unreported bool
+	// lingers is set from its end until no stage-in or epilog of its job can be running.
+	lingers bool
 	// placeSettled is set once it has been decided whether the part waits again.
 	placeSettled bool
 	// presumed is set if, until then, it waits in case a machine has been lost.
@@ -114,7 +116,7 @@ func (h *hold) describe() *wire.Report {
 	}
 	switch {
 	case row.Phase == ended:
-		r.Phase, r.StageIns = wire.Phase_PHASE_ENDED, row.StageIns
+		r.Phase, r.StageIns, r.Lingers = wire.Phase_PHASE_ENDED, row.StageIns, h.lingers
 	case row.Phase == going || row.Phase == spent:
 		r.Phase = wire.Phase_PHASE_GOING
 	case row.Phase == armed && !slices.ContainsFunc(h.runs, func(run *fleet.Run) bool { return !run.Ready }):

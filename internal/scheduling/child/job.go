@@ -246,14 +246,21 @@ func (c *Child) stopJob(j *job, state tuttiv1.State, reason string) {
 	c.archive(j)
 }
 
-// archive takes a finished job that has no nodes. It stays live for as long as it is fenced.
+// archive takes a finished job that has no nodes. It stays live for as long as it is fenced, or lingers.
 func (c *Child) archive(j *job) {
+	hadNodes := j.row.Until != 0 || j.row.Preparation != nil || len(j.row.History) > 0
 	c.unprepare(j)
 	j.row.Late = nil
 	c.record(j.row)
 	if j.row.Fence != 0 {
 		j.row.Until = j.row.Fence
 		c.occupancy.jobs++
+		c.saveJob(j)
+		return
+	}
+	j.row.Lingers = hadNodes && c.lingers(j.ID)
+	if j.row.Lingers {
+		j.row.Until = int64(c.env.Now())
 		c.saveJob(j)
 		return
 	}

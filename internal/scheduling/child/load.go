@@ -157,11 +157,14 @@ func (c *Child) Start() {
 		c.occupancy.followRemains(run)
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.loaded.launched)) {
-		if j := c.loaded.launched[id]; j.row.Preparation != nil {
+		switch j := c.loaded.launched[id]; {
+		case j.row.Preparation != nil:
 			c.followPreparation(j, nil)
-		} else if j.row.Fence != 0 {
+		case j.row.Lingers:
+			c.lingering.jobs[id], c.lingering.unsettled = true, true
+		case j.row.Fence != 0:
 			c.occupancy.jobs++
-		} else {
+		default:
 			run := c.fleet.Run(j.runID())
 			c.redateLaunch(j, run)
 			c.followJob(j, run)

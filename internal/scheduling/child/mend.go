@@ -64,7 +64,7 @@ func (m *mender) follow(o *occupant) {
 func (c *Child) mend() {
 	m := &c.occupancy.mender
 	for _, o := range m.short {
-		if o.run.Wants() == 0 {
+		if o.run.Wants() == 0 || c.fleet.StagesAstray(o.run.ID.Job) {
 			continue
 		}
 		need := plan.Need{Nodes: o.run.Wants(), Classes: c.cluster.Matching(o.piece)}

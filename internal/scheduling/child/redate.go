@@ -27,7 +27,7 @@ func (c *Child) redateJobs(setback core.Setback) {
 	latest := core.Never
 	for _, j := range jobs {
 		latest = min(latest, setback.Date(j.Submitted))
-		if j.row.Until != 0 && j.row.Fence == 0 {
+		if j.row.Until != 0 && j.row.Fence == 0 && !j.row.Lingers {
 			latest = min(latest, c.fleet.Run(j.runID()).Start())
 		}
 		c.redateSubmission(j, latest)

@@ -57,9 +57,13 @@ func viewOfRow(row *rows.ChildJob) view {
 // viewOf describes a row. With its job, the view can give an estimate.
 func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	v := viewOfRow(row)
-	if row.Fence != 0 && row.State == tuttiv1.State_STATE_PENDING {
+	switch {
+	case row.State != tuttiv1.State_STATE_PENDING:
+	case row.Fence != 0:
 		v.fenced = jobspec.Fenced(row.Unheard, core.Time(row.Fence))
-	} else if row.State == tuttiv1.State_STATE_PENDING {
+	case row.Preparation == nil && c.fleet.Lingers(row.Id):
+		v.fenced = jobspec.Lingering
+	default:
 		v.fenced = c.lobby.BehindFence(row.Id)
 	}
 	switch {

@@ -19,13 +19,14 @@ const (
 	staging  = wire.NodeStep_NODE_STEP_STAGING
 	staged   = wire.NodeStep_NODE_STEP_STAGED
 	unstaged = wire.NodeStep_NODE_STEP_STAGE_FAILED
+	used     = wire.NodeStep_NODE_STEP_USED
 	tidying  = wire.NodeStep_NODE_STEP_TIDYING
 )
 
 // A Berth is the nodes that are being made ready for one run, with its spares. While it is open, that
 // run takes no others, and those of a share that does not start come back to it.
 //
-// The fleet saves nothing of it. Its agents know which nodes it has, and tell a new leader that has opened it again.
+// The fleet saves only its stage-in. Its agents know which nodes it has, and tell a new leader that has opened it again.
 type Berth struct {
 	// Trouble says why its stage-in failed, if it has.
 	Trouble string
@@ -44,7 +45,9 @@ type Berth struct {
 	quickest time.Duration
 	// lastWords are those of its latest prolog to count against its owner.
 	lastWords string
-	changed   func()
+	// whyHeld is set once its job's stage-in has lost nodes too often.
+	whyHeld string
+	changed func()
 }
 
 // A Census is the state of a berth's nodes.
@@ -78,11 +81,14 @@ func (f *Fleet) CloseBerth(b *Berth) {
 	delete(f.berths, b.id)
 	delete(f.berthOf, b.run)
 	f.dropParcel(b.run)
+	if t := f.traces[b.run.Job]; t != nil {
+		f.reviewTraceSoon(t)
+	}
 }
 
-// Enlist adds free nodes, if there are so many that its job does not exclude, and has them run their prolog.
-func (f *Fleet) Enlist(b *Berth, take []int32) {
-	defer f.hide(b.task.Exclude)()
+// Enlist adds free nodes, if there are so many outside a host list, and has them run their prolog.
+func (f *Fleet) Enlist(b *Berth, take []int32, exclude string) {
+	defer f.hide(exclude)()
 	if !f.pool.covers(take) {
 		return
 	}
@@ -97,9 +103,12 @@ func (f *Fleet) Enlist(b *Berth, take []int32) {
 	}
 	b.named += len(picked)
 	f.effort.named += len(picked)
-	job := f.describeJob(b.run, b.task, b.nodes)
+	job := f.describeJob(b.run, b.task, f.inOrder(slices.Clone(b.nodes)))
 	job.Task = withoutScript(b.task)
-	f.sendPrepare(b, picked, &wire.PrepareNodes{Berth: b.id, Round: b.rounds, Job: job})
+	round := b.rounds
+	f.sendPrepare(b, picked, func(*peer, []int32) *wire.PrepareNodes {
+		return &wire.PrepareNodes{Berth: b.id, Round: round, Job: job}
+	})
 }
 
 func (f *Fleet) inProlog(b *Berth) (count int) {
@@ -113,16 +122,17 @@ func (f *Fleet) inProlog(b *Berth) (count int) {
 
 func (f *Fleet) describeJob(id RunID, task *wire.Task, nodes []int32) *wire.StartShare {
 	job := &wire.StartShare{Job: id.Job, Attempt: id.Attempt, Task: task}
-	job.Setting = &wire.Setting{Cluster: f.cluster.Name, Nodes: f.hostList(f.inOrder(slices.Clone(nodes))), Dir: task.Script.GetDir(), WithSlices: f.cluster.HasSlices()}
+	job.Setting = &wire.Setting{Cluster: f.cluster.Name, Nodes: f.hostList(nodes), Dir: task.Script.GetDir(), WithSlices: f.cluster.HasSlices()}
 	return job
 }
 
 // sendPrepare gives each agent its own nodes of an order, if they are still in the berth by its turn.
-func (f *Fleet) sendPrepare(b *Berth, nodes []int32, order *wire.PrepareNodes) {
+func (f *Fleet) sendPrepare(b *Berth, nodes []int32, orderFor func(p *peer, own []int32) *wire.PrepareNodes) {
 	f.byAgent(nodes, func(p *peer, own []int32) {
 		if own = slices.DeleteFunc(own, func(n int32) bool { return f.pool.nodes[n].berth != b }); len(own) > 0 {
-			own := &wire.PrepareNodes{Berth: order.Berth, Nodes: own, Job: order.Job, StageLimit: order.StageLimit, Round: order.Round}
-			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Prepare{Prepare: own}})
+			order := orderFor(p, own)
+			order.Nodes = own
+			f.send(p, &wire.ToAgent{Body: &wire.ToAgent_Prepare{Prepare: order}})
 		}
 	})
 }
@@ -200,12 +210,16 @@ func (f *Fleet) Review(b *Berth, want int32, patience time.Duration, usable func
 			c.Spare[lot]++
 		}
 	}
-	if c.Passed >= want {
-		f.addressAmong(b.run, all[:want])
-	}
-	if c.Staging = min(want, int32(len(ranked[0]))); b.task.PrepareLimit > 0 && c.Passed >= want && c.Staging < want {
-		f.stage(b, all[c.Staging:want], all[:want])
+	c.Staging = min(want, int32(len(ranked[0])))
+	if f.awaitsOwnSlice(b, want, ranked[2]) {
+		c.Ready = min(c.Ready, want-1)
+	} else if b.task.PrepareLimit > 0 && c.Passed >= want && c.Staging < want && f.stage(b, want, ranked[1]) {
 		c.Staging = want
+	}
+	if numbered := f.numbered(b); numbered != nil && want > 0 && c.Staging == want {
+		f.addressAmong(b.run, numbered[:1])
+	} else if numbered == nil && c.Passed >= want {
+		f.addressAmong(b.run, all[:want])
 	}
 	return c
 }
@@ -228,17 +242,6 @@ func (f *Fleet) sift(b *Berth, usable func(lot int) bool) {
 			f.unberth(n)
 		}
 	}
-}
-
-func (f *Fleet) stage(b *Berth, nodes, all []int32) {
-	for _, n := range nodes {
-		f.pool.nodes[n].step = staging
-	}
-	task := proto.CloneOf(b.task)
-	if task.Script != nil {
-		task.Script.Text = ""
-	}
-	f.sendPrepare(b, nodes, &wire.PrepareNodes{Berth: b.id, StageLimit: task.PrepareLimit, Job: f.describeJob(b.run, task, all)})
 }
 
 // readyIn returns up to so many of a berth's nodes that a share could take now.
@@ -286,9 +289,14 @@ func (f *Fleet) lateOrder(s *share) *wire.PrepareNodes {
 	for _, n := range s.row.Nodes {
 		f.pool.nodes[n].guest = guest{} // Its job has had prologs that passed.
 	}
-	if task.PrepareLimit > 0 {
-		task = proto.CloneOf(task)
-		task.Script = r.script
+	if task.PrepareLimit == 0 {
+		return &wire.PrepareNodes{Berth: s.row.Id, Job: f.describeJob(r.ID, task, f.inOrder(append(f.nodesIn(r), s.row.Nodes...)))}
 	}
-	return &wire.PrepareNodes{Berth: s.row.Id, StageLimit: task.PrepareLimit, Job: f.describeJob(r.ID, task, f.nodesIn(r))}
+	task = proto.CloneOf(task)
+	task.Script = r.script
+	numbered := r.numbering()
+	if numbered == nil { // It is of format 6.
+		numbered = f.inOrder(append(f.nodesIn(r), s.row.Nodes...))
+	}
+	return f.stageOrder(f.stageInOfRecruit(s), f.describeStageIn(r.ID, task, numbered), s.agent, s.row.Nodes)
 }

@@ -116,6 +116,9 @@ func (t *tally) blame() (innocent []int32) {
 
 // Culprit says why the job of a piece's berth must be held, or returns nothing.
 func (f *Fleet) Culprit(b *Berth, piece *tuttiv1.Piece, want int32) (why string) {
+	if b.whyHeld != "" {
+		return b.whyHeld
+	}
 	if b.lastWords == "" || b.quickest != 0 {
 		return ""
 	}

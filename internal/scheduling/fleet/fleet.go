@@ -151,6 +151,7 @@ func (f *Fleet) Start() {
 		f.reviewSoon(r)
 	}
 	f.loaded = nil
+	f.startTraces()
 	f.checkUnfitSoon()
 	f.switchOffSoon()
 	f.timers.Set(&f.settleTimer, now.Add(settleTime), func() { f.settle(now.Add(longestSettling)) })

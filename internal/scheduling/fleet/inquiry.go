@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type inquiry struct {
 	// It is nil if the share is being vetted.
 	end    *wire.ShareState
 	launch *wire.StartShare
+	// closed, if set, takes the end in the ledger's place.
+	closed func(end *wire.ShareState)
 	// awaited have yet to answer: first the jury, and then perhaps the share's own agent.
 	awaited []*peer
 	// passed has the mounts of each of the jury that passed. Those that failed alike are among those that failed.
@@ -59,6 +62,11 @@ func (f *Fleet) screen(s *share, state *wire.ShareState) *wire.ShareState {
 	case s == nil || s.row.Kept || !s.mayStart():
 		return retried(state)
 	}
+	return f.inquire(s, &inquiry{end: state, launch: f.startOrder(s)})
+}
+
+// inquire opens an inquiry and returns nil, unless there is nobody to ask. It then returns the end that stands.
+func (f *Fleet) inquire(s *share, q *inquiry) *wire.ShareState {
 	// A task without a script asks for nothing that could be wrong, so it needs no jury.
 	asked := []*peer{s.agent}
 	if s.run.row.Scripted {
@@ -66,11 +74,11 @@ func (f *Fleet) screen(s *share, state *wire.ShareState) *wire.ShareState {
 	}
 	switch {
 	case asked == nil && f.hearing.inReach == len(f.agents):
-		return state // There is no other machine to try.
+		return q.end // There is no other machine to try.
 	case asked == nil:
-		return retried(state)
+		return retried(q.end)
 	}
-	s.inquiry = &inquiry{end: state, launch: f.startOrder(s)}
+	s.inquiry = q
 	f.askToRehearse(s, asked, func() { f.weighJury(s) })
 	return nil
 }
@@ -114,7 +122,7 @@ func (f *Fleet) askToRehearse(s *share, asked []*peer, timedOut func()) {
 }
 
 func (f *Fleet) hearRehearsal(p *peer, answer *wire.Checked) {
-	s := f.shares[answer.GetShare()]
+	s := cmp.Or(f.shares[answer.GetShare()], f.suspects[answer.GetShare()])
 	if s == nil || s.inquiry == nil || !slices.Contains(s.inquiry.awaited, p) {
 		return
 	}
@@ -169,7 +177,12 @@ func (f *Fleet) weighSuspect(s *share, answer *wire.Checked) {
 
 // closeInquiry lets the run hear of the end. An agent that has fallen silent will tell it again.
 func (f *Fleet) closeInquiry(s *share, end *wire.ShareState) {
+	closed := s.inquiry.closed
 	f.dropInquiry(s)
+	if closed != nil {
+		closed(end)
+		return
+	}
 	if end.Outcome == wire.Outcome_OUTCOME_NOT_STARTED && s.run.row.Scripted {
 		f.noteMisfire(s)
 	}

@@ -323,6 +323,7 @@ func (f *Fleet) DeclareDead(nodes []int32) error {
 }
 
 func (f *Fleet) bury(p *peer) {
+	f.buryTraces(p)
 	for _, s := range f.sharesOn(p) {
 		if s.mayStart() && !s.row.Kept {
 			f.giveUp(s, 0, s.failure(f.hostList(s.row.Nodes)+" was declared dead"))

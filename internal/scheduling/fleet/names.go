@@ -43,7 +43,11 @@ func (f *Fleet) nodesIn(r *Run) []int32 {
 			}
 		}
 	}
-	return slices.Concat(lead, f.inOrder(others))
+	nodes := slices.Concat(lead, f.inOrder(others))
+	if r.row.Numbered != nil {
+		return r.byNumber(nodes, len(lead))
+	}
+	return nodes
 }
 
 // inOrder sorts nodes in place, and returns each once. Many are quicker to mark than to compare.

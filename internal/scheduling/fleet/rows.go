@@ -16,10 +16,11 @@ const (
 	shareTable   = 'o'
 	silenceTable = 'p'
 	drainTable   = 'q'
+	stagingTable = 'r'
 )
 
 // Owns reports whether a row is the fleet's.
-func Owns(key core.Key) bool { return runTable <= key.Table() && key.Table() <= drainTable }
+func Owns(key core.Key) bool { return runTable <= key.Table() && key.Table() <= stagingTable }
 
 func (id RunID) key(table byte) core.Key {
 	return core.NumberKey(table, id.Job, uint64(id.Attempt)<<32|uint64(uint32(id.Piece)))
@@ -48,6 +49,8 @@ func (f *Fleet) Load(key core.Key, value []byte) error {
 		return load(value, &rows.FleetScript{}, f.loadScript)
 	case shareTable:
 		return load(value, &rows.FleetShare{}, f.loadShare)
+	case stagingTable:
+		return load(value, &rows.FleetStaging{}, f.loadStaging)
 	case drainTable:
 		return load(value, &rows.FleetDrain{}, f.loadDrain)
 	default:
@@ -150,7 +153,7 @@ func (f *Fleet) loadSilence(row *rows.FleetSilence) error {
 // JobOf returns the job that one of the fleet's rows is about, or 0.
 func JobOf(key core.Key, value []byte) (uint64, error) {
 	switch key.Table() {
-	case runTable, scriptTable:
+	case runTable, scriptTable, stagingTable:
 		return key.Number(), nil
 	case shareTable:
 		row := &rows.FleetShare{}

@@ -58,11 +58,16 @@ func (f *Fleet) saveUnrepeatable(s *share) {
 }
 
 // place picks free nodes for a run, and returns the shares that they make, beside any bundles.
-// If lead is set, one of them leads: the preferred agent's, or that which has the script, or else the first.
+// If lead is set, one of them leads: the preferred agent's, or that which staged in as the first or has the script, or else the first.
 func (f *Fleet) place(r *Run, take []int32, preferred int, lead bool) []*share {
 	picked := f.inOrder(f.pickFor(r.ID, take, preferred))
 	slices.SortFunc(picked, func(a, b int32) int { return cmp.Or(f.agentOf(a)-f.agentOf(b), int(a-b)) })
-	if agent := f.addressee(r.ID); agent != 0 {
+	agent := f.addressee(r.ID)
+	if b := f.berthOf[r.ID]; b != nil && f.numbered(b) != nil {
+		r.row.Numbered = slices.Clone(f.numbered(b))
+		agent = f.agentOf(r.row.Numbered[0])
+	}
+	if agent != 0 {
 		at := max(0, slices.IndexFunc(picked, func(n int32) bool { return f.agentOf(n) == agent }))
 		picked = slices.Concat(picked[at:], picked[:at])
 	}

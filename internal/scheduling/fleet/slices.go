@@ -3,6 +3,7 @@ package fleet
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"tutti/internal/text/hostlist"
 )
@@ -32,6 +33,31 @@ func (f *Fleet) machinesOf(nodes []int32) []string {
 	}
 	return f.cluster.Naming().Machines(names)
 }
+
+// UnfitForSpares returns a host list of the nodes that a berth's job excludes, and the machines of which it has slices. A spare
+// there could not run its epilog, and so be free, until the job had ended.
+func (f *Fleet) UnfitForSpares(b *Berth) string {
+	if !f.cluster.HasSlices() {
+		return b.task.Exclude
+	}
+	var own []int32
+	for _, other := range f.berths { //nolint:gocritic // they are put in order below
+		for i := 0; other.run.Job == b.run.Job && i < len(other.nodes); i++ {
+			if n := other.nodes[i]; f.isSlice(n) {
+				own = append(own, n)
+			}
+		}
+	}
+	return strings.Trim(b.task.Exclude+","+hostlist.Compress(f.machinesOf(f.inOrder(own))), ",")
+}
+
+// awaitsOwnSlice reports whether one of a berth's first choices is a slice that is pending. For the same reason, no spare takes its place yet.
+func (f *Fleet) awaitsOwnSlice(b *Berth, want int32, pending []int32) bool {
+	first := slices.IndexFunc(pending, f.isSlice)
+	return first >= 0 && slices.Index(b.nodes, pending[first]) < int(want)
+}
+
+func (f *Fleet) isSlice(n int32) bool { return f.cluster.Classes[f.cluster.Nodes[n].Class].Slices > 0 }
 
 // Find returns the nodes in a host list, in order and once each. A machine's name stands for all that it is, or has been, offered as.
 func (f *Fleet) Find(list string) ([]int32, error) {

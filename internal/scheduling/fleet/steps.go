@@ -29,6 +29,12 @@ type stepping struct {
 	// programs has, for the prolog and the epilog, the nodes of each class that are known to have one.
 	programs [2][]int32
 	timer    ChoreTimer
+	// traces are by job, and left lists the jobs that may have ceased to linger.
+	traces map[uint64]*trace
+	left   []uint64
+	// suspects has the failed launches of stage-ins that have an inquiry, and interruptions the jobs of the latest to lose nodes.
+	suspects      map[uint64]*share
+	interruptions []uint64
 }
 
 // readiness is one node's part of that.
@@ -42,6 +48,9 @@ type readiness struct {
 	listed *Berth
 	guest  guest
 	has    [2]bool
+	// stageIns may be running on it, and after is the job whose epilog it has yet to end.
+	stageIns []*stageIn
+	after    uint64
 }
 
 // A ChoreTimer learns how long prologs and epilogs take.
@@ -55,7 +64,7 @@ type ChoreTimer interface {
 func newStepping(classes int) stepping {
 	return stepping{
 		berths: map[uint64]*Berth{}, berthOf: map[RunID]*Berth{}, untidy: map[int32]bool{}, sending: map[*peer]*dispatch{},
-		parcelOf: map[RunID]*parcel{}, strayScripts: map[uint64]int32{},
+		parcelOf: map[RunID]*parcel{}, strayScripts: map[uint64]int32{}, traces: map[uint64]*trace{}, suspects: map[uint64]*share{},
 		programs: [2][]int32{make([]int32, classes), make([]int32, classes)},
 	}
 }
@@ -81,7 +90,16 @@ func (f *Fleet) HasHeard(class int) bool {
 // hearSteps comes before the same report's shares.
 func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
 	if report.Greeting != nil {
+		told := map[int32]bool{}
+		for _, steps := range report.Steps {
+			for _, n := range steps.Nodes {
+				told[n] = true
+			}
+		}
 		for _, n := range f.cluster.Agents[p.number-1].Nodes {
+			if !told[int32(n)] {
+				f.hearTraces(p, int32(n), nil, true)
+			}
 			if f.pool.nodes[n].step != idle {
 				f.setStep(int32(n), idle)
 			}
@@ -98,8 +116,12 @@ func (f *Fleet) hearSteps(p *peer, report *wire.FromAgent) {
 	for _, steps := range report.Steps {
 		for _, n := range steps.Nodes {
 			if f.hosts(p.number, n) {
+				f.hearTraces(p, n, steps, report.Greeting != nil)
 				f.hearStep(n, steps)
 			}
+		}
+		if steps.Stages {
+			f.renewStageIns(p, steps)
 		}
 	}
 	for _, t := range report.ChoreTimes {
@@ -118,16 +140,11 @@ func (f *Fleet) hearStep(n int32, steps *wire.NodeSteps) {
 		f.hearFailure(b, n, steps)
 		b.changed()
 	default:
-		if f.setStep(n, steps.Step); b != nil && f.mayJoin(n) {
-			f.hearFailure(b, n, steps)
+		f.setStep(n, steps.Step)
+		if b != nil && f.mayJoin(n) && (steps.Step <= prepared || slices.Contains(f.numbered(b), n)) {
 			f.berthNode(b, n)
+			f.hearFailure(b, n, steps)
 		}
-	}
-}
-
-func (f *Fleet) hearFailure(b *Berth, n int32, steps *wire.NodeSteps) {
-	if name := f.cluster.Nodes[n].Name; steps.Step == unstaged && b.Trouble == "" {
-		b.Trouble, b.Failure = "on "+name+": "+steps.Trouble, &wire.RunStatus{Nodes: name, Output: steps.Failure.GetOutput(), Error: steps.Failure.GetError()}
 	}
 }
 
@@ -188,7 +205,8 @@ func (f *Fleet) DismissLoose() {
 	}
 	loose := slices.DeleteFunc(f.inOrder(f.loose), func(n int32) bool {
 		node := &f.pool.nodes[n]
-		return node.step == idle || node.step == tidying || node.berth != nil || node.share != nil || node.stray
+		taken := node.share != nil && (node.step != used || !node.share.row.Kept)
+		return node.step == idle || node.step == tidying || node.berth != nil || taken || node.stray
 	})
 	f.loose = nil
 	for _, n := range loose {

@@ -140,6 +140,9 @@ func (l *link) discreet(quote *wire.Quote) string {
 
 // whyGivenUp does the same for a report's, which may have a prolog's words, or name a maintenance window.
 func whyGivenUp(reason string) string {
+	if strings.HasPrefix(reason, jobspec.StageInterrupted) {
+		return jobspec.StageInterrupted + "too often"
+	}
 	if strings.HasPrefix(reason, jobspec.PrologsFailed) {
 		return jobspec.PrologsFailed + "many nodes, and passed on none: its site's admin can say why"
 	}

@@ -17,6 +17,17 @@ const (
 // PrologsFailed begins the reason of a job that is held for the nodes which it has taken out.
 const PrologsFailed = "its prolog failed on "
 
+// StageInterrupted begins the reason of one that is held because nodes keep failing in its stage-in.
+const StageInterrupted = "its prepare command was cut short "
+
+// Lingering is why a job does not start again yet.
+const Lingering = "an epilog or a prepare command of its last attempt may still be running"
+
+// HoldsJob reports whether a start that was given up for good, for this reason, leaves its job held and not failed.
+func HoldsJob(reason string) bool {
+	return strings.HasPrefix(reason, PrologsFailed) || strings.HasPrefix(reason, StageInterrupted)
+}
+
 var unfitReasons = []string{LaunchFailed, PrologFailed, EpilogFailed, HealthFailed, FellSilent}
 
 // IsUnfit reports whether a drain with this reason ends by itself, once its machine has mended.

@@ -14,13 +14,14 @@ import (
 	"tutti/internal/scheduling/lobby"
 )
 
-// leaveLobby follows finish. A workflow that was cancelled after go, or has a fence, is dying
+// leaveLobby follows finish. A workflow that was cancelled after go, has a fence or lingers, is dying
 // until each child has said that nothing of it is left, and knows that. Until then its dependents wait, and it
 // counts against its array's throttle.
 func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 	job := w.forLobby()
 	job.Ended, job.ExitCode = ended, exitCode
 	attempt, groups := r.remains(w)
+	delete(r.behindLast, w.id)
 	forgetful := r.forgetfulOf(w, groups)
 	if groups == nil && !r.fencedOn(w.id, forgetful) {
 		r.lobby.Ended(w.id, job)
@@ -36,6 +37,15 @@ func (r *runner) leaveLobby(w *workflow, ended core.Time, exitCode int32) {
 
 // remains returns the attempt of w that may be running, and the groups where it may.
 func (r *runner) remains(w *workflow) (attempt uint32, groups []int32) {
+	lingered, lingering := r.lingering(w)
+	if attempt, groups = r.runsLeft(w); groups == nil || attempt == lingered {
+		return lingered, append(groups, lingering...)
+	}
+	return attempt, groups
+}
+
+// runsLeft is that for its pieces alone.
+func (r *runner) runsLeft(w *workflow) (attempt uint32, groups []int32) {
 	if loss := r.fencedLoss(w.id); loss != nil {
 		for piece, run := range loss.Runs {
 			if fenced(run) {

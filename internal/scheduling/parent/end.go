@@ -36,7 +36,7 @@ func (r *runner) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil co
 	}
 	for _, pt := range w.parts {
 		if pt.ended() {
-			r.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report.Pieces, standby, chargedUntil)
+			r.forgetIfHeard(pt.link, w.id, w.row.Attempt, pt.report, standby, chargedUntil)
 		} else {
 			r.sendRelease(pt.link, w.id, w.row.Attempt, outcome)
 		}
@@ -44,10 +44,11 @@ func (r *runner) leaveAttempt(w *workflow, outcome wire.Outcome, chargedUntil co
 }
 
 // forgetIfHeard lets a child forget an attempt that has ended, unless word of it may yet come. standby may be nil.
-func (r *runner) forgetIfHeard(l *link, job uint64, attempt uint32, pieces []*wire.RunStatus, standby *rows.ParentStandby, chargedUntil core.Time) {
-	heard := !slices.ContainsFunc(pieces, unheard) && (standby == nil || standby.Heard)
+func (r *runner) forgetIfHeard(l *link, job uint64, attempt uint32, end *wire.Report, standby *rows.ParentStandby, chargedUntil core.Time) {
+	heard := !slices.ContainsFunc(end.Pieces, unheard) && (standby == nil || standby.Heard)
 	r.expectLateWord(l, job, attempt, !heard)
 	switch {
+	case heard && end.Lingers:
 	case heard:
 		r.sendForget(l, job, attempt, chargedUntil)
 	case standby != nil:
@@ -66,11 +67,14 @@ func (r *runner) restart(w *workflow, why string) {
 		falseStarts++
 	}
 	falseStarts, uncounted := jobspec.Recount(w.row.Attempt+1, falseStarts, w.row.Uncounted)
+	lingeringAttempt, lingering := r.lingering(w)
 	w.row = &rows.ParentProgress{
+		Lingering: lingering, LingeringAttempt: lingeringAttempt,
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
 		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
 	}
+	r.noteLingering(w)
 	w.phase, w.offered, w.rounds = due, 0, 0
 	// The pause keeps a child that ends every attempt from causing a busy loop.
 	w.pausedUntil, w.lastRestart = w.lastRestart.Add(w.restartGap()), r.env.Now()
@@ -306,7 +310,11 @@ func (r *runner) closeAttempt(l *link, report *wire.Report) {
 			r.correct(job)
 		}
 	}
-	r.forgetIfHeard(l, report.Job, report.Attempt, report.Pieces, standby, until)
+	r.forgetIfHeard(l, report.Job, report.Attempt, report, standby, until)
+	if report.Lingers {
+		return
+	}
+	r.ceased(l, report.Job, report.Attempt)
 	if !slices.ContainsFunc(report.Pieces, fenced) {
 		r.gone(l, report.Job, report.Attempt)
 	}

@@ -3,7 +3,6 @@ package parent
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
@@ -15,7 +14,7 @@ import (
 // saved nothing can start, so giving up is always safe.
 func (n *negotiator) stepCommitted(w *workflow) {
 	if i := slices.IndexFunc(w.parts, func(pt *part) bool { return pt.report.GetFatal() }); i >= 0 {
-		if why := w.parts[i].lossOfHold(); strings.HasPrefix(w.parts[i].report.Reason, jobspec.PrologsFailed) {
+		if why := w.parts[i].lossOfHold(); jobspec.HoldsJob(w.parts[i].report.Reason) {
 			n.attempts.giveUp(w, why)
 			n.lobby.LostAllTries(w.id, why)
 		} else {

@@ -74,7 +74,7 @@ func New(env core.SchedulerEnv, s *site.Site) *Parent {
 	p := &Parent{
 		registry: g,
 		agreeing: newNegotiator(g),
-		running:  &runner{registry: g, dying: map[uint64]*rows.ParentDying{}},
+		running:  &runner{registry: g, dying: map[uint64]*rows.ParentDying{}, behindLast: map[uint64]bool{}},
 		byUser:   map[string]map[uint64]*workflow{},
 		weights:  map[string]int{},
 		active:   map[uint64]bool{},
@@ -168,6 +168,7 @@ func (p *Parent) loadProgress(value []byte) error {
 	p.lobby.Names(w.id, w.asked, row.Ticket)
 	p.namesakes.set(w.asked.User, w.asked.Name, w.id, row.Ticket.GetArray() == 0)
 	w.row, w.offered = row, row.Reserved
+	p.running.noteLingering(w)
 	w.applyChoice()
 	w.applyChanges()
 	w.rankAsAccepted()

@@ -14,6 +14,8 @@ type runner struct {
 	beats beats
 	// dying has the finished workflows that may still be running somewhere.
 	dying map[uint64]*rows.ParentDying
+	// behindLast has the live ones of which an earlier attempt lingers.
+	behindLast map[uint64]bool
 }
 
 // starts is what the end of an attempt, or of a workflow, asks of the negotiator.

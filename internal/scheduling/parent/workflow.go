@@ -189,6 +189,8 @@ func (g *registry) show(w *workflow, start core.Time, reason string) {
 	case jobspec.Finished(s.State):
 	case g.fencedLoss(w.id) != nil:
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Fenced(g.fenceOf(w.id))
+	case w.eligible() && g.lingers(w):
+		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, jobspec.Lingering
 	case w.eligible() && g.lobby.BehindFence(w.id) != "":
 		s.Cause, s.Reason = tuttiv1.Cause_CAUSE_UNAVAILABLE, g.lobby.BehindFence(w.id)
 	case w.eligible() && g.behindAClustersFence(w):

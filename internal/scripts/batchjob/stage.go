@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/watchdog"
 )
 
@@ -84,6 +85,9 @@ func stage(pilotsDir string) error {
 	}
 	chore := &wire.Chore{Kind: wire.Chore_KIND_STAGE, Node: ownNode(), Job: job, Limit: job.Task.PrepareLimit}
 	trouble := new(watchdog.Scripts).StageIn(ctx, dir, chore, batchEnv(job, os.Getenv(commandsName)))
+	if trouble != "" && jobspec.Lost(chore.End.GetOutcome()) {
+		return errors.New(trouble) // It is the node's failure, and not the command's.
+	}
 	if trouble != "" {
 		trouble = "on " + ownNode() + ": " + strings.Join(strings.Fields(trouble), " ")
 	}

@@ -40,11 +40,14 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		fmt.Sprint("TUTTI_ATTEMPT=", jobspec.RestartsOf(order)+1),
 		fmt.Sprint("TUTTI_PIECE=", task.Piece),
 		"TUTTI_CLUSTER=" + setting.GetCluster(),
-		fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
 		"TUTTI_NODES=" + ownNodes(order),
-		"TUTTI_LEADS=" + strings.Join(setting.GetMeeting().GetLeads(), ","),
-		"TUTTI_RENDEZVOUS=" + rendezvous(order),
-		fmt.Sprint("TUTTI_PORT=", Port(order, 0)),
+	}
+	if !StagesIn(order) {
+		own = append(own,
+			fmt.Sprintf("TUTTI_START=%.3f", time.Duration(setting.GetStart()).Seconds()),
+			"TUTTI_LEADS="+strings.Join(setting.GetMeeting().GetLeads(), ","),
+			"TUTTI_RENDEZVOUS="+rendezvous(order),
+			fmt.Sprint("TUTTI_PORT=", Port(order, 0)))
 	}
 	own = append(own, ofNamedPieces(order)...)
 	if task.Abroad {
@@ -65,7 +68,7 @@ func OfScript(order *wire.StartShare, owner *user.User) []string {
 		// The script is in a job of a real Slurm, which speaks for itself.
 		return Merge(defaults, given, own, ofArray(task), batch)
 	}
-	env := slices.Concat(defaults, throughSrun(order), unbound(order), given, own, ofJob(order, owner), ofNodes(order, given), ofGroups(order, given),
+	env := slices.Concat(defaults, throughSrun(order), unbound(order), given, own, ofJob(order, owner), OfTimes(order), ofNodes(order, given), ofGroups(order, given),
 		ofGPUs(0, int(setting.GetGpus()), given), ofArray(task), againstOtherSrun(given))
 	return Merge(env, packNames(env))
 }

@@ -17,12 +17,11 @@ const hostPrefix, portPrefix = "TUTTI_HOST_", "TUTTI_PORT_"
 func ofNamedPieces(order *wire.StartShare) (env []string) {
 	leads := order.Setting.GetMeeting().GetLeads()
 	for piece, name := range order.Task.Names {
-		if name == "" || piece >= len(leads) {
-			continue
+		if name != "" && piece < len(leads) {
+			suffix := jobspec.VariableSuffix(name)
+			env = append(env, hostPrefix+suffix+"="+leads[piece], fmt.Sprint(portPrefix, suffix, "=", Port(order, piece)))
 		}
-		suffix := jobspec.VariableSuffix(name)
-		env = append(env, hostPrefix+suffix+"="+leads[piece], fmt.Sprint(portPrefix, suffix, "=", Port(order, piece)))
-		if piece == int(order.Task.Piece) {
+		if name != "" && piece == int(order.Task.Piece) {
 			env = append(env, "TUTTI_PIECE_NAME="+name)
 		}
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -42,9 +44,28 @@ func ofJobOn(order *wire.StartShare, node string, owner *user.User) []string {
 	return slices.Concat(env, ofArray(task))
 }
 
-// OfStageIn returns what a prepare command is told on a node, beside what its script would be.
-func OfStageIn(order *wire.StartShare, node string, gpus int, owner *user.User) []string {
-	return slices.Concat(ofJobOn(order, node, owner), ofGPUs(0, gpus, nil), []string{"SLURM_CLUSTER_NAME=" + order.Setting.GetCluster()})
+// StagesIn reports whether an order runs a prepare command. That comes before the job's nodes have met.
+func StagesIn(order *wire.StartShare) bool {
+	return order.Task.PrepareLimit > 0 && order.Setting.GetMeeting() == nil
+}
+
+// OfStageIn returns Slurm's variables for a prepare command: those of its script that are known before the start, as of its own node.
+func OfStageIn(order *wire.StartShare, node string, owner *user.User) []string {
+	order, owner = proto.CloneOf(order), cmp.Or(owner, &user.User{Username: order.Task.User})
+	setting, given := order.Setting, slices.DeleteFunc(order.Task.Script.Env, describesAnotherRun)
+	nodes := NodeNames(setting.Nodes)
+	place := max(0, slices.Index(nodes, node))
+	if len(setting.Cpus) == 1 { // They are all alike.
+		setting.Cpus = slices.Repeat(setting.Cpus, len(nodes))
+	}
+	if place < len(setting.NodeGpus) {
+		setting.Gpus = setting.NodeGpus[place]
+	}
+	own := []string{"HOSTNAME=" + NamingOf(order).Machine(node), fmt.Sprint("SLURM_PROCID=", place)}
+	if place < len(setting.Cpus) {
+		own = append(own, fmt.Sprint("SLURM_CPUS_ON_NODE=", setting.Cpus[place]))
+	}
+	return slices.Concat(ofJob(order, owner), ofNodes(order, given), ofJobOn(order, node, owner), ofGPUs(0, int(setting.Gpus), given), own)
 }
 
 // OfProlog returns all that a prolog or an epilog is told. Nothing of it is the job's own environment, since it runs as root.

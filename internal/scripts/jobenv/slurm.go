@@ -23,7 +23,7 @@ func ofJob(order *wire.StartShare, owner *user.User) []string {
 	if task.Account != "" {
 		env = append(env, "SLURM_JOB_ACCOUNT="+task.Account)
 	}
-	return slices.Concat(env, OfTimes(order), OfRestarts(order))
+	return append(env, OfRestarts(order)...)
 }
 
 // OfTimes gives the run's start, and the end of its limit.

@@ -15,6 +15,7 @@ import (
 
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/jobenv"
 )
 
@@ -22,6 +23,8 @@ import (
 const (
 	// owedFile has the epilog that the node is owed. It is on the disk before the prolog begins.
 	owedFile = "owed"
+	// troubleFile has the failure of a prolog or an epilog, until a scheduler has saved it.
+	troubleFile = "trouble"
 	// nodePrefix begins the name of a node's folder.
 	nodePrefix = "node-"
 )
@@ -40,7 +43,15 @@ type Chores struct {
 	owed    []*wire.Chore
 	// turns has, for each node, a channel that is closed once all that was asked of it is done.
 	turns map[string]chan struct{}
-	stops map[*wire.Chore]context.CancelFunc
+	// unsaved has what was in each node's troubleFile.
+	unsaved  map[string]string
+	stageIns map[*wire.Chore]stageControl
+}
+
+// A stageControl reaches a stage-in that has not ended. Fences holds the latest.
+type stageControl struct {
+	stop   context.CancelFunc
+	fences chan int64
 }
 
 // OpenChores takes charge of the chores that are recorded in dir. An earlier agent's stage-ins are stopped, since
@@ -50,9 +61,19 @@ func (s *Scripts) OpenChores(dir string, cluster *site.Cluster, log *slog.Logger
 	if err = cmp.Or(err, stopChores(dir, wire.Chore_KIND_STAGE)); err != nil {
 		return nil, err
 	}
-	c := &Chores{dir: dir, scripts: s, cluster: cluster, log: log, turns: map[string]chan struct{}{}, stops: map[*wire.Chore]context.CancelFunc{}}
+	c := &Chores{dir: dir, scripts: s, cluster: cluster, log: log, turns: map[string]chan struct{}{}, stageIns: map[*wire.Chore]stageControl{}, unsaved: map[string]string{}}
 	for _, f := range nodeFolders(dir) {
+		node := strings.TrimPrefix(filepath.Base(string(f)), nodePrefix)
+		if trouble := (&wire.Trouble{}); f.read(troubleFile, trouble) == nil {
+			c.unsaved[node] = trouble.Reason
+		}
+		if f.has(choreFolders[wire.Chore_KIND_PROLOG]) {
+			c.owed = append(c.owed, &wire.Chore{Kind: wire.Chore_KIND_PROLOG, Node: node, Job: &wire.StartShare{}})
+		}
 		if owed := (&wire.Chore{}); f.read(owedFile, owed) == nil && owed.Job.GetTask() != nil {
+			if owed.End != nil && owed.Boot != s.boot {
+				owed.End.Rebooted = true
+			}
 			c.owed = append(c.owed, owed)
 		}
 	}
@@ -115,45 +136,90 @@ func (c *Chores) Owed() []*wire.Chore { return c.owed }
 
 // Owe implements agent.Chores.
 func (c *Chores) Owe(epilog *wire.Chore) {
+	job := epilog.Job
 	epilog = proto.CloneOf(epilog)
-	epilog.Job.Task.Script = nil
+	epilog.Job.Task.Script, epilog.Boot = nil, c.scripts.boot
+	inherited := slices.ContainsFunc(c.owed, func(owed *wire.Chore) bool { return owed.Job == job })
 	c.inTurn(epilog.Node, func(f folder) {
-		if err := cmp.Or(os.RemoveAll(f.path(choreFolders[epilog.Kind])), f.write(owedFile, epilog, true)); err != nil {
-			c.log.Warn("an epilog will be forgotten if the agent restarts", "node", epilog.Node, "cause", err)
+		var err error
+		if !inherited { // That one may be running.
+			err = os.RemoveAll(f.path(choreFolders[epilog.Kind]))
+		}
+		if err = cmp.Or(err, f.write(owedFile, epilog, true)); err != nil {
+			c.log.Warn("an epilog may be forgotten if the agent restarts", "node", epilog.Node, "cause", err)
+		}
+	}, func() {})
+}
+
+// Unsaved implements agent.Chores.
+func (c *Chores) Unsaved() map[string]string { return c.unsaved }
+
+// Saved implements agent.Chores.
+func (c *Chores) Saved(node, reason string) {
+	c.inTurn(node, func(f folder) {
+		if kept := (&wire.Trouble{}); f.read(troubleFile, kept) == nil && kept.Reason == reason {
+			_ = os.Remove(f.path(troubleFile)) // If it stays, the next agent tells of it again.
 		}
 	}, func() {})
 }
 
 // Run implements agent.Chores.
 func (c *Chores) Run(chore *wire.Chore, done func(trouble string)) {
-	ctx, stop := context.WithCancel(context.Background())
-	c.stops[chore] = stop
-	// The failure of an epilog stays on record until one more agent has told of it, in case no scheduler heard this one.
-	inherited := slices.ContainsFunc(c.owed, func(owed *wire.Chore) bool { return owed.Job == chore.Job })
 	var trouble string
-	c.inTurn(chore.Node, func(f folder) {
-		run := programRun{folder: folder(f.path(choreFolders[wire.Chore_KIND_PROLOG]))}
-		run.discard() // An earlier agent's prolog may still be running.
-		if chore.Kind == wire.Chore_KIND_STAGE {
-			trouble = c.stageIn(ctx, f, chore)
-			return
-		}
-		env := jobenv.OfProlog(chore, c.cluster.Name, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
-		run = newProgramRun(f.path(choreFolders[chore.Kind]), c.program(chore.Kind), env)
-		if trouble = run.finish(c.log); chore.Kind == wire.Chore_KIND_EPILOG && (trouble == "" || inherited) {
-			_ = os.Remove(f.path(owedFile)) // If it stays, the next agent finds how the epilog ended.
-		}
-	}, func() {
+	if chore.Kind != wire.Chore_KIND_STAGE {
+		c.inTurn(chore.Node, func(f folder) { trouble = c.runProgram(f, chore) }, func() { done(trouble) })
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	fences := make(chan int64, 1)
+	c.stageIns[chore] = stageControl{stop, fences}
+	c.inTurn(chore.Node, func(f folder) { trouble = c.stageIn(ctx, f, chore, fences) }, func() {
 		stop()
-		delete(c.stops, chore)
+		delete(c.stageIns, chore)
 		done(trouble)
 	})
 }
 
+// runProgram leaves no record of a prolog or an epilog but its failure.
+func (c *Chores) runProgram(f folder, chore *wire.Chore) (words string) {
+	run, what := programRun{folder: folder(f.path(choreFolders[chore.Kind]))}, agent.PrologFailed
+	if slices.Contains(c.owed, chore) {
+		words = run.await()
+	} else {
+		env := jobenv.OfProlog(chore, c.cluster.Name, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
+		run = newProgramRun(string(run.folder), c.program(chore.Kind), env)
+		if chore.Kind == wire.Chore_KIND_PROLOG {
+			run.discard()
+			words = run.finish(c.log)
+		} else {
+			words, what = run.insist(c.log), agent.EpilogFailed
+		}
+	}
+	if words != "" {
+		_ = f.write(troubleFile, &wire.Trouble{Reason: what + words}, true) // This agent tells of it all the same.
+	}
+	if chore.Kind == wire.Chore_KIND_EPILOG {
+		_ = os.Remove(f.path(owedFile)) // If it stays, the next agent runs the epilog again.
+	}
+	run.discard()
+	return words
+}
+
 // Stop implements agent.Chores.
 func (c *Chores) Stop(chore *wire.Chore) {
-	if stop := c.stops[chore]; stop != nil {
-		stop()
+	if control, running := c.stageIns[chore]; running {
+		control.stop()
+	}
+}
+
+// Renew implements agent.Chores.
+func (c *Chores) Renew(chore *wire.Chore, fence int64) {
+	if control, running := c.stageIns[chore]; running {
+		select {
+		case <-control.fences:
+		default:
+		}
+		control.fences <- fence
 	}
 }
 

@@ -28,6 +28,8 @@ const (
 	keepWord = "keep"
 	// keeperNap is how often a keeper looks whether its program is to stop.
 	keeperNap = 100 * time.Millisecond
+	// daemonPatience is how long a program's process group may outlive it.
+	daemonPatience = time.Second
 	// outputKept is how much of the end of a program's output is kept.
 	outputKept = 4 << 10
 )
@@ -84,7 +86,7 @@ func (k *keeper) await(program int, told <-chan os.Signal) error {
 			if ended.pid != program {
 				continue
 			}
-			_ = syscall.Kill(-program, syscall.SIGKILL) // It is most often empty.
+			endGroup(program, exits)
 			if code := exitCode(ended.status); code != 0 {
 				return fmt.Errorf("exit code %d", code)
 			}
@@ -100,6 +102,17 @@ func (k *keeper) await(program int, told <-chan os.Signal) error {
 			return k.stop(exits, errStopped)
 		}
 	}
+}
+
+// endGroup kills what is left in a process group. A daemon that the program's last line started first has time to leave it.
+func endGroup(group int, exits <-chan exit) {
+	for deadline := Now().Add(daemonPatience); syscall.Kill(-group, 0) == nil && Now() < deadline; {
+		select {
+		case <-exits:
+		case <-time.After(killRetry):
+		}
+	}
+	_ = syscall.Kill(-group, syscall.SIGKILL) // It is most often empty.
 }
 
 // stop returns the cause once no process is left. One that sleeps in the kernel is not waited for without end.

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -57,6 +58,35 @@ func RunProgram(dir string, program site.Program, log *slog.Logger, env []string
 // that was cut off with its keeper or its machine begins again.
 func (r programRun) finish(log *slog.Logger) string {
 	report, err := r.report()
+	return r.conclude(log, report, err)
+}
+
+// insist is finish for a program that must not be skipped. It waits for room on the disk, and outlasts a few lost keepers.
+func (r programRun) insist(log *slog.Logger) string {
+	const tries = 5
+	report, err := r.report()
+	for try := 1; err != nil && try < tries; try++ {
+		log.Warn("a program could not be run to its end, and will be run again", "program", r.spec.Path, "cause", err)
+		time.Sleep(time.Duration(try) * time.Second)
+		for node := filepath.Dir(string(r.folder)); cmp.Or(os.MkdirAll(node, 0o700), checkFolder(node)) != nil; {
+			time.Sleep(time.Second)
+		}
+		report, err = r.report()
+	}
+	return r.conclude(log, report, err)
+}
+
+// await returns the last words of a run that an earlier agent began. One that was cut off has none.
+func (r programRun) await() string {
+	lock, err := r.lock()
+	if err != nil {
+		return ""
+	}
+	defer lock.Close()
+	return r.lastReport().Words
+}
+
+func (r programRun) conclude(log *slog.Logger, report *rows.ProgramReport, err error) string {
 	if err != nil {
 		report = &rows.ProgramReport{Words: lastWords(nil, err)}
 	}

@@ -3,6 +3,7 @@ package watchdog
 import (
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -12,6 +13,9 @@ import (
 
 // hasOtherShares reports whether a script has nodes on other agents, or in other het groups.
 func hasOtherShares(order *wire.StartShare) bool {
+	if jobenv.StagesIn(order) {
+		return false
+	}
 	return len(order.Setting.GetCpus()) > len(order.Nodes) || order.Task.Script.GetHetjob()
 }
 

@@ -8,10 +8,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/units"
 )
@@ -24,25 +22,34 @@ const stageGrace = 2 * time.Second
 
 // stageIn runs a prepare command as a script with a watchdog of its own, and says what went wrong.
 // Anyone can read a job's reason, so that has none of the command's output.
-func (c *Chores) stageIn(ctx context.Context, node folder, chore *wire.Chore) (trouble string) {
-	env := jobenv.OfStageIn(chore.Job, chore.Node, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
-	if own := c.scripts.slices[chore.Node]; own != nil {
-		chore = proto.CloneOf(chore)
-		chore.Job.Setting.Slices = own
+func (c *Chores) stageIn(ctx context.Context, node folder, chore *wire.Chore, fences <-chan int64) (trouble string) {
+	order := stageOrder(chore, jobenv.OfStageIn(chore.Job, chore.Node, ownerOf(chore.Job.Task)))
+	if _, slice := jobenv.NamingOf(order).CutSlice(chore.Node); slice > 0 && order.Setting.Slices != nil {
+		order.Setting.Slices.Numbers = []int32{int32(slice)}
+	} else {
+		order.Setting.Slices = nil
 	}
-	return c.scripts.StageIn(ctx, node.path(choreFolders[chore.Kind]), chore, env)
+	return c.scripts.runStageIn(ctx, node.path(choreFolders[chore.Kind]), chore, order, fences)
 }
 
 // StageIn is that for a folder of its own, which it removes, and the variables of a batch system. Its receiver may be zero.
 func (s *Scripts) StageIn(ctx context.Context, dir string, chore *wire.Chore, batchEnv []string) (trouble string) {
+	return s.runStageIn(ctx, dir, chore, stageOrder(chore, batchEnv), nil)
+}
+
+func (s *Scripts) runStageIn(ctx context.Context, dir string, chore *wire.Chore, order *wire.StartShare, fences <-chan int64) (trouble string) {
 	defer os.RemoveAll(dir) //nolint:errcheck // The next agent removes it.
 	own, err := openReadable(dir, nil)
 	if err != nil {
-		return lastWords(nil, fmt.Errorf("its node cannot write in %s: %w", dir, rootCause(err)))
+		unfit := lastWords(nil, fmt.Errorf("cannot write in %s: %w", dir, rootCause(err)))
+		chore.End = &wire.ShareState{Outcome: wire.Outcome_OUTCOME_NOT_STARTED, Unfit: unfit}
+		return "its node " + unfit
 	}
 	defer own.Close()
 	own.Links, own.cgroup = s.Links, s.cgroup
-	order := stageOrder(chore, batchEnv)
+	if s.Occupied != nil {
+		own.Occupied = s.Occupied
+	}
 	own.Start(order)
 	var overdue <-chan time.Time
 	for stop := ctx.Done(); ; {
@@ -52,6 +59,8 @@ func (s *Scripts) StageIn(ctx context.Context, dir string, chore *wire.Chore, ba
 		case <-stop:
 			stop = nil
 			own.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_CANCELLED})
+		case fence := <-fences:
+			own.Renew(&wire.Renewal{Share: order.Share, Fence: fence})
 		case <-own.posted:
 		}
 		for _, state := range own.takeNews() {
@@ -68,16 +77,9 @@ func (s *Scripts) StageIn(ctx context.Context, dir string, chore *wire.Chore, ba
 
 // stageOrder has the command run as the piece's script would, and add to the same files.
 func stageOrder(chore *wire.Chore, batchEnv []string) *wire.StartShare {
-	job, now := chore.Job, Now()
-	task, script := job.Task, job.Task.Script
-	order := &wire.StartShare{
-		Share: 1, Job: job.Job, Attempt: job.Attempt, Task: proto.CloneOf(task), Setting: cmp.Or(proto.CloneOf(job.Setting), &wire.Setting{}),
-		Window: &wire.Window{Opens: int64(now), Closes: int64(now.Add(min(stageWindow, time.Duration(chore.Limit))))},
-	}
-	order.Task.Limit, order.Task.Warning, order.Task.Script = chore.Limit, nil, &tuttiv1.Script{
-		Text: script.Prepare, Env: script.Env, Dir: script.Dir, Output: script.Output, Error: script.Error, Patterns: script.Patterns,
-		Append: true, Umask: script.Umask, Limits: script.Limits, Gid: script.Gid, Login: script.Login, Guest: script.Guest, Inputs: script.Inputs,
-	}
+	order, now := agent.StageLaunch(chore.Job, chore.Limit), Now()
+	order.Share, order.Fence = 1, chore.Fence
+	order.Window = &wire.Window{Opens: int64(now), Closes: int64(now.Add(min(stageWindow, time.Duration(chore.Limit))))}
 	order.Setting.Nodes = cmp.Or(order.Setting.Nodes, chore.Node)
 	order.Setting.BatchEnv = batchEnv
 	return order
@@ -92,6 +94,9 @@ func stageTrouble(chore *wire.Chore, end *wire.ShareState) string {
 		trouble = "it did not end within " + units.FormatDuration(time.Duration(chore.Limit))
 	case end.Outcome == wire.Outcome_OUTCOME_FAILED && end.Ran:
 		trouble = fmt.Sprint("exit code ", end.ExitCode)
+		if end.OutOfMemory {
+			trouble += ", perhaps out of memory"
+		}
 	default:
 		return cmp.Or(end.Detail, errStopped.Error())
 	}

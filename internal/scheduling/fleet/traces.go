@@ -1,0 +1,193 @@
+package fleet
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/timers"
+	"tutti/internal/contract/wire"
+)
+
+// epilogSilence is how long an epilog is waited for once its agent is silent. That outlasts a restart of the agent.
+// A machine that is away for longer may run it at any later time, so no wait could be long enough.
+const epilogSilence = 30 * time.Second
+
+// A trace is what may be running for a job outside its runs: stage-ins, and the epilogs that follow its code.
+type trace struct {
+	job      uint64
+	stageIns []*stageIn
+	epilogs  map[int32]bool
+	// held has the berths that wait to stage in.
+	held  []*Berth
+	timer timers.Timer
+	due   bool
+}
+
+func (f *Fleet) traceOf(job uint64) *trace {
+	if f.traces[job] == nil {
+		f.traces[job] = &trace{job: job, epilogs: map[int32]bool{}}
+	}
+	return f.traces[job]
+}
+
+// StagesAstray reports whether a stage-in that a job no longer wants may be running.
+func (f *Fleet) StagesAstray(job uint64) bool {
+	t := f.traces[job]
+	return t != nil && slices.ContainsFunc(t.stageIns, func(st *stageIn) bool {
+		for n := range st.running { //nolint:gocritic // any will do
+			if !f.wants(st, n) {
+				return true
+			}
+		}
+		return false
+	})
+}
+
+// Lingers reports whether that is so, or a node that the job has left is yet to end its epilog. Until
+// neither is, the job does not start again, and has not ended for those that wait for it.
+func (f *Fleet) Lingers(job uint64) bool {
+	if t := f.traces[job]; t != nil {
+		for n := range t.epilogs { //nolint:gocritic // any will do
+			if node := &f.pool.nodes[n]; node.berth == nil && (node.share == nil || node.share.row.Kept) {
+				return true
+			}
+		}
+	}
+	return f.StagesAstray(job)
+}
+
+// TakeLeft returns the jobs that may have ceased to linger since the last call.
+func (f *Fleet) TakeLeft() (jobs []uint64) {
+	jobs, f.left = f.left, nil
+	return jobs
+}
+
+// AnyLeft reports whether there are any.
+func (f *Fleet) AnyLeft() bool { return f.left != nil }
+
+// hearTraces takes what an agent says of a node. In an inventory, steps may be nil.
+func (f *Fleet) hearTraces(p *peer, n int32, steps *wire.NodeSteps, inventory bool) {
+	node := &f.pool.nodes[n]
+	if crossed := !inventory && steps.GetStep() == prepared; !steps.GetStages() && !crossed {
+		for _, st := range slices.Clone(node.stageIns) {
+			if machine := st.running[n].machine; machine == p.whereabouts() || machine == [2]uint64{} {
+				f.stopStaging(st, n)
+				f.reviewTraceSoon(f.traces[st.row.Job])
+			}
+		}
+	}
+	f.setAfter(n, steps.GetAfter())
+}
+
+func (f *Fleet) stopStaging(st *stageIn, n int32) {
+	node := &f.pool.nodes[n]
+	node.stageIns = slices.DeleteFunc(node.stageIns, func(other *stageIn) bool { return other == st })
+	delete(st.running, n)
+}
+
+// setAfter notes the job for which a node has yet to end an epilog, or zero.
+func (f *Fleet) setAfter(n int32, job uint64) {
+	node := &f.pool.nodes[n]
+	if t := f.traces[node.after]; t != nil {
+		delete(t.epilogs, n)
+		f.reviewTraceSoon(t)
+	}
+	if node.after = job; job != 0 {
+		f.traceOf(job).epilogs[n] = true
+		f.reviewTraceSoon(f.traces[job])
+	}
+}
+
+// buryTraces takes a machine that runs nothing.
+func (f *Fleet) buryTraces(p *peer) {
+	for _, n := range f.cluster.Agents[p.number-1].Nodes {
+		f.hearTraces(p, int32(n), nil, true)
+	}
+}
+
+func (f *Fleet) startTraces() {
+	for _, job := range slices.Sorted(maps.Keys(f.traces)) {
+		f.reviewTraceSoon(f.traces[job])
+	}
+}
+
+// reviewTraceSoon has a wide one rest first, as a run does.
+func (f *Fleet) reviewTraceSoon(t *trace) {
+	if !t.due {
+		t.due = true
+		f.timers.Set(&t.timer, f.env.Now().Add(t.rest()), func() { f.reviewTrace(t) })
+	}
+}
+
+func (t *trace) rest() time.Duration {
+	size := len(t.epilogs)
+	for _, st := range t.stageIns {
+		size += len(st.running)
+	}
+	return time.Duration(max(0, size-manyShares)) * restPerShare
+}
+
+// reviewTrace drops what has surely stopped.
+func (f *Fleet) reviewTrace(t *trace) {
+	now, next := f.env.Now(), core.Never
+	passed := func(at core.Time) bool {
+		if at > now {
+			next = min(next, at)
+		}
+		return at <= now
+	}
+	t.due = false
+	maps.DeleteFunc(t.epilogs, func(n int32, _ bool) bool { return passed(f.epilogAwaited(n)) })
+	t.stageIns = slices.DeleteFunc(t.stageIns, func(st *stageIn) bool {
+		for n, g := range st.running { //nolint:gocritic // each is dropped by itself
+			if passed(f.stageInStopped(g)) {
+				f.stopStaging(st, n)
+			}
+		}
+		over := len(st.running) == 0 && f.berths[st.row.Berth] == nil
+		if over {
+			f.env.Delete(st.key())
+		}
+		return over
+	})
+	f.timers.Stop(&t.timer)
+	if next != core.Never {
+		f.timers.Set(&t.timer, next.Add(t.rest()), func() { f.reviewTrace(t) })
+	}
+	if len(t.stageIns)+len(t.epilogs) == 0 {
+		delete(f.traces, t.job)
+	}
+	if !f.StagesAstray(t.job) {
+		for _, b := range t.held {
+			b.changed()
+		}
+		t.held = nil
+	}
+	if !f.Lingers(t.job) {
+		f.left = append(f.left, t.job)
+	}
+}
+
+// stageInStopped returns when one has surely ended, or is frozen.
+func (f *Fleet) stageInStopped(g grant) core.Time {
+	switch {
+	case f.env.Faultless():
+		return core.Never
+	case g.at == 0:
+		return f.surelyAfter(f.ledSince, stageResave+stageFence)
+	}
+	return f.surelyAfter(g.at, stageFence)
+}
+
+// epilogAwaited returns until when a node's is, as things stand.
+func (f *Fleet) epilogAwaited(n int32) core.Time {
+	switch node, p := &f.pool.nodes[n], &f.agents[f.agentOf(n)-1]; {
+	case p.state != present:
+		return p.silentSince.Add(epilogSilence)
+	case node.step == tidying:
+		return node.since.Add(f.cluster.Epilog.Limit + epilogSilence)
+	}
+	return core.Never
+}
