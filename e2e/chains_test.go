@@ -147,3 +147,13 @@ scontrol update JobId=$id Dependency= TimeLimit=+20 && squeue -h -j $id -o '%l %
 		t.Errorf("it exited with %d and said %q", code, out)
 	}
 }
+
+func TestAPromisedWorkflowTakesALimitWithADependency(t *testing.T) {
+	s := newSite(t)
+	first := s.running(s.spec(1, time.Hour, untilEnd)).Summary.Id
+	id := s.promise(s.spec(1, time.Minute, "true", "true"), 2*time.Minute).Id
+	s.says(0, "scontrol", "update", fmt.Sprint("JobId=", id), fmt.Sprint("Dependency=afterok:", first), "TimeLimit=10")
+	if job := must(s.client.Get(s.ctx, id))(t).Summary; job.Limit != 600 || job.Cause != tuttiv1.Cause_CAUSE_DEPENDENCY {
+		t.Errorf("it is %v", job)
+	}
+}

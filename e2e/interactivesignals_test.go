@@ -27,7 +27,7 @@ func TestAnInteractiveJobOutlivesASignalThatItsProgramHandles(t *testing.T) {
 	s := newSite(t)
 	for i, c := range [][2]string{
 		{"salloc", "scancel --full -s USR1"}, {"srun", "scancel --full -s USR1"}, {"salloc", "tutti signal USR1"}, {"srun", "tutti signal USR1"},
-		{"salloc --signal=B:USR1@290", "squeue -j"},
+		{"salloc --signal=B:USR1@290", "squeue -j"}, {"srun --pty", "scancel -s USR1"},
 	} {
 		name := fmt.Sprint("id", i)
 		cmd := s.atLogin(append(strings.Fields(c[0]+" -p ash -t 5 sh -c"), "trap 'sleep 1; exit 0' USR1; sleep 30 & echo $SLURM_JOB_ID > "+name+"; wait; exit 9")...)
@@ -59,4 +59,20 @@ func TestALookInsideJoinsNoMPIWorld(t *testing.T) {
 	}
 	s.touch("end")
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestACancelledShellLetsItsProgramSaveAndGoesNoFurther(t *testing.T) {
+	s := newSite(t)
+	program := writeFile(t, "save", "trap 'sleep 1; echo > saved$1; exit' TERM; sleep 100 & echo $SLURM_JOB_ID > id$1; wait")
+	for i, form := range []string{"sh %s %d", "x=$(sh %s %d)"} {
+		shell := s.atLogin(strings.Fields("srun -p ash -t 5 --pty bash --norc")...)
+		typed := must(shell.StdinPipe())(t)
+		check(t, shell.Start())
+		must(fmt.Fprintf(typed, form+"; echo > further\n", program, i))(t)
+		s.says(0, "scancel", s.read(fmt.Sprint("id", i)))
+		_ = shell.Wait()
+		if got, _ := s.slurmShell()(fmt.Sprintf("echo saved%d* further*", i)); got != fmt.Sprintf("saved%d further*\n", i) {
+			t.Errorf("%s left %s", form, got)
+		}
+	}
 }

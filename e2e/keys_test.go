@@ -144,9 +144,19 @@ func TestAKeyIsRefusedForEditedInputs(t *testing.T) {
 }
 
 func TestARepeatFromAnotherLoginNodeFindsItsJob(t *testing.T) {
-	got, _ := newSite(t).slurmShell()("{ until [ -e gone ]; do sleep 0.05; done; HOST=one sbatch --parsable -p ash job.sh; } | { exec <&-; touch gone; }\n" +
-		"ulimit -St 5000; HOST=two sbatch --repeat --parsable -p ash job.sh; squeue -h -o %i")
+	got, _ := newSite(t).slurmShell()("{ until [ -e gone ]; do sleep 0.05; done; HOST=$(uname -n) sbatch --parsable -p ash job.sh; } | { exec <&-; touch gone; }\n" +
+		"ulimit -St 5000; sbatch --repeat --parsable -p ash job.sh; squeue -h -o %i")
 	if got != "1000001001\n1000001001\n" {
 		t.Errorf("the repeat, and then the queue, gave %q", got)
+	}
+}
+
+func TestAKeyIsRefusedForAUsersOwnVariableThatAShellMightSet(t *testing.T) {
+	run := newSite(t).slurmShell()
+	for _, name := range []string{"CPU", "HOST", "VENDOR"} {
+		line := must(os.Executable())(t) + " submit --hold job.sh --key " + name
+		if _, code := run(fmt.Sprintf("%s=8 %s && %[1]s=16 %s", name, line)); code != 2 {
+			t.Errorf("with another %s, it exited with %d", name, code)
+		}
 	}
 }

@@ -9,3 +9,5 @@
 **Fix.** One check refuses several tasks, whether they are given or inherited. A bare shell passes, since `srun -N2 --pty bash` is common, and in Slurm its other tasks read no input and end at once.
 
 **Test.** `TestATerminalIsRefusedForSeveralTasksButNotForAShell`. An older test ran `srun --pty sh -c` in an allocation of two nodes, and now gives `-n1`.
+
+**Still open.** From a login node, `--jobid` with no size runs one task of a job that has several.

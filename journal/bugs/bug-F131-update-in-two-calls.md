@@ -9,3 +9,5 @@
 **Fix.** They are one. Sending the limit first would have been simpler, but a shorter limit can start a job by backfill before it has its new dependency.
 
 **Test.** `TestScontrolChangesADependencyAndALimitTogether`.
+
+**What a tester then found.** A promised workflow was refused, since its limit is fixed. The two calls had worked because the dependency first ended the promise (T4-6). The one request now does the same: `TestAPromisedWorkflowTakesALimitWithADependency`.

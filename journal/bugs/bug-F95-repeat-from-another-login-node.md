@@ -9,3 +9,5 @@
 **Fix.** The origin has no limits, and none of the variables that a shell or desktop sets by itself. The stored digests of a job are unchanged, so a key of format 6 still finds its job. The cost: the same command after `ulimit -s unlimited` counts as a repeat.
 
 **Test.** `TestARepeatFromAnotherLoginNodeFindsItsJob`.
+
+**What a tester then found.** My first list had `CPU`, `VENDOR` and any `HOST`, which are also users' own names, so `CPU=16` got the job of `CPU=8`. `HOST` is now left out only if it names this machine. The origin has also changed, so `--repeat` does not find a note that the last release left (T4-5). That stays open, with a step in the changelog.

@@ -83,7 +83,7 @@ func Allocate(ctx context.Context, c *client.Client, a Allocation) (code int, er
 	}
 	entering, cancel := context.WithTimeout(waiting, callPatience)
 	defer cancel()
-	a.Env = append(a.Env, jobenv.AsCommand)
+	a.Env = append(a.Env, cmp.Or(a.Role, jobenv.AsCommand))
 	code, err = a.run(entering, c, job.Id, a.Piece)
 	if leave(code); err != nil || code > signalled(0) {
 		err = cmp.Or(whyOver(ctx, c, job.Id, code), err)

@@ -29,6 +29,8 @@ type Request struct {
 	Node       string
 	Terminal   bool
 	Interrupts step.Interrupts
+	// Role replaces the usual mark of its processes, unless it is empty.
+	Role string
 	// Unnamed has those of the caller's variables that they did not name. No other user or site is given them.
 	Unnamed []string
 	step.Command
@@ -41,7 +43,7 @@ func Run(ctx context.Context, c *client.Client, r Request) (int, error) {
 	if err != nil {
 		return 1, err
 	}
-	r.Env = append(r.Env, jobenv.AsVisitor)
+	r.Env = append(r.Env, cmp.Or(r.Role, jobenv.AsVisitor))
 	return r.run(ctx, c, id, max(piece, 0))
 }
 

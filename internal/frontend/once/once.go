@@ -29,8 +29,15 @@ import (
 // Its resource limits are left out, since each login node has its own.
 func Origin(words ...string) uint64 {
 	dir, _ := os.Getwd() // A command that needs it has failed already.
-	self := jobenv.Self()
-	return jobspec.Origin(append(slices.Clip(words), dir, fmt.Sprint(self.Umask, self.Gid), sbatch.UmaskIn(os.Environ())), sbatch.Inheritable(os.Environ()))
+	self, env := jobenv.Self(), slices.DeleteFunc(sbatch.Inheritable(os.Environ()), namesThisHost)
+	return jobspec.Origin(append(slices.Clip(words), dir, fmt.Sprint(self.Umask, self.Gid), sbatch.UmaskIn(os.Environ())), env)
+}
+
+// namesThisHost matches the HOST that some shells set, but not a user's own.
+func namesThisHost(entry string) bool {
+	host, _ := os.Hostname() // Without one, none does.
+	short, _, _ := strings.Cut(host, ".")
+	return entry == "HOST="+short || strings.HasPrefix(entry, "HOST="+short+".")
 }
 
 // A Try is one run of a command that submits.

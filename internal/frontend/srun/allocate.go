@@ -12,6 +12,7 @@ import (
 
 	"tutti/internal/frontend/inside"
 	"tutti/internal/frontend/sbatch"
+	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
 
@@ -62,7 +63,7 @@ func OnItsOwn(args []string) (*Solo, error) {
 				s.Options = append(s.Options, word)
 			}
 		}
-		s.Args, s.Env = args, []string{"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0"}
+		s.Args, s.Role, s.Env = args, jobenv.AsTask, []string{"SLURM_PROCID=0", "SLURM_LOCALID=0", "SLURM_NODEID=0"}
 	}
 	return s, nil
 }

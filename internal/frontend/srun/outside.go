@@ -56,7 +56,7 @@ func FromOutside(args []string) (*inside.Request, error) {
 	if err := CheckTerminal(command, several); err != nil {
 		return nil, err
 	}
-	if r.Args = command; len(nodes) == 1 {
+	if r.Args, r.Role = command, jobenv.AsTask; len(nodes) == 1 {
 		r.Node = nodes[0]
 	}
 	if w.groups != "" {

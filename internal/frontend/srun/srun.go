@@ -99,7 +99,7 @@ func runLines(job *step.Job, lines []*words) (int, error) {
 		if line.piece != piece {
 			env = environmentIn(group.Environment, env)
 		}
-		line.Shared = own.SharesWorld() && !slices.Contains(own.Environment, jobenv.AsVisitor)
+		line.Shared = own.SharesWorld() && !slices.Contains(own.Environment, jobenv.AsVisitor) && !slices.Contains(own.Environment, jobenv.AsTask)
 		line.Interrupts.First = replyOf(lines[0].flags, term.IsTerminal(syscall.Stdin) || term.IsTerminal(syscall.Stderr))
 		line.SharedDir = "." // As in Slurm, --chdir moves only the files that tasks have to themselves.
 		if line.Umask, err = sbatch.ReadUmask(own.Environment); err != nil {

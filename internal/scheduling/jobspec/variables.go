@@ -33,7 +33,7 @@ var (
 
 // ofLoginHost starts further entries that a shell or a desktop sets by itself. They are no part of a command's origin.
 var ofLoginHost = []string{
-	"HOST=", "REMOTEHOST=", "HOSTTYPE=", "MACHTYPE=", "OSTYPE=", "VENDOR=", "CPU=", "TTY=", "MAIL=", "MOTD_SHOWN=", "LS_COLORS=", "XAUTHORITY=", "XDG_RUNTIME_DIR=",
+	"REMOTEHOST=", "TTY=/dev/", "MOTD_SHOWN=", "LS_COLORS=", "XAUTHORITY=", "XDG_RUNTIME_DIR=",
 	"SESSION_MANAGER=", "TERM_PROGRAM", "TERM_SESSION_ID=", "VSCODE_", "SSH_USER_AUTH=", "SSH_ORIGINAL_COMMAND=",
 }
 

@@ -50,6 +50,11 @@ func (l *Lobby) checkAfter(request *tuttiv1.UpdateRequest) error {
 	return l.affords(l.ownerOf(request.Id), afterWeight(request.After))
 }
 
+// takesOut reports whether a request gives a job something to wait for, so that it loses any promised start.
+func (l *Lobby) takesOut(request *tuttiv1.UpdateRequest) bool {
+	return len(l.unmet(request.After.GetAfter())) > 0
+}
+
 // setAfter replaces all the dependencies of a job, a task or an array.
 func (l *Lobby) setAfter(id uint64, after []*tuttiv1.Dependency, by string) {
 	l.growth.add(id, l.ownerOf(id), afterWeight(&tuttiv1.Dependencies{After: after}))

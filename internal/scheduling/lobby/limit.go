@@ -30,7 +30,7 @@ func (l *Lobby) checkLimit(request *tuttiv1.UpdateRequest, ids []uint64) error {
 		if job.Urgent {
 			return connect.Errorf(connect.CodeFailedPrecondition, "job %d is urgent, so its limit counts against its account's right: cancel it, and submit it again", request.Id)
 		}
-		if job.Placed {
+		if job.Placed && !l.takesOut(request) {
 			placed++
 		}
 		if job.Placed && !job.Begun {

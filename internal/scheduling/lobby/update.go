@@ -45,21 +45,27 @@ func (l *Lobby) vetUpdate(by caller, request *tuttiv1.UpdateRequest) (do func(),
 	if err != nil {
 		return nil, err
 	}
-	return func() {
-		if a := l.arrays[request.Id]; a != nil {
-			change.DropAfter = request.After != nil
-			l.setArrayLimit(a, request.Limit)
-			l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: change})
-		} else if job, ok := l.changeable(request.Id); ok {
-			l.change(request.Id, change)
-			if a := l.arrays[job.Ticket.GetArray()]; a != nil {
-				l.fill(a)
-			}
+	return func() { l.apply(request, change) }, nil
+}
+
+// apply sets a limit while its job is out of the queue: after new dependencies that take it out, and before any that let it in.
+func (l *Lobby) apply(request *tuttiv1.UpdateRequest, change *rows.Change) {
+	a := l.arrays[request.Id]
+	if a == nil && l.takesOut(request) {
+		l.setAfter(request.Id, request.After.After, change.By)
+	} else if request.After != nil {
+		defer l.setAfter(request.Id, request.After.After, change.By)
+	}
+	if a != nil {
+		change.DropAfter = request.After != nil
+		l.setArrayLimit(a, request.Limit)
+		l.assign(a, &rows.Chore{Kind: rows.Chore_KIND_CHANGE, Change: change})
+	} else if job, ok := l.changeable(request.Id); ok {
+		l.change(request.Id, change)
+		if a := l.arrays[job.Ticket.GetArray()]; a != nil {
+			l.fill(a)
 		}
-		if request.After != nil {
-			l.setAfter(request.Id, request.After.After, by.user)
-		}
-	}, nil
+	}
 }
 
 func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {

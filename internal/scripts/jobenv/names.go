@@ -13,6 +13,8 @@ const SlurmsCommands = "TUTTI_SLURM_COMMANDS"
 const (
 	// AsVisitor is for a command that looks inside a job.
 	AsVisitor = "TUTTI_ROLE=visitor"
+	// AsTask is for that of srun --pty, which is a step.
+	AsTask = "TUTTI_ROLE=task"
 	// AsCommand is for that of an interactive job, and AsStandIn for what only keeps such a job going.
 	AsCommand = "TUTTI_ROLE=command"
 	AsStandIn = "TUTTI_ROLE=stand-in"

@@ -112,12 +112,6 @@ func (s *signaller) sent() *wire.Signals {
 // isPending reports whether a process has yet to take a signal.
 func isPending(pid int, number int32) bool { return inSignalSet(pid, "ShdPnd", syscall.Signal(number)) }
 
-// mayBeSaving reports whether a process that has had SIGTERM could be acting on it. A shell at
-// its prompt is not, though it may have a handler. It is known by its job control.
-func mayBeSaving(p stat) bool {
-	return !p.dead() && !inSignalSet(p.pid, "SigIgn", syscall.SIGTERM) && !inSignalSet(p.pid, "SigIgn", syscall.SIGTSTP)
-}
-
 func inSignalSet(pid int, set string, number syscall.Signal) bool {
 	status, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status")) // One that has ended has none.
 	_, rest, _ := strings.Cut(string(status), "\n"+set+":")
@@ -166,7 +160,7 @@ func (s *signaller) choose(target tuttiv1.Signal_Target, first int) (chosen []st
 	roles, inStep := map[int]role{}, map[int]bool{}
 	for _, p := range descendants() {
 		roles[p.pid] = roleOf(p.pid)
-		inStep[p.pid] = inStep[p.parent] || roles[p.pid] == supervisorRole
+		inStep[p.pid] = inStep[p.parent] || roles[p.pid] == supervisorRole || roles[p.parent] == visitRole && plays(p.pid, jobenv.AsTask)
 		switch {
 		case roles[p.pid] != ownersRole:
 		case target == tuttiv1.Signal_TARGET_SCRIPT && roles[p.parent] == visitRole && plays(p.pid, jobenv.AsCommand):

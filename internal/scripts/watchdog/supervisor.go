@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"os/signal"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -102,6 +101,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 		if kill == nil {
 			kill = time.After(core.KillGrace)
 			if s.terminal != nil {
+				haltShells()
 				idle = time.Tick(idlePoll)
 			}
 			if !signalled {
@@ -134,8 +134,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 		case <-terminated:
 			stop(true)
 		case <-idle:
-			if !slices.ContainsFunc(glimpse(), mayBeSaving) {
-				s.hangUp()
+			if s.hangUp() {
 				idle = nil
 			}
 		case <-tidy:

@@ -3,6 +3,7 @@ package watchdog
 import (
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -52,9 +53,23 @@ func (s *supervisor) resize(size *wire.Terminal) {
 // idlePoll is how often a terminal that is being stopped is looked at.
 const idlePoll = 100 * time.Millisecond
 
-// hangUp is for a shell on a terminal, which ignores SIGTERM. It would also kill a program that is saving its work.
-func (s *supervisor) hangUp() {
-	if s.terminal != nil {
-		s.tree.signal(syscall.SIGHUP)
+// haltShells keeps a terminal's shells, which ignore SIGTERM, from going on to their next commands. They are known by their job control.
+func haltShells() {
+	for _, p := range glimpse() {
+		if isShell(p) {
+			p.signal(syscall.SIGSTOP)
+		}
 	}
+}
+
+func isShell(p stat) bool { return p.group == p.pid && inSignalSet(p.pid, "SigIgn", syscall.SIGTSTP) }
+
+// hangUp ends those shells, and reports whether it has. It waits for any program that may be saving its work, which SIGHUP would kill.
+func (s *supervisor) hangUp() bool {
+	if slices.ContainsFunc(glimpse(), func(p stat) bool { return !p.dead() && !isShell(p) && !inSignalSet(p.pid, "SigIgn", syscall.SIGTERM) }) {
+		return false
+	}
+	s.tree.signal(syscall.SIGHUP)
+	s.tree.signal(syscall.SIGCONT)
+	return true
 }
