@@ -111,13 +111,18 @@ func resourcesOf(own *wire.Slices) (*cgroups.Resources, error) {
 	}
 	memory := own.Memory * int64(len(own.Numbers))
 	// MemorySwap counts both, so this allows no swap.
-	resources := &cgroups.Resources{Memory: memory, MemorySwap: memory, SkipDevices: hidden == nil}
+	resources := &cgroups.Resources{Memory: memory, MemorySwap: memory, Devices: hiding(hidden), SkipDevices: hidden == nil}
 	for _, cpu := range cpus {
 		resources.CpusetCpus += strconv.Itoa(cpu) + ","
 	}
-	resources.Devices = []*rules.Rule{{Type: rules.WildcardDevice, Major: rules.Wildcard, Minor: rules.Wildcard, Permissions: "rwm", Allow: true}}
-	for _, d := range hidden {
-		resources.Devices = append(resources.Devices, &rules.Rule{Type: rules.CharDevice, Major: d.major, Minor: d.minor, Permissions: "rwm"})
-	}
 	return resources, nil
+}
+
+// hiding forbids opening some devices. Their files may still be made, since a driver makes them all within the first job that uses one.
+func hiding(hidden []device) []*rules.Rule {
+	all := []*rules.Rule{{Type: rules.WildcardDevice, Major: rules.Wildcard, Minor: rules.Wildcard, Permissions: "rwm", Allow: true}}
+	for _, d := range hidden {
+		all = append(all, &rules.Rule{Type: rules.CharDevice, Major: d.major, Minor: d.minor, Permissions: "rw"})
+	}
+	return all
 }
