@@ -35,6 +35,7 @@ type driver struct {
 	streams  *streams
 	hub      *hub
 	stop     func()
+	memory   OOMWatch
 	// shrunk ends once the job has gone on without one of the step's nodes.
 	shrunk context.Context
 
@@ -119,7 +120,7 @@ func (d *driver) connect() bool {
 }
 
 func (d *driver) run(signals <-chan os.Signal) {
-	d.launched = true
+	d.launched, d.memory = true, WatchOOM(OOMCounter())
 	var launching, following sync.WaitGroup
 	for _, f := range d.taskSets {
 		go f.hangUpIfDropped()
@@ -184,14 +185,20 @@ func (d *driver) follow(f *taskSet) {
 	code := NotStarted
 	if _, lost := errors.AsType[lostError](err); lost && f.supervisor != nil && !Stopping(os.Getenv(MarkName)) {
 		_ = f.supervisor.Wait() // Its state says more.
-		status, _ := f.supervisor.ProcessState.Sys().(syscall.WaitStatus)
-		if !status.Signaled() {
+		switch end := f.supervisor.ProcessState; {
+		case end.Exited():
 			// It has the script's limits and environment, so another attempt would do no better.
 			err, code = errors.New("the process above its tasks crashed"), 1
+		case d.memory.Explains(end):
+			err = ErrOutOfMemory
+		default:
+			d.mu.Lock()
+			d.orphaned = true
+			d.mu.Unlock()
 		}
-		d.mu.Lock()
-		d.orphaned = status.Signaled()
-		d.mu.Unlock()
+	}
+	if err.Error() == ErrOutOfMemory.Error() { // From another node it comes as text.
+		code = 128 + int(syscall.SIGKILL)
 	}
 	if errors.Is(err, errNodeLost) {
 		code = 1

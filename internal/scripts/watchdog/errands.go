@@ -33,7 +33,8 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 		defer cancel()
 		next, err = step.Dial(patience, body.Onward, step.Patience)
 	default:
-		if died := attend(conn, link, step.Supervisor(env, int(errand.GetTasks()))); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {
+		supervisor := step.Supervisor(env, int(errand.GetTasks()))
+		if died := attend(conn, link, supervisor, step.WatchOOM(step.OOMCounter())); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {
 			os.Exit(1) //nolint:gocritic // The watchdog takes that for a failure of its node.
 		}
 		return
@@ -46,8 +47,8 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 	step.Splice(conn, link.Rest(), next)
 }
 
-// attend joins a caller to a new supervisor, until that exits. It reports whether that was killed, or crashed.
-func attend(conn net.Conn, link *step.Link, supervisor *exec.Cmd) (died bool) {
+// attend joins a caller to a new supervisor, until that exits. It reports whether that crashed, or was killed but not for memory.
+func attend(conn net.Conn, link *step.Link, supervisor *exec.Cmd, memory step.OOMWatch) (died bool) {
 	supervisor.Stdout = conn
 	orders, err := supervisor.StdinPipe()
 	if err == nil {
@@ -61,7 +62,12 @@ func attend(conn net.Conn, link *step.Link, supervisor *exec.Cmd) (died bool) {
 	go func() {
 		_, _ = io.Copy(orders, link.Rest()) // However it ends, the caller is gone.
 		orders.Close()
+		_, _ = io.Copy(io.Discard, link.Rest()) // Closing with orders unread could lose the last word.
 	}()
 	_ = supervisor.Wait() // A broken connection is an error too.
+	if memory.Explains(supervisor.ProcessState) {
+		link.Send(&wire.FromTasks{Body: &wire.FromTasks_Refusal{Refusal: step.ErrOutOfMemory.Error()}})
+		return false
+	}
 	return !supervisor.ProcessState.Success()
 }

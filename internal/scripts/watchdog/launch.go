@@ -69,7 +69,6 @@ func tell(word *wire.ShareState) error {
 }
 
 func becomeScript(spec *rows.WatchdogSpec) error {
-	score := openOOMScore()
 	owner, err := becomeOwner(spec.Order.Task)
 	if err != nil {
 		return err
@@ -89,7 +88,7 @@ func becomeScript(spec *rows.WatchdogSpec) error {
 	if err != nil {
 		return err
 	}
-	score.set(killFirst)
+	dieFirst()
 	launcher.enter("setting up its environment")
 	return execScript(spec, owner, dir, program, file)
 }

@@ -46,6 +46,7 @@ func groupFor(wanted *uint32, usual string, groups []string) string {
 }
 
 func becomeOwner(task *wire.Task) (*user.User, error) {
+	oomScore()
 	name := task.User
 	owner, err := findOwner(name)
 	if err == nil {

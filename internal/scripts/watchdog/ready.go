@@ -215,6 +215,13 @@ func prepareTry(spec *rows.WatchdogSpec) (try func() error, _ error) {
 				return err
 			}
 		}
-		return (&exec.Cmd{Path: args[0], Args: slices.Clone(args), Env: env, Stdout: os.Stdout, Stderr: os.Stdout}).Run()
+		cmd := &exec.Cmd{Path: args[0], Args: slices.Clone(args), Env: env, Stdout: os.Stdout, Stderr: os.Stdout}
+		undo := dieFirst()
+		err := cmd.Start()
+		undo()
+		if err != nil {
+			return err
+		}
+		return cmd.Wait()
 	}, nil
 }

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"tutti/internal/scripts/step"
 )
 
 // clockTick is the unit of times in /proc.
@@ -79,12 +81,4 @@ func pidLimit() int {
 }
 
 // forkCount returns how many processes and threads the machine has made, or zero.
-func forkCount() int { return counter("/proc/stat", "processes") }
-
-// counter returns one of the counts in a file of the kernel's, or zero.
-func counter(file, name string) (count int) {
-	text, _ := os.ReadFile(file) // Its readers can do without it.
-	_, rest, _ := bytes.Cut(text, []byte("\n"+name+" "))
-	_, _ = fmt.Sscan(string(rest), &count) // The same.
-	return count
-}
+func forkCount() int { return step.Counter("/proc/stat", "processes") }

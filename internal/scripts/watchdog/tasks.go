@@ -44,9 +44,7 @@ func (s *supervisor) start(launch *wire.Launch) error {
 	pwd := jobenv.PWD(dir)
 	wrap, stop := shareLimits(launch)
 	defer stop()
-	score := openOOMScore()
-	score.set(killFirst) // The tasks inherit it.
-	defer score.set(killAsUsual)
+	defer dieFirst()()
 	startEach(launch.Tasks, func(task *wire.Launch_Member) {
 		cmd := &exec.Cmd{Path: path, Args: args, Env: slices.Concat(env, task.Env, []string{pwd})}
 		wrap(cmd)
