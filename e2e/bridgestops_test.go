@@ -3,12 +3,15 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+	"tutti/internal/lab/slurmlocal"
 )
 
 // savingTasks is a step whose tasks take some seconds to save their work. A second SIGTERM would spoil that.
@@ -57,4 +60,22 @@ func TestBridgeMakesOfAScancelOneSIGTERMAGraceAndACancel(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_CANCELLED)
 	s.wantSaves(4)
 	s.wantOneRun()
+}
+
+// No kernel lets a user trace a program that they cannot read, so such an srun stands for a node that allows no tracing.
+func TestBridgeLeavesTasksTheirGraceThoughSrunCannotBeTraced(t *testing.T) {
+	s := newBridgedSite(t, true)
+	check(t, os.WriteFile(s.work+"/srun", must(os.ReadFile(slurmlocal.Commands+"/srun"))(t), 0o711))
+	spec := s.workflow("timeout 1h ./"+savingTasks("5"), "true")
+	spec.Grace = new(20.0)
+	id := s.submit(spec).Id
+	s.read("up-0")
+	s.read("up-1")
+	must(s.client.Cancel(s.ctx, id))(t)
+	s.nothingLeft()
+	var wrong error
+	if saved, _ := os.ReadFile(s.work + "/saved"); string(saved) != "task\ntask\n" {
+		wrong = fmt.Errorf("of two tasks, these have saved their work: %q", saved)
+	}
+	knownbug.Expect(t, "a SIGTERM that is passed on to an srun which cannot be traced kills its tasks", wrong)
 }

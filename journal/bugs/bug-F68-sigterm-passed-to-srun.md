@@ -12,6 +12,7 @@
 | --- | --- |
 | Stop every piece with `scancel` | It needs the controller, and `KillWait` would bound every grace |
 | SIGSTOP for `srun` | Output blocks, a forwarded SIGUSR1 is lost, and `timeout` sends SIGCONT |
+| Signal the script only once its `srun`s have ended | A script that saves its own work, or tells its tasks to, loses its grace instead |
 | A wrapper on `PATH` | A full path or a profile passes it by, and a pilot has no safe folder for it |
 
-**Tests.** `TestBridgeLeavesTasksTheirGraceThoughTheScriptPassesSIGTERMOn`, on real Slurm.
+**Tests.** `TestBridgeLeavesTasksTheirGraceThoughTheScriptPassesSIGTERMOn`, on real Slurm. It is still open where `srun` cannot be traced, and `TestBridgeLeavesTasksTheirGraceThoughSrunCannotBeTraced` is expected to fail.

@@ -202,3 +202,16 @@ func TestAPartnerThatFloodsWithTermsOrInventoriesLosesItsSession(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuoteAllowsItsGrowthAndAnySmallerPart(t *testing.T) {
+	const gpus = "[[cluster.nodes]]\nnames = 'petrel[5-6]'\ncpus = 4\nmemory = '8G'\ngpus = 1\n"
+	for _, sizes := range []struct{ least, most, held int32 }{{1, 5, 5}, {5, 0, 1}} {
+		r, p := rigOf(t, strings.Replace(siteFile, "agent = 4", "agent = 6", 1)+gpus, 100), part(5000, 1)
+		p.Pieces = []*tuttiv1.Piece{{Nodes: 1, Gpus: 1}, {Nodes: sizes.least, MaxNodes: sizes.most}}
+		quote := r.ask(p)
+		p.Pieces[1] = &tuttiv1.Piece{Nodes: sizes.held}
+		if !r.holdAttempt(p, 1, func(m *wire.Hold) { m.Tasks = append(m.Tasks, &wire.Task{Piece: 1, Limit: p.Limit}) }) {
+			t.Errorf("%v is not held after %v", sizes, quote)
+		}
+	}
+}

@@ -71,15 +71,11 @@ func (g *guest) hold(sent *wire.Hold) bool {
 // useQuote returns the quote in which the child has lately offered a part a start, or nil. A child checks only that the nodes
 // are free, so a hold without a quote could pass jobs of higher rank.
 func (g *guest) useQuote(part *wire.Part, start int64) *wire.Quote {
-	var nodes int32
-	for _, piece := range part.Pieces {
-		nodes += piece.Nodes
-	}
 	for _, w := range sorted(g.ways) {
 		if w.quote == nil || g.env.Now() >= w.expires || !within(part, w.part) {
 			continue
 		}
-		if step, _ := slices.BinarySearch(w.quote.From, start+1); step > 0 && w.quote.Room[step-1] >= nodes {
+		if step, _ := slices.BinarySearch(w.quote.From, start+1); step > 0 && w.quote.Room[step-1] >= w.beyondGrowth(part, start) {
 			quote := w.quote
 			w.quote = nil
 			return quote
@@ -88,12 +84,26 @@ func (g *guest) useQuote(part *wire.Part, start int64) *wire.Quote {
 	return nil
 }
 
-// within reports whether a part needs the room of one that was asked about, with a size for each range.
+// beyondGrowth returns how many of a part's nodes the quote's room must cover. Its growth is offered apart from that.
+func (w *way) beyondGrowth(part *wire.Part, start int64) (nodes int32) {
+	growth := make([]int32, len(part.Pieces))
+	for _, step := range w.quote.Growth {
+		if step.From <= start {
+			copy(growth, step.Nodes)
+		}
+	}
+	for i, piece := range part.Pieces {
+		nodes += min(piece.Nodes, max(w.part.Pieces[i].Nodes, piece.Nodes-growth[i]))
+	}
+	return nodes
+}
+
+// within reports whether a part needs no more than the room of one that was asked about.
 func within(part, asked *wire.Part) bool {
 	sized := func(piece, ranged *tuttiv1.Piece) bool {
 		alike := proto.CloneOf(piece)
 		alike.Nodes, alike.MaxNodes = ranged.Nodes, ranged.MaxNodes
-		return proto.Equal(alike, ranged) && ranged.Nodes <= piece.Nodes && max(piece.Nodes, piece.MaxNodes) <= max(ranged.Nodes, ranged.MaxNodes)
+		return proto.Equal(alike, ranged) && max(piece.Nodes, piece.MaxNodes) <= max(ranged.Nodes, ranged.MaxNodes)
 	}
 	return part.Limit == asked.Limit && part.Grace == asked.Grace && slices.Equal(part.Limits, asked.Limits) && slices.EqualFunc(part.Pieces, asked.Pieces, sized)
 }

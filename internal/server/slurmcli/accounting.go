@@ -12,8 +12,8 @@ import (
 type accounting struct {
 	// enforced is set if it does at all, and safe if it starts no job that would pass a budget.
 	enforced, safe bool
-	// billsMost is set if a node is billed for the dearest of what it has, and not the sum.
-	billsMost bool
+	// billsMost is set if a node is billed for the dearest of what it has, and not the sum. With addsGRES its GPUs are billed on top.
+	billsMost, addsGRES bool
 	// partitionQOS and weights are by partition.
 	partitionQOS, weights record
 	// overriding has the QOSes that go before a partition's.
@@ -24,7 +24,8 @@ func readAccounting(all record, partitions string) accounting {
 	enforce := all["AccountingStorageEnforce"]
 	a := accounting{
 		enforced: strings.Contains(enforce, "limits"), safe: strings.Contains(enforce, "safe"),
-		billsMost: strings.Contains(all["PriorityFlags"], "MAX_TRES"), partitionQOS: record{}, weights: record{},
+		billsMost: strings.Contains(all["PriorityFlags"], "MAX_TRES"), addsGRES: strings.Contains(all["PriorityFlags"], "MAX_TRES_GRES"),
+		partitionQOS: record{}, weights: record{},
 	}
 	for line := range strings.Lines(partitions) {
 		r := pairs(line)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -38,8 +39,8 @@ var verdicts = map[string]wire.Outcome{
 	"BOOT_FAIL": wire.Outcome_OUTCOME_NODE_FAILURE, "PREEMPTED": wire.Outcome_OUTCOME_NODE_FAILURE,
 }
 
-// waitsForNodes has the beginnings of the reasons of jobs that only the lack of nodes holds back.
-var waitsForNodes = []string{"None", "Priority", "Resources", "ReqNodeNotAvail", "Nodes required"}
+// waitsForNodes matches the reasons of jobs that only the lack of nodes holds back. Newer versions say what the topology lacks.
+var waitsForNodes = regexp.MustCompile(`^(None|Priority|Resources|ReqNodeNotAvail|Nodes required)|(?i:topolog)`)
 
 // root owns the pulse and the reaper's starter.
 const root = "root"
@@ -163,7 +164,7 @@ func readPending(r record, j *bridge.Job, places map[string]int32) {
 		j.Priority, j.Submitted = math.MaxInt64, 0 // It goes before all others, however they rank.
 	}
 	// A plan stays on show after its job has been held.
-	if j.Priority > 0 && (j.Nodes != nil || !isPending(r["State"]) || slices.ContainsFunc(waitsForNodes, func(reason string) bool { return strings.HasPrefix(j.Reason, reason) })) {
+	if j.Priority > 0 && (j.Nodes != nil || !isPending(r["State"]) || waitsForNodes.MatchString(j.Reason)) {
 		j.State = bridge.Queued
 	}
 	if tasks := r.text("ArrayTaskID"); tasks != "" {

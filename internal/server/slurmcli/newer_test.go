@@ -12,6 +12,7 @@ import (
 	_ "time/tzdata"
 
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 )
 
@@ -107,5 +108,51 @@ func TestAnAccountThatThePartitionBarsIsRefusedThoughSlurmGivesNoReason(t *testi
 		if _, is := errors.AsType[bridge.Refusal](err); is != refused {
 			t.Errorf("with %s it is told %v", setting, err)
 		}
+	}
+}
+
+func TestAFlatTopologyMayShowItsSettings(t *testing.T) {
+	read := parse(&Client{}, "", usualPartition)
+	if read.takeTopology("AlphaStepRank=false\n"); read.Obstacles != nil || read.trees != nil {
+		t.Errorf("it read %v, and the obstacles are %q", read.trees, read.Obstacles)
+	}
+}
+
+func TestADegradedNodeIsInServiceButGetsNoPiece(t *testing.T) {
+	for _, state := range []string{"degraded", "mixed?"} {
+		s, err := canned(t, nodeLine(state), "", "").Scan(nil)
+		if err != nil || s.Nodes[0] != (bridge.Node{Name: "n1", Blocked: core.Never}) {
+			t.Errorf("with %s the scan is %+v: %v", state, s, err)
+		}
+	}
+}
+
+func TestAJobThatWaitsForTheTopologyWaitsForNodes(t *testing.T) {
+	if s, err := canned(t, nodeLine("idle"), jobLine("Reason=Topology"), "").Scan(nil); err != nil || s.Jobs[0].State != bridge.Queued {
+		t.Errorf("the scan is %+v: %v", s, err)
+	}
+}
+
+func TestNewerLimitsAndBillsAreCountedAsSlurmDoes(t *testing.T) {
+	const partition = "PartitionName=p TRESBillingWeights=CPU=1,Mem=0.6G,GRES/gpu=10"
+	fields := pairs("MaxTRESPJ=billing=99 MaxTRESRunMinsPU=cpu=99(0) MaxTRESRunMinsPA=node=99(0)")
+	for flags, want := range map[string]string{"": "[28 12 3]", "MAX_TRES": "[20 12 3]", "MAX_TRES_GRES": "[24 12 3]"} {
+		a, needs := readAccounting(record{"PriorityFlags": flags}, partition), []float64{}
+		for _, l := range (tally{&a, []site.Class{{CPUs: 4, Memory: 8 << 30, GPUs: 2}}, "p", 0}).limits([]holder{{fields: fields, isQOS: true}}) {
+			needs = append(needs, l.Need(0, 1, 3*time.Minute))
+		}
+		if fmt.Sprint(needs) != want {
+			t.Errorf("under %q a job needs %v, want %s", flags, needs, want)
+		}
+	}
+}
+
+func TestUnderPreemptionByPriorityOnlyLowerJobsAreVictims(t *testing.T) {
+	c := canned(t, nodeLine("allocated"), jobLine("State=RUNNING NodeList=n1 StartTime=5 PriorityLong=8")+"¦¦"+
+		jobLine("JobID=2 State=RUNNING NodeList=n1 StartTime=5 PriorityLong=10")+"¦¦"+jobLine("JobID=3 Partition=now Name=OURS-rank-1")+"¦¦", "")
+	c.config.preemption = readPreemption(&site.Slurm{UrgentPartition: "now"}, pairs("PreemptType=preempt/partition_prio PreemptMode=REQUEUE,PRIORITY"),
+		"PartitionName=now PriorityTier=5\nPartitionName=batch PriorityTier=1 PreemptMode=REQUEUE\n", nil)
+	if s, err := c.Scan(nil); err != nil || s.Jobs[0].Preemptible == 0 || s.Jobs[1].Preemptible != 0 {
+		t.Errorf("the scan is %+v: %v", s, err)
 	}
 }

@@ -43,11 +43,13 @@ func addNodes(s *bridge.Scan, records []record, overheads map[string]overhead, l
 		kinds[class].Count++
 		node := bridge.Node{Name: r["NodeList"], Class: class}
 		// A mark follows the state. A star says that the node does not respond.
-		switch state := strings.TrimRight(r["StateLong"], "*~#!%$@^-+"); {
+		switch state := strings.TrimRight(r["StateLong"], "*~#!%$@^-+?"); {
 		case strings.HasPrefix(state, "drain"), strings.HasPrefix(state, "fail"):
 			node.Drained, node.Reason = true, r["Reason"]
 		case strings.Contains(r["StateLong"], "*"), slices.Contains(downStates, state):
 			node.Down, node.Unheard = true, state == "unknown" && !strings.Contains(r["StateLong"], "*")
+		case state == "degraded", strings.Contains(r["StateLong"], "?"):
+			node.Blocked = core.Never // It is in service, but no piece can have it whole.
 		case state == "blocked":
 			node.Blocked = lastEnd
 		case !slices.Contains(usableStates, state):

@@ -23,6 +23,8 @@ type preemption struct {
 	mostPriority int64
 	qoses        map[string]record
 	warnings     []string
+	// outranks, unless it is "", is the value of that field for urgent pieces, which then end only jobs of a lower priority.
+	outranks string
 }
 
 var qosFields = []string{"Name", "Preempt", "PreemptMode", "GraceTime", "PreemptExemptTime"}
@@ -69,12 +71,20 @@ func readPreemption(urgent *site.Slurm, all record, partitions string, qoses map
 	switch all["PreemptType"] {
 	case "preempt/partition_prio":
 		p.by = "Partition"
+		for line := range strings.Lines(partitions) {
+			if r := pairs(line); r["PartitionName"] == urgent.UrgentPartition && needsPriority(all, r) {
+				p.outranks = urgent.UrgentPartition
+			}
+		}
 		for _, r := range partitionsBelow(urgent.UrgentPartition, partitions) {
 			add(r["PartitionName"], r["PreemptMode"], r.seconds("GraceTime"))
 		}
 	case "preempt/qos":
 		p.by = "QOS"
 		own := strings.ToLower(urgent.UrgentQOS)
+		if needsPriority(all, qoses[own]) {
+			p.outranks = own
+		}
 		for name := range strings.SplitSeq(qoses[own]["Preempt"], ",") {
 			if r := qoses[name]; r != nil && name != own {
 				add(name, strings.ReplaceAll(r["PreemptMode"], "cluster", all["PreemptMode"]), r.limit("GraceTime"))
@@ -85,6 +95,23 @@ func readPreemption(urgent *site.Slurm, all record, partitions string, qoses map
 		p.warnings = []string{"Slurm is not known to requeue or cancel any job for its urgent_partition or urgent_qos, so urgent pieces wait for those that run"}
 	}
 	return p
+}
+
+func needsPriority(all, preemptor record) bool {
+	return strings.Contains(strings.ToUpper(all["PreemptMode"]+","+preemptor["PreemptMode"]), "PRIORITY")
+}
+
+// urgentPriority returns the one that a victim must be below. If that counts, it is the lowest of the urgent probes', and zero without any.
+func (c *Client) urgentPriority(p *preemption, jobs []record) (lowest int64) {
+	if p.outranks == "" {
+		return math.MaxInt64
+	}
+	for _, r := range jobs {
+		if priority := r.number("PriorityLong"); r[p.by] == p.outranks && priority > 0 && isPending(r["State"]) && strings.HasPrefix(c.labelOf(r["Name"]), "rank-") {
+			lowest = min(cmp.Or(lowest, priority), priority)
+		}
+	}
+	return lowest
 }
 
 // partitionsBelow returns those of a lower tier than one.

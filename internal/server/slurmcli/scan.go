@@ -73,13 +73,16 @@ func (c *Client) scan(known map[bridge.JobID]string, named []string) (*bridge.Sc
 		name: config.partition, others: others, scan: s, places: places, all: config.partitions, answers: map[request]usable{}, closed: closedReservations(reservations),
 	}
 	s.Islands = home.islands(config.trees)
+	urgentPriority := c.urgentPriority(&config.preemption, jobs)
 	for _, r := range jobs {
 		r["ExcNodes"] = config.excluded[r["JobID"]]
 		if j, matters := readJob(c.identify(r, known), r, home); matters {
 			if n, here := places[j.First]; here {
 				j.Address = nodes[n]["NodeAddr"]
 			}
-			config.markVictim(&j, r)
+			if j.Priority < urgentPriority {
+				config.markVictim(&j, r)
+			}
 			s.Jobs = append(s.Jobs, j)
 		}
 	}

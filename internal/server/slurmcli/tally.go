@@ -2,6 +2,7 @@ package slurmcli
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +11,9 @@ import (
 	"tutti/internal/contract/site"
 	"tutti/internal/scheduling/bridge"
 )
+
+// roundingError is more than a sum of weights can be out by.
+const roundingError = 1e-9
 
 // A measure is what a limit counts.
 type measure uint8
@@ -44,6 +48,8 @@ var kindsOfLimit = []kindOfLimit{
 	{ofQOS: "MaxSubmitJobsPA", measure: inSubmissions, shared: true},
 	{ofQOS: "MaxTRESPU", measure: inResources, shared: true},
 	{ofQOS: "MaxTRESPA", measure: inResources, shared: true},
+	{ofQOS: "MaxTRESRunMinsPU", measure: inResourceMinutes, shared: true},
+	{ofQOS: "MaxTRESRunMinsPA", measure: inResourceMinutes, shared: true},
 	{ofQOS: "GrpJobs", ofAssociation: "GrpJobs", measure: inJobs, shared: true},
 	{ofQOS: "GrpSubmitJobs", ofAssociation: "GrpSubmitJobs", measure: inSubmissions, shared: true},
 	{ofQOS: "GrpTRES", ofAssociation: "GrpTRES", measure: inResources, shared: true},
@@ -104,7 +110,9 @@ func readEntry(entry string) (resource string, most, used float64, set bool) {
 func (t tally) limit(kind kindOfLimit, h holder, field, resource string, most, used float64) bridge.Limit {
 	l := bridge.Limit{Name: h.describe(field, resource), Most: most, Used: used, Shared: kind.shared, Spent: kind.spent}
 	l.Need = func(class int, nodes int32, limit time.Duration) float64 {
-		switch each := t.amount(resource, t.classes[class]); {
+		each := t.amount(resource, t.classes[class])
+		// Slurm counts in whole numbers, and drops the fraction of a bill.
+		switch all := math.Floor(each*float64(nodes) + roundingError); {
 		case kind.measure <= inSubmissions:
 			return 1
 		case kind.spent && !t.safe:
@@ -114,11 +122,11 @@ func (t tally) limit(kind kindOfLimit, h holder, field, resource string, most, u
 		case kind.measure == inResourcesOfANode:
 			return each
 		case kind.measure == inResourceMinutes:
-			return each * float64(nodes) * limit.Minutes()
+			return all * limit.Minutes()
 		case kind.measure == inLeastResources:
-			return -each * float64(nodes)
+			return -all
 		default:
-			return each * float64(nodes)
+			return all
 		}
 	}
 	switch {
@@ -169,7 +177,8 @@ func (t tally) amount(resource string, class site.Class) float64 {
 }
 
 // bill reads weights such as CPU=1.5,Mem=0.25G,GRES/gpu=2.
-func (t tally) bill(class site.Class) (bill float64) {
+func (t tally) bill(class site.Class) float64 {
+	var dearest, sum float64
 	for entry := range strings.SplitSeq(cmp.Or(strings.ToLower(t.weights[t.partition]), "cpu=1"), ",") {
 		resource, text, _ := strings.Cut(entry, "=")
 		number := strings.TrimRight(text, "kmgtp")
@@ -179,11 +188,11 @@ func (t tally) bill(class site.Class) (bill float64) {
 		}
 		switch {
 		case resource == "billing":
-		case t.billsMost:
-			bill = max(bill, weight*t.amount(resource, class))
+		case t.billsMost && (!t.addsGRES || !strings.HasPrefix(resource, "gres/")):
+			dearest = max(dearest, weight*t.amount(resource, class))
 		default:
-			bill += weight * t.amount(resource, class)
+			sum += weight * t.amount(resource, class)
 		}
 	}
-	return bill
+	return dearest + sum
 }

@@ -14,7 +14,7 @@ func (c *config) takeTopology(output string) {
 	var switches strings.Builder
 	for line := range strings.Lines(output) {
 		switch kind, _, found := strings.Cut(strings.TrimSpace(line), "="); {
-		case !found, kind == "AggregatedBlock":
+		case !found, kind == "AggregatedBlock", kind == "AlphaStepRank": // The last is a flat topology's.
 		case kind == "SwitchName":
 			switches.WriteString(line)
 		case kind == "BlockName":
