@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"fmt"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -36,4 +39,60 @@ func TestAKindOfNodeThatAnEditHasEmptiedCountsForNothing(t *testing.T) {
 	s.eventually("a booking with less notice than the prolog's limit", func() bool {
 		return sh.command("submit", "-M", "ash", "-A", "beam", "--book", "--begin", "+5m", "-t", "1m").Run() == nil
 	})
+}
+
+// besideAsh1 has one cluster, with ash1 and some more nodes.
+func besideAsh1(more string) string {
+	return "name = 's'\n[[cluster]]\nname = 'ash'\nnodes_per_agent = 1\nnodes = [{ names = 'ash1', cpus = 4, memory = '8G' }, " + more + "]\n"
+}
+
+const wholeAsh2, slicedAsh2 = "{ names = 'ash2', cpus = 4, memory = '8G', gpus = 2 }", "{ names = 'ash2', cpus = 4, memory = '8G', gpus = 2, slices = 2 }"
+
+func TestAMachineThatIsPutBackSlicedComesUpDrained(t *testing.T) {
+	sh, _ := newOperatedSite(t, besideAsh1(wholeAsh2))
+	sh.run(0, "drain", "ash2", "--reason", "bad memory")
+	sh.run(0, "restart", "--site", writeFile(t, "less.toml", besideAsh1("")))
+	sh.run(0, "restart", "--site", writeFile(t, "sliced.toml", besideAsh1(slicedAsh2)))
+	if nodes := sh.run(0, "nodes"); !strings.Contains(nodes, "bad memory") || strings.Contains(nodes, "down") {
+		t.Errorf("its nodes are\n%s", nodes)
+	}
+}
+
+func TestARestartFinishesAChangeOfSlicesThatWasCutShort(t *testing.T) {
+	sh, _ := newOperatedSite(t, besideAsh1(wholeAsh2))
+	sh.run(0, "drain", "ash2")
+	sliced := writeFile(t, "sliced.toml", besideAsh1(slicedAsh2))
+	first := sh.command("restart", "--site", sliced)
+	out := must(first.StdoutPipe())(t)
+	check(t, first.Start())
+	must(out.Read(make([]byte, 1)))(t)
+	check(t, first.Process.Signal(os.Interrupt))
+	if first.Wait() == nil {
+		t.Fatal("the first restart was not cut short")
+	}
+	sh.run(0, "restart", "--site", sliced)
+	sh.run(0, "resume", "ash2")
+	sh.run(0, "submit", "--gpus", "1", "-t", "1m", "--deadline", "+90s", "--runtime", "0.1s", "--wait")
+}
+
+func TestARestoresFenceWaitsForARemovedNodeThatHadWork(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	s.onFirstTwoNodes(sh)
+	spec := s.spec(1, time.Hour, "true")
+	spec.Held = true
+	id := s.submit(spec).Id
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", changedSite))
+	sh.run(0, "backup", "site.zip")
+	removed := s.pids()["ash-agent-1"]
+	if removed == 0 {
+		t.Fatal("the removed nodes' agent is not running")
+	}
+	check(t, syscall.Kill(removed, syscall.SIGSTOP))
+	t.Cleanup(func() { _ = syscall.Kill(removed, syscall.SIGCONT) })
+	s.restoreAlone(sh, "ash")
+	sh.run(0, "release", fmt.Sprint(id))
+	time.Sleep(2 * time.Second)
+	sh.shows(sh.run(0, "show", fmt.Sprint(id)), "since the restore")
+	check(t, syscall.Kill(removed, syscall.SIGCONT))
+	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }

@@ -128,6 +128,20 @@ func TestAMachineThatIsHeardGetsNoWorkWhileItMayBeSwitchedOff(t *testing.T) {
 	played.wantUndisturbed("wide")
 }
 
+func TestAFailedPowerOffDoesNotEndTheWaitForAnEarlierLeaders(t *testing.T) {
+	s := newSwitchboard(t, 4, 1)
+	s.how.Takes = 55 * time.Second
+	s.send(0, job("j", "jo", 4*hour, on("a", 1)))
+	s.RunUntil(cutAt)
+	s.silence(trace.Isolate, s.nodeOf("j", 0), givenUpAt+20-cutAt)
+	s.send(givenUpAt+5, fault(trace.Kill, "a", trace.Leader, 5))
+	s.At(givenUpAt+4, func() { s.how = sim.Switching{Takes: time.Second} })
+	s.send(givenUpAt+25, job("wide", "wendy", minute, on("a", 3)))
+	played := s.finish(givenUpAt + 5*minute)
+	s.wantSwitched("a1", "a1")
+	played.wantUndisturbed("wide")
+}
+
 func TestNothingIsSwitchedOff(t *testing.T) {
 	for name, c := range map[string]struct {
 		nodes, cut int

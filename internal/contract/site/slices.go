@@ -205,15 +205,16 @@ func (c *Cluster) noteResliced(old []Node) {
 	if !c.HasSlices() {
 		return
 	}
-	was := map[string]int{}
+	was, known := map[string]int{}, map[string]bool{}
 	for _, n := range old {
-		if !n.Removed {
-			was[hostlist.WithSlices.Machine(n.Name)]++
+		machine := hostlist.WithSlices.Machine(n.Name)
+		if known[machine] = true; !n.Removed {
+			was[machine]++
 		}
 	}
 	var machines []string
 	for i, n := range c.Nodes {
-		if machine, number := hostlist.WithSlices.CutSlice(n.Name); number <= 1 && !n.Removed && was[machine] != 0 && was[machine] != c.slicesOf(i) {
+		if machine, number := hostlist.WithSlices.CutSlice(n.Name); number <= 1 && !n.Removed && known[machine] && was[machine] != c.slicesOf(i) {
 			machines = append(machines, machine)
 		}
 	}

@@ -35,5 +35,7 @@ func TestARestoredParentChargesAGraceThatEndedAfterItsBackup(t *testing.T) {
 }
 
 func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {
-	knownbug.Expect(t, "a restored parent forgets", failureOf(t, 27373441486101421, `"j14" ended cancelled, but nobody cancelled it`))
+	if err := failureOf(t, 27373441486101421, `"j14" ended cancelled, but nobody cancelled it`); err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -95,15 +96,22 @@ func (c *Child) Checkpoint() {
 func (c *Child) followMachines() {
 	switch {
 	case !c.lobby.HasFence():
-		if machines := c.fleet.Machines(); machines != 0 && machines != c.state.Machines {
-			c.state.Machines = machines
+		lingering := c.fleet.Lingering()
+		if machines := c.fleet.Machines(lingering); machines != 0 && (machines != c.state.Machines || !slices.Equal(lingering, c.state.Lingering)) {
+			c.state.Machines, c.state.Lingering = machines, lingering
 			c.env.Put(CounterKey, c.state)
 		}
-	case c.state.Machines != 0 && c.fleet.AllPresent() && c.fleet.Machines() == c.state.Machines && !c.fleet.HasUnwanted(c.unwanted):
+	case c.heardAllMachines() && !c.fleet.HasUnwanted(c.unwanted):
 		c.lobby.LiftFence()
 	default:
 		c.followMachinesSoon()
 	}
+}
+
+// heardAllMachines reports whether every agent is in touch, from where the saved state has it.
+func (c *Child) heardAllMachines() bool {
+	state := c.state
+	return state.Machines != 0 && c.fleet.AllPresent(state.Lingering) && c.fleet.Machines(state.Lingering) == state.Machines
 }
 
 func (c *Child) followMachinesSoon() {

@@ -14,16 +14,31 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// Machines digests where each agent that has nodes was last heard to run. It is zero until this leader has heard them all.
-func (f *Fleet) Machines() uint64 {
+// Lingering lists, in order, the agents whose nodes have all been removed, and may still have work.
+func (f *Fleet) Lingering() (agents []int32) {
 	for i := range f.agents {
-		if f.agents[i].incarnation == 0 && !f.cluster.Vacant(i+1) {
+		if p := &f.agents[i]; f.cluster.Vacant(p.number) && len(f.sharesOn(p))+len(fencedOn(p))+len(p.strays) > 0 {
+			agents = append(agents, int32(p.number))
+		}
+	}
+	return agents
+}
+
+func (f *Fleet) inUse(agent int, lingering []int32) bool {
+	_, lingers := slices.BinarySearch(lingering, int32(agent))
+	return lingers || !f.cluster.Vacant(agent)
+}
+
+// Machines digests where each agent that has nodes, or lingers, was last heard to run. It is zero until this leader has heard them all.
+func (f *Fleet) Machines(lingering []int32) uint64 {
+	for i := range f.agents {
+		if f.agents[i].incarnation == 0 && f.inUse(i+1, lingering) {
 			return 0
 		}
 	}
 	digest := fnv.New64a()
 	for i := range f.agents {
-		if p := &f.agents[i]; !f.cluster.Vacant(p.number) {
+		if p := &f.agents[i]; f.inUse(p.number, lingering) {
 			_ = binary.Write(digest, binary.BigEndian, []uint64{uint64(p.number), p.machine, p.place}) // A hash takes anything.
 		}
 	}
@@ -37,9 +52,9 @@ func (f *Fleet) Relocates(agent int, g *wire.Greeting) bool {
 }
 
 // AllPresent reports whether those agents are all in touch.
-func (f *Fleet) AllPresent() bool {
+func (f *Fleet) AllPresent(lingering []int32) bool {
 	for i := range f.agents {
-		if f.agents[i].state != present && !f.cluster.Vacant(i+1) {
+		if f.agents[i].state != present && f.inUse(i+1, lingering) {
 			return false
 		}
 	}

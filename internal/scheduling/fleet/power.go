@@ -120,22 +120,31 @@ func (f *Fleet) maySwitchOff(p *peer) bool {
 func (f *Fleet) switchOff(p *peer) {
 	f.power.running, f.power.due[p] = f.power.running+1, core.Never
 	f.takeOut(f.nodesOf(p, func(reason string) bool { return reason == "" }), jobspec.FellSilent+"is being switched off")
-	// If this leader falls, its program may still be running.
-	f.keepOut(p, "is being switched off", f.cluster.PowerOff.Limit+powerPause)
+	// If this leader falls, its program may still be running. So may an earlier leader's, whatever becomes of this one.
+	var earlier core.Time
+	for _, n := range f.nodesOf(p, IsUnfit) {
+		earlier = max(earlier, core.Time(f.offencesOf(n).Switching))
+	}
+	f.keepOut(p, "is being switched off", f.env.Now().Add(f.cluster.PowerOff.Limit+powerPause))
+	end := func(how string, pause time.Duration) {
+		f.power.running, f.power.due[p] = f.power.running-1, f.env.Now().Add(pause)
+		f.keepOut(p, how, earlier)
+		f.sendCheck(p, nil)
+	}
 	fenced := fencedOn(p)
 	f.saveShare(fenced[0]) // An admin may have drained every node, and something must be saved.
 	f.env.WhenSaved(func() {
 		if f.mayBeCutOff() || !f.maySwitchOff(p) {
-			f.endSwitching(p, "was not switched off after all", 0)
+			end("was not switched off after all", 0)
 			return
 		}
 		nodes := f.nodesOf(p, func(reason string) bool { return reason != removedReason })
 		f.power.off(p.number, hostlist.Compress(f.machinesOf(nodes)), func(words string) {
 			if words != "" {
-				f.endSwitching(p, "power_off failed: "+words, powerPause)
+				end("power_off failed: "+words, powerPause)
 				return
 			}
-			f.endSwitching(p, "was switched off", 0)
+			end("was switched off", 0)
 			for _, s := range fenced {
 				if p.lost[s.row.Id] == s {
 					f.liftFence(s)
@@ -146,18 +155,12 @@ func (f *Fleet) switchOff(p *peer) {
 	})
 }
 
-func (f *Fleet) endSwitching(p *peer, how string, pause time.Duration) {
-	f.power.running, f.power.due[p] = f.power.running-1, f.env.Now().Add(pause)
-	f.keepOut(p, how, 0)
-	f.sendCheck(p, nil)
-}
-
-// keepOut says what is being done to a silent machine's unfit nodes, none of which may return for a while.
-func (f *Fleet) keepOut(p *peer, how string, least time.Duration) {
+// keepOut says what is being done to a silent machine's unfit nodes, none of which may return until a time.
+func (f *Fleet) keepOut(p *peer, how string, until core.Time) {
 	var reworded []int32
 	for _, n := range f.nodesOf(p, IsUnfit) {
 		record, reason := f.offencesOf(n), f.pool.nodes[n].drained
-		record.Switching = int64(f.env.Now().Add(least))
+		record.Switching = int64(until)
 		f.env.Put(offenceKey(n), record)
 		if strings.HasPrefix(reason, jobspec.FellSilent) && !strings.Contains(reason, staysOut) {
 			reworded = append(reworded, n)

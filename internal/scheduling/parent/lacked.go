@@ -46,9 +46,11 @@ func (p *Parent) pieceTogether(id uint64, finds []*find) *workflow {
 	case countRuns(finds) != int(part.AllPieces) || slices.Contains(spec.Pieces, nil):
 		p.archiveLacked(id, spec, submitted, finds, submissionLost+", and not all of its pieces were found: it may have completed")
 	default:
-		var ticket *rows.Ticket
+		// No cluster knows whether it asked for this, and a cancel could not be undone.
+		ticket := &rows.Ticket{KeepWaiting: true}
+		spec.KeepWaiting = true
 		if isWhole(finds) {
-			ticket = lobby.Restoration{}.Ticket(id, nil, finds[0].report.Attempt, spec.NoRequeue)
+			ticket = lobby.Restoration{}.Ticket(id, ticket, finds[0].report.Attempt, spec.NoRequeue)
 		}
 		host{p}.Create(id, p.lobby.Scripts.Stow(id, spec), ticket, submitted)
 		row := p.live[id].row
@@ -81,6 +83,10 @@ func specOf(part *wire.Part, task *wire.Task, finds []*find) *tuttiv1.JobSpec {
 	for _, f := range finds {
 		spec.Limit = max(spec.Limit, time.Duration(f.remnant.GetPart().GetLimit()).Seconds())
 		for _, task := range f.remnant.GetTasks() {
+			// A change of limit reaches the tasks, and not the part's pieces.
+			if piece := spec.Pieces[task.Piece]; piece.GetLimit() != 0 {
+				piece.Limit = time.Duration(task.Limit).Seconds()
+			}
 			if task.Script == nil && !task.Service && (task.Runtime != task.Limit || task.ExitCode != 0) {
 				spec.Runtime, spec.ExitCode = new(time.Duration(task.Runtime).Seconds()), task.ExitCode
 			}
@@ -132,6 +138,18 @@ func (p *Parent) archiveLacked(id uint64, spec *tuttiv1.JobSpec, submitted core.
 	job.Spec, job.Summary = p.lobby.Scripts.Stow(id, spec), jobspec.Summarize(id, spec, submitted.Seconds())
 	job.Summary.State, job.Summary.Reason, job.Summary.Recorded = tuttiv1.State_STATE_FAILED, reason, now
 	p.lobby.History.Put(id, job)
+
+	dying := &rows.ParentDying{Job: id, Attempt: job.Attempt, State: job.Summary.State, User: spec.User, Name: new(spec.Name), Ended: int64(p.env.Now())}
+	for _, f := range finds {
+		if f.hadGo() && !f.gone() && !f.isGuest() {
+			dying.Groups = append(dying.Groups, f.link.number())
+		}
+	}
+	if dying.Groups != nil {
+		p.running.dying[id] = dying
+		p.namesakes.set(spec.User, spec.Name, id, true)
+		p.env.Put(core.NumberKey(dyingTable, id), dying)
+	}
 }
 
 // cannotStart reports whether w was pieced together, and nothing but that keeps it from another attempt.

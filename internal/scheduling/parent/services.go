@@ -57,7 +57,7 @@ const killedCode = 137
 
 // outlivedWork marks a service whose end, of whatever kind, came after every other piece had completed.
 func (w *workflow) outlivedWork(runs []*wire.RunStatus, v verdict) bool {
-	if !w.spec.Pieces[v.piece].Service {
+	if !w.spec.Pieces[v.piece].Service || v.outcome == wire.Outcome_OUTCOME_REQUEUED { // A restore may have lost the order.
 		return false
 	}
 	last := &wire.End{Outcome: wire.Outcome_OUTCOME_COMPLETED}

@@ -119,7 +119,6 @@ func (s *Site) checkMoves(ctx context.Context, caller admin.Caller, before site.
 		if err := checkLeaving(ctx, caller, old, s.returning(old, before), mayGetBusy); err != nil {
 			return err
 		}
-		s.noteResliced(old, before)
 		if s.runsAReplica(old.Group) {
 			if err := checkReslicing(ctx, caller, s.Config, old, before); err != nil {
 				return err

@@ -229,6 +229,12 @@ func nodesUp(status *tuttiv1.StatusResponse) error {
 		if class.Down > 0 {
 			return fmt.Errorf("%d nodes with %s are down", class.Down, class.Description)
 		}
+	}
+	return nodesKnown(status)
+}
+
+func nodesKnown(status *tuttiv1.StatusResponse) error {
+	for _, class := range status.Classes {
 		if class.Unknown > 0 {
 			return fmt.Errorf("%d nodes with %s have not been heard from", class.Unknown, class.Description)
 		}

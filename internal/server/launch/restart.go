@@ -55,7 +55,12 @@ func (s *Site) roll(ctx context.Context) error {
 			s.options.Restart(s.processes[addr].folder.Name())
 		}
 	}
-	return s.restartResliced()
+	for _, cluster := range s.Config.Clusters {
+		if err := s.restartResliced(ctx, cluster); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // restart takes over a process that is running.

@@ -45,25 +45,42 @@ func checkReslicing(ctx context.Context, caller admin.Caller, s *site.Site, old 
 	return nil
 }
 
-// restartResliced restarts the agents of those machines, whose schedulers would not take their old nodes.
-func (s *Site) restartResliced() error {
-	for _, addr := range s.resliced {
-		if s.processes[addr] == nil {
-			if err := s.restart(addr); err != nil {
-				return err
-			}
+// restartResliced restarts the agents of a cluster's machines whose slices have ever changed, if its leader does not take their nodes.
+// So it also finishes the work of a restart that was cut short.
+func (s *Site) restartResliced(ctx context.Context, c *site.Cluster) error {
+	resliced := map[string]bool{}
+	for _, drain := range c.Drains {
+		if drain.Reason == "" {
+			addNames(resliced, drain.Nodes)
 		}
 	}
-	return nil
+	if len(resliced) == 0 {
+		return nil
+	}
+	down, err := s.nodesDown(ctx, c)
+	naming := c.Naming()
+	for _, n := range c.Nodes {
+		addr := core.Addr{Peer: core.Peer{Group: c.Group, Agent: n.Agent}}
+		if err == nil && down[n.Name] && resliced[naming.Machine(n.Name)] && s.processes[addr] == nil {
+			err = s.restart(addr)
+		}
+	}
+	return err
 }
 
-func (s *Site) noteResliced(c *site.Cluster, before site.Roster) {
-	names := reslicedNow(s.Config, c, before)
-	for _, n := range c.Nodes {
-		if len(names) > 0 && n.Name == names[0] {
-			if names = names[1:]; !c.Vacant(n.Agent) {
-				s.resliced = append(s.resliced, core.Addr{Peer: core.Peer{Group: c.Group, Agent: n.Agent}})
+// nodesDown waits until a cluster's leader has heard each node or given up on it.
+func (s *Site) nodesDown(ctx context.Context, c *site.Cluster) (map[string]bool, error) {
+	down := map[string]bool{}
+	return down, s.whileSound(ctx, func(ctx context.Context) error {
+		if _, err := s.probes.await(ctx, c.Group, nodesKnown); err != nil {
+			return err
+		}
+		nodes, err := s.probes.nodes(ctx, c.Group)
+		for _, set := range nodes.GetSets() {
+			if set.Down {
+				addNames(down, set.Names)
 			}
 		}
-	}
+		return err
+	})
 }

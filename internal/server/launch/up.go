@@ -71,8 +71,6 @@ type Site struct {
 	probes *probes
 	// unlisted has the nodes that go back to a running agent, and that its cluster did not list as Up began.
 	unlisted map[string]core.Addr
-	// resliced has the agents of the machines whose slices a restart changes.
-	resliced []core.Addr
 	// held is the folder's lock and the reservation of its ports.
 	held []io.Closer
 	// turn is held until Up returns.
