@@ -76,6 +76,8 @@ func (c *Child) whyNotLonger(o *occupant, more time.Duration) string {
 		return "it is being stopped"
 	case status.Started == 0 || status.Silence != nil:
 		return "some of its nodes are out of touch"
+	case o.run.HasFixedLimit():
+		return "it began before the site was upgraded, and keeps the limit that it had"
 	case o.run.LimitAt().Sub(c.env.Now()) < jobspec.ProlongNotice:
 		return "it is about to reach its limit"
 	}

@@ -22,6 +22,11 @@ func (r *Run) Enforces(limit time.Duration) bool {
 	return r.Status.Limit >= int64(limit) || !r.row.Prolonged && r.row.Task.Limit >= int64(limit)
 }
 
+// HasFixedLimit reports whether a watchdog of the run's is known to be of format 5, which would ignore a longer one.
+func (r *Run) HasFixedLimit() bool {
+	return slices.ContainsFunc(r.shares, func(s *share) bool { return s.fixed })
+}
+
 // Prolong lengthens the limit of a run that has started. That is saved before any agent is told, so no
 // leader counts on an earlier end. Status.Limit follows once every agent has acknowledged it.
 func (f *Fleet) Prolong(id RunID, limit time.Duration) {
@@ -57,6 +62,7 @@ func (f *Fleet) sendLimit(s *share) {
 
 // hearLimit repeats the order to an agent that shows no sign of it, as in its inventory.
 func (f *Fleet) hearLimit(s *share, state *wire.ShareState) {
+	s.fixed = state.FixedLimit
 	if s.limit = max(s.limit, state.Limit); state.Phase != wire.ShareState_PHASE_ENDED {
 		f.sendLimit(s)
 	}

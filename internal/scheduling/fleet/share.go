@@ -22,6 +22,7 @@ type share struct {
 	began   core.Time // when it did, if this leader has heard that
 	lease   int64     // as acknowledged
 	limit   int64     // the same
+	fixed   bool      // whether its watchdog takes no longer limit
 	frozen  bool
 	stalled core.Time // the last sign of life of a watchdog that has stalled, or zero
 	counted bool      // whether its nodes are in run.Take

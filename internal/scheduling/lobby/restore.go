@@ -18,8 +18,8 @@ const noStartLeft = "its last start has passed since the backup that was restore
 
 // A Restoration is what a scheduler's rows need to know as they come back from a backup.
 type Restoration struct {
-	// Now is the time of the restore.
-	Now core.Time
+	// Taken is the time of the backup, and Now that of the restore.
+	Taken, Now core.Time
 	// Skip is how many job numbers to pass over.
 	Skip uint64
 	// Ended has the jobs and arrays that are unfinished in their own scheduler's copy, though another's shows that they had ended.

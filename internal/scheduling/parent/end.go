@@ -303,7 +303,7 @@ func (r *runner) closeAttempt(l *link, report *wire.Report) {
 			}
 			for _, run := range report.Pieces {
 				// A hold that was never decided on may have been on another of the piece's clusters.
-				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name {
+				if piece := job.Spec.Pieces[run.Piece]; piece.Cluster == l.cluster.Name && !r.isBehindTheBackup(report.Job, job.Runs[run.Piece], run) {
 					job.Runs[run.Piece] = chargedRun(piece.Nodes, run, until)
 				}
 			}

@@ -161,14 +161,17 @@ func (p *Parent) followGrants(w *workflow) {
 // forgottenRuns stands for the pieces of an attempt that had go, and that a partner, or a cluster that was restored alone, no longer
 // knows. Only a restore does that. So they may have completed, or still be running, and no attempt follows by itself.
 func (g *registry) forgottenRuns(w *workflow, pt *part) (runs []*wire.RunStatus) {
-	if !pt.link.remote() && !pt.link.restoredAlone || !w.begun() {
+	backedUp := g.ranAtTheBackup(w)
+	if !pt.link.remote() && !pt.link.restoredAlone && !backedUp || !w.begun() {
 		return nil
 	}
 	w.recallParted(pt)
 	known := w.runs()
 	for _, piece := range pt.pieces {
 		run := known[piece]
-		if run.GetEnded() == 0 || unheard(run) {
+		if run == nil && backedUp {
+			run = g.runUpToTheBackup(w, pt.link, piece)
+		} else if run.GetEnded() == 0 || unheard(run) {
 			run = &wire.RunStatus{
 				Piece: int32(piece), Nodes: run.GetNodes(), Portion: run.GetPortion(), Started: run.GetStarted(), Ended: int64(max(pt.link.closedAt, core.Time(run.GetStarted()), 1)),
 				Outcome: wire.Outcome_OUTCOME_NODE_FAILURE, Untold: true, Basis: wire.Basis_BASIS_TWO_READINGS,

@@ -42,6 +42,7 @@ func (p *Restorer) Restore(key core.Key, value []byte, r lobby.Restoration) (_ [
 			return nil, false, err
 		}
 		counter.Restored, counter.Last, counter.RestoredAlone = counter.Last, counter.Last+r.Skip, r.Alone
+		counter.BackedUp = int64(r.Taken)
 		value, err = proto.Marshal(counter)
 	case key.Table() == submissionTable:
 		row := &rows.ParentSubmission{}

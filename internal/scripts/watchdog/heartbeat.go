@@ -87,7 +87,7 @@ func (w *handle) restate(state *wire.ShareState) {
 		return
 	}
 	w.posted = proto.CloneOf(cmp.Or(state, w.posted))
-	w.posted.Stalled = stalled
+	w.posted.Stalled, w.posted.FixedLimit = stalled, w.spec.Version == 1
 	w.scripts.news = append(w.scripts.news, w.posted)
 	nudge(w.scripts.posted)
 }

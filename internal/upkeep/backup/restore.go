@@ -142,7 +142,7 @@ func (b *Backup) restoreBridge(key core.Key, value []byte, _ lobby.Restoration) 
 }
 
 func (b *Backup) readMember(group int, take func([]*wire.RowChange) error) error {
-	if slices.Contains(b.Lacks, group) {
+	if slices.Contains(b.Lacks, group) || group > len(b.Roster.Clusters) {
 		return nil
 	}
 	member, err := b.archive.Open(rowsName(group))
@@ -199,7 +199,7 @@ func (b *Backup) Seed(config replica.Config) error {
 	if group != core.ParentGroup && config.Site.Group(group).Slurm == nil {
 		restore = charging(arrears, restore)
 	}
-	restoration := lobby.Restoration{Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone}
+	restoration := lobby.Restoration{Taken: core.Time(b.Begun.UnixNano()), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
 		take := func(batch []*wire.RowChange) error {
 			var kept []*wire.RowChange
@@ -214,7 +214,7 @@ func (b *Backup) Seed(config replica.Config) error {
 			return save(kept)
 		}
 		// A scheduler that had no job yet may have no counter. One that has replaces this.
-		if err := take([]*wire.RowChange{{Key: []byte(counter)}}); err != nil || group > len(b.Roster.Clusters) {
+		if err := take([]*wire.RowChange{{Key: []byte(counter)}}); err != nil {
 			return err
 		}
 		if err := b.read(group, take); err != nil {
