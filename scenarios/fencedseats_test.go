@@ -1,12 +1,10 @@
 package scenarios
 
 import (
-	"fmt"
 	"testing"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
@@ -114,7 +112,7 @@ func TestACancelStopsAJobWhoseStartItsClusterHasForgotten(t *testing.T) {
 	}
 }
 
-func TestKnownATaskThatARestoreForgotHasNoSeat(t *testing.T) {
+func TestATaskThatBeganAfterTheBackupHasItsSeat(t *testing.T) {
 	t.Parallel()
 	s := stageAnd(t, "")
 	s.restore("b", 5, 15, 20)
@@ -127,9 +125,7 @@ func TestKnownATaskThatARestoreForgotHasNoSeat(t *testing.T) {
 		ask[*tuttiv1.UpdateResponse](s, "b", &tuttiv1.UpdateRequest{Id: jobspec.TaskID(array, place), Held: new(false)})
 	}
 	s.RunUntil(50)
-	var wrong error
-	if busy := ask[*tuttiv1.StatusResponse](s, "b", &tuttiv1.StatusRequest{}).Classes[0].Busy; busy > 1 {
-		wrong = fmt.Errorf("%d tasks run under a throttle of 1", busy)
+	if busy := ask[*tuttiv1.StatusResponse](s, "b", &tuttiv1.StatusRequest{}).Classes[0].Busy; busy != 1 {
+		t.Errorf("%d tasks run under a throttle of 1", busy)
 	}
-	knownbug.Expect(t, "A forgotten task", wrong)
 }

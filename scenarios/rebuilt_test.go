@@ -11,10 +11,16 @@ func TestARebuiltWorkflowHasTheLimitsThatItRanWith(t *testing.T) {
 	s := replicated(t)
 	s.restore(parent, 5, 20, 25)
 	s.RunUntil(10)
-	id := s.submitTo(core.ParentGroup, &tuttiv1.JobSpec{Limit: 8, Held: true, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 1, Limit: 5}, {Cluster: "b", Nodes: 1, Limit: 8}}})
+	id := s.submitTo(core.ParentGroup, &tuttiv1.JobSpec{Limit: 8, Held: true, KeepWaiting: true, Pieces: []*tuttiv1.Piece{
+		{Cluster: "a", Nodes: 1, Limit: 5}, {Cluster: "b", Nodes: 1, Limit: 8},
+	}})
 	ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: id, Limit: new(180.0), Held: new(false)})
 	s.wantAllAt(40, tuttiv1.State_STATE_RUNNING, id)
-	for _, piece := range ask[*tuttiv1.GetResponse](s, parent, &tuttiv1.GetRequest{Id: id}).Job.Spec.Pieces {
+	spec := ask[*tuttiv1.GetResponse](s, parent, &tuttiv1.GetRequest{Id: id}).Job.Spec
+	if !spec.KeepWaiting {
+		t.Error("it has lost its keep_waiting")
+	}
+	for _, piece := range spec.Pieces {
 		if piece.Limit != 0 && piece.Limit != 180 {
 			t.Errorf("a piece is rebuilt as %v", piece)
 		}

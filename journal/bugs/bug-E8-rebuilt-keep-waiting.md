@@ -6,6 +6,6 @@
 
 **Cause.** No cluster is told of the option.
 
-**Fix.** Every rebuilt workflow keeps waiting, since a cancel cannot be undone and its owner can still ask for one.
+**Fix.** A part's first task carries it. A first try had every rebuilt workflow keep waiting, which changed the specs of those that had not asked.
 
-**Test.** `TestARebuiltWorkflowKeepsWaitingIfItAskedTo`, which was an expected failure.
+**Test.** `TestARebuiltWorkflowKeepsWaitingIfItAskedTo`, which was an expected failure, and `TestARebuiltWorkflowHasTheLimitsThatItRanWith`.

@@ -267,7 +267,9 @@ type Task struct {
 	// Booked marks a booking, which may not ask for its own requeue.
 	Booked bool `protobuf:"varint,450,opt,name=booked,proto3" json:"booked,omitempty"`
 	// PiecesAbroad are its workflow's at other sites, with empty scripts. A part's first task has them, for a parent that is restored.
-	PiecesAbroad  []*tuttiv1.Piece `protobuf:"bytes,700,rep,name=pieces_abroad,json=piecesAbroad,proto3" json:"pieces_abroad,omitempty"`
+	PiecesAbroad []*tuttiv1.Piece `protobuf:"bytes,700,rep,name=pieces_abroad,json=piecesAbroad,proto3" json:"pieces_abroad,omitempty"`
+	// KeepWaiting is the job's, in the same task and for the same reason.
+	KeepWaiting   bool `protobuf:"varint,945,opt,name=keep_waiting,json=keepWaiting,proto3" json:"keep_waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +568,13 @@ func (x *Task) GetPiecesAbroad() []*tuttiv1.Piece {
 		return x.PiecesAbroad
 	}
 	return nil
+}
+
+func (x *Task) GetKeepWaiting() bool {
+	if x != nil {
+		return x.KeepWaiting
+	}
+	return false
 }
 
 // Readiness is the terms on which a piece becomes ready. Both times count from when its script begins.
@@ -1608,7 +1617,7 @@ var File_tutti_wire_run_proto protoreflect.FileDescriptor
 const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"\x14tutti/wire/run.proto\x12\n" +
-	"tutti.wire\x1a\x12tutti/v1/api.proto\"\x91\t\n" +
+	"tutti.wire\x1a\x12tutti/v1/api.proto\"\xb5\t\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\x05R\x05piece\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x14\n" +
@@ -1651,7 +1660,8 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\vpreemptible\x18\xa4\x03 \x01(\bR\vpreemptible\x12\x1c\n" +
 	"\tall_nodes\x18\xa5\x03 \x01(\x05R\ballNodes\x12\x17\n" +
 	"\x06booked\x18\xc2\x03 \x01(\bR\x06booked\x125\n" +
-	"\rpieces_abroad\x18\xbc\x05 \x03(\v2\x0f.tutti.v1.PieceR\fpiecesAbroadB\x06\n" +
+	"\rpieces_abroad\x18\xbc\x05 \x03(\v2\x0f.tutti.v1.PieceR\fpiecesAbroad\x12\"\n" +
+	"\fkeep_waiting\x18\xb1\a \x01(\bR\vkeepWaitingB\x06\n" +
 	"\x04_gidB\b\n" +
 	"\x06_grace\"7\n" +
 	"\tReadiness\x12\x14\n" +

@@ -26,6 +26,9 @@ func (j *job) waits() [][]wait {
 	for _, u := range j.updates {
 		if i := len(lists) - 1; u.After != nil {
 			if u.WholeArray {
+				if len(lists[i]) == 1 && len(j.submit.AfterCorr) > 0 { // An array's new list replaces its aftercorr too.
+					lists[i] = append(lists[i], wait{trace.Gates{}, u})
+				}
 				i = 0
 			}
 			lists[i] = append(lists[i], wait{*u.After, u})

@@ -35,7 +35,12 @@ func TestARestoredParentChargesAGraceThatEndedAfterItsBackup(t *testing.T) {
 }
 
 func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {
-	if err := failureOf(t, 27373441486101421, `"j14" ended cancelled, but nobody cancelled it`); err != nil {
-		t.Fatal(err)
+	t.Parallel()
+	for timing := range uint64(8) {
+		r := newRun(27373441486101421)
+		r.timing = timing
+		if err := r.result(nil).Err; err != nil {
+			t.Fatal(err)
+		}
 	}
 }

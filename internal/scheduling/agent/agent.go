@@ -115,11 +115,23 @@ func (a *Agent) Connected(core.Peer) {
 	for _, id := range slices.Sorted(maps.Keys(a.shares)) {
 		s := a.shares[id]
 		state := s.snapshot()
-		state.Job, state.Nodes = s.job, s.nodes
+		state.Job, state.Nodes, state.Origin = s.job, s.nodes, originOf(s.order)
 		inventory.Shares = append(inventory.Shares, state)
 	}
 	a.listSteps(inventory)
 	a.send(inventory)
+}
+
+// originOf returns nil for no order, and for a workflow's, which a restored cluster does not take over.
+func originOf(order *wire.StartShare) *wire.ShareState_Origin {
+	if order == nil || order.Lease != 0 {
+		return nil
+	}
+	task := order.Task
+	return &wire.ShareState_Origin{
+		Attempt: order.Attempt, Restarts: task.GetRestarts(), Window: order.Window, Limit: task.GetLimit(),
+		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "",
+	}
 }
 
 // Disconnected changes nothing: shares run on without a scheduler.

@@ -77,7 +77,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 	}
 	a.hearFence(s, news)
 	a.hearReadiness(s, news)
-	s.state.Stalled, s.state.Rebooted = news.Stalled, news.Rebooted
+	s.state.Stalled, s.state.Rebooted, s.state.FixedLimit = news.Stalled, news.Rebooted, news.FixedLimit
 	if news.Stopped != 0 || news.Phase == wire.ShareState_PHASE_ENDED {
 		s.state.Stopped, s.state.Outcome, s.state.Killed = news.Stopped, news.Outcome, news.Killed && s.state.Detail == ""
 		s.state.HeldUp, s.state.HadTasks, s.state.Whole, s.state.WholePieces = news.HeldUp, news.HadTasks, news.Whole, news.WholePieces

@@ -35,6 +35,7 @@ type Child struct {
 	loaded  loadedRows
 	// machines is pending until the next look at where the agents run.
 	machines timers.Timer
+	finds    finds
 
 	link      link
 	book      book

@@ -61,6 +61,9 @@ func (c *Child) submitJob(id uint64, spec *tuttiv1.JobSpec, ticket *rows.Ticket,
 		Id: id, Spec: spec, Ticket: ticket,
 		Submitted: int64(submitted), State: tuttiv1.State_STATE_PENDING, Attempt: jobspec.FirstAttempt(id, c.state.Restored),
 	}
+	if id/core.MaxGroups <= c.state.Restored {
+		row.Unseen = fleet.StartRank(1, 0)
+	}
 	if script := spec.Pieces[0].Script; script != nil {
 		c.env.Put(core.NumberKey(tablePaths, row.Id), jobspec.Paths(script))
 		row.Spec, row.HasScript = proto.CloneOf(spec), true

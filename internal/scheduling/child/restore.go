@@ -2,6 +2,7 @@ package child
 
 import (
 	"slices"
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -40,8 +41,10 @@ func Restore(key core.Key, value []byte, r lobby.Restoration) (_ []byte, keep bo
 			return nil, false, err
 		}
 		begun := row.Attempt
-		row.Preparation = nil
-		if row.Restored = row.Until != 0; !row.Restored {
+		row.Preparation, row.Unseen = nil, cmp.Or(row.Unseen, fleet.StartRank(row.Attempt, 0))
+		if row.Restored = row.Until != 0; row.Restored {
+			row.Unseen = max(row.Unseen, fleet.StartRank(row.Attempt, 1))
+		} else {
 			row.Attempt, begun = row.Attempt+1, 0
 		}
 		if !jobspec.Finished(row.State) {
@@ -101,7 +104,7 @@ func (c *Child) followMachines() {
 			c.state.Machines, c.state.Lingering = machines, lingering
 			c.env.Put(CounterKey, c.state)
 		}
-	case c.heardAllMachines() && !c.fleet.HasUnwanted(c.unwanted):
+	case c.heardAllMachines() && c.finds.Empty() && !c.fleet.HasUnwanted(c.unwanted):
 		c.lobby.LiftFence()
 	default:
 		c.followMachinesSoon()
@@ -125,15 +128,27 @@ func (c *Child) hearAgent(agent int, m *wire.FromAgent) {
 	if greets && c.fleet.Relocates(agent, m.Greeting) {
 		c.followMachinesSoon()
 	}
+	found := c.fleet.Gather(&c.finds.Finds, agent, m, c.seeks)
+	for _, id := range found {
+		c.noteFind(id)
+	}
 	c.fleet.Receive(agent, m)
+	for _, id := range found {
+		c.settleFind(id, false)
+	}
 	if greets && c.state.Jobs >= core.RestoredNumbers {
 		c.fleet.KillUnwanted(agent, c.unwanted)
 	}
 }
 
 // unwanted reports whether a job's forgotten runs are to be killed. The parent takes a workflow's for lost, and stops their partners.
+// Of the backup's own jobs, only a start that may yet be adopted is wanted.
 func (c *Child) unwanted(job uint64) bool {
-	return core.GroupOf(job) == core.ParentGroup || jobspec.Finished(c.findJob(job).GetState())
+	if core.GroupOf(job) == core.ParentGroup {
+		return true
+	}
+	row := c.findJob(job)
+	return jobspec.Finished(row.GetState()) || row.GetUnseen() != 0 && c.finds.Of(job) == nil
 }
 
 func (c host) LastStart(id uint64) core.Time { return jobspec.LastStart(c.jobs.get(id).spec) }

@@ -17,7 +17,7 @@ func Restore(key core.Key, value []byte, now core.Time) ([]byte, error) {
 		return value, err
 	}
 	row.Restored = true
-	skipSignals(row, now)
+	skipSignals(row, row.Status, now)
 	return proto.Marshal(row)
 }
 
@@ -25,10 +25,10 @@ func Restore(key core.Key, value []byte, now core.Time) ([]byte, error) {
 const signalsAtOnce, signalsEachSecond = 1 << 16, 64
 
 // skipSignals numbers a run's next signal past any that a restore has lost. Its watchdogs would take it for a repeat.
-func skipSignals(row *rows.FleetRun, now core.Time) {
+func skipSignals(row *rows.FleetRun, status *wire.RunStatus, now core.Time) {
 	most := signalsAtOnce + signalsEachSecond*max(0, now.Sub(core.Time(row.Start)).Seconds())
 	row.Signals = &wire.Signals{Count: max(row.Signals.GetCount(), uint32(min(most, math.MaxUint32-signalsAtOnce)))}
-	row.Status.Signals = row.Signals.Count
+	status.Signals = row.Signals.Count
 }
 
 // hearRestored takes an agent's account of any share.

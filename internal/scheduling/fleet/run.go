@@ -64,6 +64,8 @@ type Run struct {
 	// restUntil is the earliest that a change may prompt another review.
 	restUntil       core.Time
 	queued, thawing bool
+	// superseded is set if it is ending because a later start has been found, which is then no double of it.
+	superseded bool
 	// asking is set while orders to arm wait for their turns.
 	asking bool
 	// renamed is set while the run is in the fleet's list, and releasing while its kept shares are being retired.
@@ -257,8 +259,21 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	case !f.covers(id, take):
 		return nil, fmt.Errorf("job %d needs %v nodes by lot, and only %v are free", id.Job, take, f.pool.free)
 	}
+	var nodes int32
+	for _, count := range take {
+		nodes += count
+	}
+	r := f.newRun(id, task, nodes, start)
+	f.place(r, take, 0, true)
+	f.name(r, r.Status)
+	f.save(r)
+	return r, nil
+}
+
+// newRun enters one that has yet to be given its shares.
+func (f *Fleet) newRun(id RunID, task *wire.Task, nodes int32, start core.Time) *Run {
 	r := &Run{
-		ID: id, Take: make([]int32, len(take)), Status: &wire.RunStatus{Piece: id.Piece, Waiting: task.Waits}, script: task.Script,
+		ID: id, Take: make([]int32, len(f.pool.free)), Status: &wire.RunStatus{Piece: id.Piece, Waiting: task.Waits}, script: task.Script,
 		presumed: &rows.FleetLosses{},
 		row:      &rows.FleetRun{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Task: task, Start: int64(start), Losses: &rows.FleetLosses{}},
 	}
@@ -267,10 +282,7 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 	}
 	if r.script != nil {
 		// The other nodes are kept for the script for as long as it may run.
-		r.row.Task = proto.CloneOf(task)
-		for _, nodes := range take {
-			r.row.Nodes += nodes
-		}
+		r.row.Task, r.row.Nodes = proto.CloneOf(task), nodes
 		r.row.Task.Script, r.row.Task.Runtime, r.row.Task.ExitCode = nil, math.MaxInt64, 0
 		r.row.Scripted = true
 		f.env.Put(id.key(scriptTable), &rows.FleetScript{Job: id.Job, Attempt: id.Attempt, Piece: id.Piece, Script: r.script})
@@ -280,10 +292,7 @@ func (f *Fleet) create(id RunID, task *wire.Task, take []int32, start core.Time)
 		f.killDoubles(p)
 	}
 	delete(f.strayOn, id.Job)
-	f.place(r, take, 0, true)
-	f.name(r, r.Status)
-	f.save(r)
-	return r, nil
+	return r
 }
 
 // revise replaces the run's status with a copy, which the caller then changes.

@@ -98,6 +98,16 @@ func (l *Lobby) recheckSome() {
 // Unborn reports whether an id is that of a task which is yet to be made.
 func (l *Lobby) Unborn(id uint64) bool { return l.isUnborn(id) }
 
+// FoundStarted holds a waiting job that may not be requeued, now that an attempt of it is found to have begun after the backup.
+// Whoever has released it meanwhile did not know that.
+func (l *Lobby) FoundStarted(id uint64, attempt uint32) {
+	if job, _ := l.host.Live(id); job.NoRequeue && job.Ticket.GetDoubted() < attempt {
+		t := Restoration{}.Ticket(id, job.Ticket, attempt, true)
+		t.Hold, t.Doubted = holdOn(t), attempt
+		l.saveTries(id, t)
+	}
+}
+
 // Overtaken returns the ticket that a live job must be given, now that an attempt of it is found to have begun after the backup.
 // Whatever kept it out then had passed. A restore's hold that stands is left for any next attempt.
 func (l *Lobby) Overtaken(id uint64, attempt uint32) *rows.Ticket {

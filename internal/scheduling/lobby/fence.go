@@ -53,6 +53,9 @@ func (l *Lobby) startFence() {
 	}
 }
 
+// RestartFence has a cluster's fence, if it stands, count its span from now.
+func (l *Lobby) RestartFence() { l.startFence() }
+
 // HasFence reports whether a restore's fence stands.
 func (l *Lobby) HasFence() bool { return l.fence.row != nil }
 

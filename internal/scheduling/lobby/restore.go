@@ -41,7 +41,7 @@ func (r Restoration) Ticket(id uint64, was *rows.Ticket, begun uint32, noRequeue
 	}
 	t.Tries, t.Doubted = 0, max(t.Doubted, begun)
 	if noRequeue && t.Doubted != 0 {
-		SetApart(t, "it had been started before the backup that was restored")
+		SetApart(t, "it had been started before the restore")
 	}
 	if begun == 0 {
 		t.Hold = cmp.Or(t.Hold, t.Restored)

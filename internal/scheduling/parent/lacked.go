@@ -46,9 +46,7 @@ func (p *Parent) pieceTogether(id uint64, finds []*find) *workflow {
 	case countRuns(finds) != int(part.AllPieces) || slices.Contains(spec.Pieces, nil):
 		p.archiveLacked(id, spec, submitted, finds, submissionLost+", and not all of its pieces were found: it may have completed")
 	default:
-		// No cluster knows whether it asked for this, and a cancel could not be undone.
-		ticket := &rows.Ticket{KeepWaiting: true}
-		spec.KeepWaiting = true
+		ticket := &rows.Ticket{KeepWaiting: spec.KeepWaiting}
 		if isWhole(finds) {
 			ticket = lobby.Restoration{}.Ticket(id, ticket, finds[0].report.Attempt, spec.NoRequeue)
 		}
@@ -72,7 +70,8 @@ func specOf(part *wire.Part, task *wire.Task, finds []*find) *tuttiv1.JobSpec {
 		User: part.User, Account: part.Account, Priority: int32(part.Priority), NoRequeue: part.NoRequeue, ForParent: part.AtOnce,
 		Begin: core.Time(part.Begin).Seconds(), Deadline: core.Time(part.Deadline).Seconds(), FixedStart: part.FixedStart,
 		Book: part.Booked || part.WasBooked, Reservation: part.Reservation, Urgent: part.Evicts && part.Reservation == "",
-		Name: task.GetName(), Comment: task.GetComment(), Preemptible: task.GetPreemptible(), Pieces: piecesIn(finds, int(part.AllPieces)),
+		Name: task.GetName(), Comment: task.GetComment(), Preemptible: task.GetPreemptible(), KeepWaiting: task.GetKeepWaiting(),
+		Pieces: piecesIn(finds, int(part.AllPieces)),
 	}
 	if part.Priority == core.KeptPriority {
 		spec.Priority = core.BookingPriority

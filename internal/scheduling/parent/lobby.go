@@ -76,7 +76,7 @@ func (g *registry) tasks(w *workflow, spec *tuttiv1.JobSpec, pt *part) (tasks []
 		}
 		tasks = append(tasks, task)
 	}
-	tasks[0].PiecesAbroad = piecesAbroad(spec)
+	tasks[0].PiecesAbroad, tasks[0].KeepWaiting = piecesAbroad(spec), spec.KeepWaiting
 	return tasks
 }
 

@@ -1,0 +1,133 @@
+package child
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
+	"tutti/internal/contract/timers"
+	"tutti/internal/scheduling/fleet"
+	"tutti/internal/scheduling/jobspec"
+)
+
+// What agents report outranks a backup. A start of one of its jobs that came after it is gathered from their inventories,
+// and then becomes the job's run. The invariants:
+//  1. From the first word of it, the job's row says that it has started, and the restore's fence stands.
+//  2. It is adopted whole or killed. The fence stands until one or the other is done.
+
+// findsPoll is the time between looks at the finds that wait for an agent or a node.
+const findsPoll = 250 * time.Millisecond
+
+type finds struct {
+	fleet.Finds
+	poll timers.Timer
+}
+
+// seeks reports whether a start may have come after the backup, and is the latest that is known of its job.
+func (c *Child) seeks(id, rank uint64) bool {
+	if core.GroupOf(id) != c.cluster.Group || id/core.MaxGroups > c.state.Restored {
+		return false
+	}
+	j := c.jobs.get(id)
+	if j == nil {
+		return c.lobby.Unborn(id)
+	}
+	run := c.runOf(j)
+	return j.row.Unseen != 0 && j.row.Unseen <= rank && !jobspec.Finished(j.row.State) && (run == nil || run.Rank() < rank)
+}
+
+// noteFind saves what any word of a job's find shows.
+func (c *Child) noteFind(id uint64) {
+	find, j := c.finds.Of(id), c.jobs.get(id)
+	if j == nil || !c.seeks(id, find.Rank) {
+		return
+	}
+	if run := c.runOf(j); run != nil {
+		c.supersede(j.row, run, find)
+	}
+	if j = c.jobs.get(id); j == nil || j.row.Until != 0 {
+		return
+	}
+	if j.row.Unseen != find.Rank || j.row.Attempt <= find.ID.Attempt {
+		c.change(j, func(j *job) {
+			c.unprepare(j)
+			j.row.Unseen, j.row.Attempt = find.Rank, max(j.row.Attempt, find.ID.Attempt+1)
+		})
+	}
+	if find.MayHaveRun() {
+		c.lobby.FoundStarted(id, find.ID.Attempt)
+	}
+}
+
+// supersede ends the run that the backup has. No node was lost, so its history says only what is known.
+func (c *Child) supersede(row *rows.ChildJob, run *fleet.Run, by *fleet.Find) {
+	history := slices.Clone(row.History)
+	c.fleet.Supersede(run, by)
+	if j := c.jobs.get(row.Id); j != nil && row.Until == 0 {
+		if row.History = history; by.ID != run.ID {
+			c.note(j, "requeued: after the backup that was restored")
+		}
+		c.saveJob(j)
+	}
+}
+
+// settleFind adopts a job's find, kills it, or leaves it for another look.
+func (c *Child) settleFind(id uint64, allHeard bool) {
+	find, j := c.finds.Of(id), c.jobs.get(id)
+	if find == nil || !c.seeks(id, find.Rank) {
+		c.finds.Drop(id)
+		return
+	}
+	if !c.finds.poll.Pending() {
+		c.after(&c.finds.poll, findsPoll, c.settleFinds)
+	}
+	if j == nil || j.row.Until != 0 {
+		return
+	}
+	overdue := c.env.Now().Sub(find.Since) >= c.site.Policy.NodeTimeout
+	goesOnShort := j.spec.Pieces[0].OnNodeLoss == tuttiv1.NodeLoss_NODE_LOSS_CONTINUE && (allHeard || overdue)
+	whole := find.Nodes() == j.Asked() || find.Nodes() < j.Asked() && goesOnShort
+	switch {
+	case whole && !find.Spoilt() && (allHeard || !find.Frozen()) && c.fleet.MayAdopt(find, c.lobby.Scripted(j.forLobby())):
+		c.finds.Drop(id)
+		c.adoptFind(j, find)
+	case overdue || allHeard && (!whole || find.Spoilt()):
+		c.finds.Drop(id)
+		j.row.Unseen = find.Rank + 1
+		c.saveJob(j)
+		c.fleet.KillStrays(id)
+		c.lobby.RestartFence() // Its shares were renewed until now.
+	}
+}
+
+func (c *Child) settleFinds() {
+	allHeard := c.fleet.AllPresent(c.state.Lingering)
+	for _, id := range c.finds.Jobs() {
+		c.noteFind(id)
+		c.settleFind(id, allHeard)
+	}
+}
+
+func (c *Child) adoptFind(j *job, find *fleet.Find) {
+	if j.queued() {
+		c.planner.Remove(&j.Entry)
+	}
+	c.unprepare(j)
+	row, ticket := j.row, c.lobby.Overtaken(j.ID, find.ID.Attempt)
+	start, limit := c.fleet.Span(find)
+	if limit > j.limit()+core.StartDeadline {
+		row.Spec = proto.CloneOf(j.spec)
+		row.Spec.Limit = limit.Seconds()
+	}
+	row.Ticket, row.Until, row.Restored, row.Unseen = ticket, int64(start), true, find.Rank+1
+	row.Attempt, row.FalseStarts = find.ID.Attempt, min(row.FalseStarts, find.ID.Attempt-1)
+	c.note(j, "found on its nodes after a restore")
+	j = c.redescribe(j)
+	task, _ := c.taskOf(j)
+	c.fleet.Adopt(find, task, func(run *fleet.Run) { c.markRunning(j, run, start) })
+	c.planner.Replan()
+}
