@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
 )
@@ -110,4 +113,35 @@ func TestSignalsReachAJobThatRunsOnThroughRestoresOfItsCluster(t *testing.T) {
 	if time.Sleep(time.Second); s.exists("signal5") {
 		t.Error("a signal came twice")
 	}
+}
+
+func TestAClusterFromAnEarlierBackupDoesNotRewriteAFinishedWorkflow(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	const script = "until [ -e done ]; do sleep 0.1; done"
+	id := s.running(s.spec(1, time.Hour, script, script)).Summary.Id
+	sh.run(0, "backup", "site.zip")
+	s.touch("done")
+	before := s.finish(id, tuttiv1.State_STATE_COMPLETED).Runs[1]
+	sh.run(0, "backup", "later.zip")
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "restore", "--group", "parent", "later.zip")
+	sh.run(0, "up")
+	s.finish(s.submit(simulated(4, 0, "ash", "birch")).Id, tuttiv1.State_STATE_COMPLETED)
+	if after := s.finish(id, tuttiv1.State_STATE_COMPLETED).Runs[1]; !proto.Equal(after, before) {
+		t.Errorf("its piece was %v, and is %v", before, after)
+	}
+}
+
+func TestAClusterThatIsNewerThanTheBackupIsRestoredWithAFence(t *testing.T) {
+	onlyAsh, _, _ := strings.Cut(smallSite, "[[cluster]]\nname = \"birch\"")
+	sh, s := newOperatedSite(t, onlyAsh)
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", smallSite))
+	id := strings.TrimSpace(sh.run(0, "submit", "-q", "--piece", "ash:1", "--piece", "birch:1", "-t", "1h", "--command", "sleep 600"))
+	sh.run(0, "wait", "--for", "start", id)
+	s.restoreAlone(sh, "birch")
+	s.eventually("its requeue", func() bool { return strings.Contains(sh.run(0, "show", id), "requeued") })
+	sh.run(0, "release", "--rerun", id)
+	sh.shows(sh.run(0, "show", id), "since the restore")
 }

@@ -5,6 +5,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/lab/trace"
 )
 
 func TestARebuiltWorkflowHasTheLimitsThatItRanWith(t *testing.T) {
@@ -54,4 +55,16 @@ func TestARestoredParentSeesARequeueInTheServiceThatItStopped(t *testing.T) {
 	s.RunUntil(107)
 	ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: id, Requeue: true})
 	s.wantAllAt(180, tuttiv1.State_STATE_WAITING, id)
+}
+
+func TestARestoredParentChargesUpToTheBackupAWorkflowThatHasEndedSince(t *testing.T) {
+	s := replicated(t)
+	s.send(0, job("w", "ann", 60, on("a", 1), on("b", 2)))
+	s.restore(parent, 50, 80, 85)
+	s.send(100, fault(trace.Kill, parent, trace.Leader, 5))
+	s.RunUntil(120)
+	ask[*tuttiv1.UpdateResponse](s, parent, &tuttiv1.UpdateRequest{Id: s.Number("w"), Settle: tuttiv1.State_STATE_COMPLETED})
+	if got := s.wantFate("w", tuttiv1.State_STATE_COMPLETED, "").Summary.NodeSeconds; got < 140 || got > 151 {
+		t.Errorf("three nodes for 50 s are charged as %.1f node-seconds", got)
+	}
 }

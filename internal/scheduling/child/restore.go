@@ -1,8 +1,8 @@
 package child
 
 import (
-	"slices"
 	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
