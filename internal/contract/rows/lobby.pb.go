@@ -879,8 +879,10 @@ type LobbyMark struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Last  uint64                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
 	// A scheduler has one for itself once it has lost the jobs above after. It found that out at noticed.
-	After         uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	Noticed       int64  `protobuf:"varint,3,opt,name=noticed,proto3" json:"noticed,omitempty"`
+	After   uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	Noticed int64  `protobuf:"varint,3,opt,name=noticed,proto3" json:"noticed,omitempty"`
+	// Unheld is the highest id among the jobs that are yet to be held because data has been lost, or zero.
+	Unheld        uint64 `protobuf:"varint,4,opt,name=unheld,proto3" json:"unheld,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -932,6 +934,13 @@ func (x *LobbyMark) GetAfter() uint64 {
 func (x *LobbyMark) GetNoticed() int64 {
 	if x != nil {
 		return x.Noticed
+	}
+	return 0
+}
+
+func (x *LobbyMark) GetUnheld() uint64 {
+	if x != nil {
+		return x.Unheld
 	}
 	return 0
 }
@@ -1017,11 +1026,12 @@ const file_tutti_rows_lobby_proto_rawDesc = "" +
 	"\x06counts\x18\x01 \x03(\x05R\x06counts\x12\x18\n" +
 	"\astarted\x18\x02 \x01(\x03R\astarted\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\x03R\x05ended\x12\x1b\n" +
-	"\texit_code\x18\x04 \x01(\x05R\bexitCode\"O\n" +
+	"\texit_code\x18\x04 \x01(\x05R\bexitCode\"g\n" +
 	"\tLobbyMark\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x04R\x04last\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x18\n" +
-	"\anoticed\x18\x03 \x01(\x03R\anoticedB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
+	"\anoticed\x18\x03 \x01(\x03R\anoticed\x12\x16\n" +
+	"\x06unheld\x18\x04 \x01(\x04R\x06unheldB\x1eZ\x1ctutti/internal/contract/rowsb\x06proto3"
 
 var (
 	file_tutti_rows_lobby_proto_rawDescOnce sync.Once

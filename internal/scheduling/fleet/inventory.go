@@ -209,8 +209,8 @@ func (f *Fleet) KillStrays(job uint64) {
 }
 
 func (f *Fleet) hasRun(job uint64) bool {
-	for id := range f.runs { //nolint:gocritic // any will do
-		if id.Job == job {
+	for id, r := range f.runs { //nolint:gocritic // any will do
+		if id.Job == job && !r.superseded {
 			return true
 		}
 	}
