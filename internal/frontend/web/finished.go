@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -8,13 +9,12 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
-	"tutti/internal/scheduling/jobspec"
 )
 
 // finishedDays bounds a search by name, which reads every job of its period.
 const finishedDays = 30
 
-// serveFinished gives the id of the job with a name that finished last.
+// serveFinished gives the id of the job with a name that finished last, or of its array.
 func (s *Server) serveFinished(w http.ResponseWriter, r *http.Request) {
 	ctx, cancel := context.WithTimeoutCause(r.Context(), listingTimeout, errSilent)
 	defer cancel()
@@ -32,9 +32,11 @@ func (s *Server) serveFinished(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case err != nil:
 		http.Error(w, "The search failed: "+err.Error()+".", http.StatusBadGateway)
+	case last == nil && search.User != "":
+		http.Error(w, fmt.Sprintf("In the last %d days, no job of %s's has had exactly that name. Other users' were not searched.", finishedDays, search.User), http.StatusNotFound)
 	case last == nil:
 		http.Error(w, fmt.Sprintf("The last %d days' history has no job with exactly that name.", finishedDays), http.StatusNotFound)
 	default:
-		reply(w, jobspec.Label(last))
+		reply(w, fmt.Sprint(cmp.Or(last.ArrayId, last.Id)))
 	}
 }

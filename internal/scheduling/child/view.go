@@ -68,7 +68,13 @@ func (c *Child) viewOf(row *rows.ChildJob, j *job) view {
 	}
 	switch {
 	case row.State == tuttiv1.State_STATE_RUNNING:
-		v.silence = c.silenceOf(c.jobs.get(row.Id))
+		live := c.jobs.get(row.Id)
+		v.silence = c.silenceOf(live)
+		if run := c.runOf(live); lobby.Recalled(row.Ticket, row.Attempt) {
+			v.reason = "stopping, to be requeued: " + lobby.WhyRecalled(row.Ticket)
+		} else if run != nil && run.Preempted() {
+			v.reason = "stopping: it has been preempted"
+		}
 	case row.State != tuttiv1.State_STATE_PENDING, !lobby.Open(row.Ticket):
 	case row.Preparation != nil:
 		v.reason = preparingReason

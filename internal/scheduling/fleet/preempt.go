@@ -19,6 +19,9 @@ func (r *Run) Grace() time.Duration {
 	return jobspec.Grace(r.row.Task, wire.Outcome_OUTCOME_PREEMPTED, true)
 }
 
+// Preempted reports whether the run has been ordered to stop for another.
+func (r *Run) Preempted() bool { return r.row.Stop.GetOutcome() == wire.Outcome_OUTCOME_PREEMPTED }
+
 // ToldAt returns when the run was ordered to stop, or zero.
 func (r *Run) ToldAt() core.Time {
 	if !r.row.Stop.GetOrdered() {

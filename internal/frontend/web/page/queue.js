@@ -20,7 +20,7 @@ const columns = [
   { title: "Name", key: (job) => job.name, width: 40, yields: true },
   { title: "User", key: (job) => job.user, width: 20, yields: true },
   { title: "State", key: (job) => job.state, show: (job) => badge(job, job.from.current), width: "100px" },
-  { title: "Where", key: (job) => job.where, width: 48, yields: true },
+  { title: "Where", key: (job) => (job.state === "waiting" && job.choices) || job.where, width: 48, yields: true },
   { title: "Limit", key: (job) => job.limit, show: (job) => (job.limits ?? [job.limit]).map((limit) => format.duration(limit)).join("+"), width: 24, yields: true },
   { title: "Start", key: (job) => format.expected(job) || Infinity, show: format.start, width: 30 },
   { title: "Latest", key: (job) => job.latest ?? Infinity, show: (job) => (job.latest ? format.time(job.latest, false) : ""), width: 30 },
@@ -58,6 +58,7 @@ function update() {
   const foundKey = JSON.stringify([sortedKey, view.words, view.mine, view.workflows]);
   if (found.key === foundKey) return;
   Object.assign(found, { key: foundKey, jobs: sorted.jobs.filter(matches) });
+  if (lookup.said && found.jobs.some(isSought)) lookup = { said: "" };
   grid.style.setProperty("--columns", columns.map(widthOf).join(" "));
 }
 
@@ -108,7 +109,12 @@ export function renderQueue() {
 
 const idSought = () => (ID.test(search.value.trim()) ? search.value.trim() : "");
 
-const nameSought = () => search.value.trim().replace(/^name:/, "");
+const nameSought = () => search.value.replace(/(^|\s)(user|account|state):\S*/gi, "").trim().replace(/^name:/i, "");
+
+const userSought = () => search.value.match(/(?:^|\s)user:(\S+)/i)?.[1] ?? (view.mine ? site.user : "");
+
+/** @param {Job} job */
+const isSought = (job) => job.name === nameSought();
 
 /** What came of looking for a finished job, since the search last changed. */
 let lookup = { said: "" };
@@ -120,15 +126,17 @@ function hint(whole) {
   return whole ? "No jobs." : "No jobs are known.";
 }
 
+/** With no such job in the history, the first that is listed will do. */
 async function chooseFinished() {
   const mine = (lookup = { said: "Looking…" });
   redraw();
   try {
-    const id = await get(`finished?${new URLSearchParams({ name: nameSought(), user: view.mine ? site.user : "" })}`, 15_000);
-    mine.said = `Job ${id} was the last with that name to finish.`;
+    const id = await get(`finished?${new URLSearchParams({ name: nameSought(), user: userSought() })}`, 15_000);
+    mine.said = `Job ${id} was the last with that name to finish, as of ${format.time(site.now())}.`;
     if (mine === lookup) choose(id);
   } catch (error) {
     mine.said = error instanceof Refusal ? error.message : "The search got no answer.";
+    if (mine === lookup && found.jobs.length) enter(0);
   }
   mine.said += " For more, run tutti history.";
   redraw();
@@ -148,6 +156,12 @@ function moveTo(index) {
   grid.scrollTop = Math.min(index * ROW, Math.max(grid.scrollTop, (index + 2) * ROW - grid.clientHeight));
   choose(labelOf(job));
   reveal(job);
+}
+
+/** @param {number} index */
+function enter(index) {
+  grid.focus();
+  moveTo(index);
 }
 
 columns.forEach(({ title }, column) => {
@@ -178,9 +192,9 @@ search.onkeydown = (event) => {
   const id = event.key === "Enter" ? idSought() : "";
   const index = id ? found.jobs.findIndex((job) => isNamed(job, id)) : 0;
   if (index < 0) return choose(id);
-  if (event.key === "Enter" && !found.jobs.length && nameSought()) return void chooseFinished();
-  grid.focus();
-  moveTo(index);
+  if (event.key !== "Enter" || id || !nameSought()) return enter(index);
+  if (found.jobs.some(isSought)) return enter(found.jobs.findIndex(isSought));
+  void chooseFinished();
 };
 grid.onscroll = renderQueue;
 // A refresh can replace a row between the press and the release of a click.
