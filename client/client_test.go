@@ -255,6 +255,10 @@ func TestALostAnswerIsUnknownOnlyForAChange(t *testing.T) {
 	if failure, _ := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrUnknown) || failure.Key == "" {
 		t.Errorf("Submit gave %#v", err)
 	}
+	_, err = c.Signal(untilArrival(), &tuttiv1.SignalRequest{Id: 1001})
+	if failure, _ := errors.AsType[*client.Error](err); !errors.Is(err, client.ErrUnknown) || failure.Key == "" {
+		t.Errorf("Signal gave %#v", err)
+	}
 	if _, err := c.Get(untilArrival(), 1001); !errors.Is(err, client.ErrUnavailable) || !errors.Is(err, context.Canceled) {
 		t.Errorf("Get gave %#v", err)
 	}

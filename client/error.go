@@ -30,7 +30,7 @@ type Error struct {
 	Message string
 	// Scheduler is "parent" or a cluster's name, or empty if none was asked.
 	Scheduler string
-	// Key is the key of a submission.
+	// Key is that of a submission or another change.
 	Key string
 	// Expired is set if the call named a job, or repeated the key of one, that is no longer kept.
 	Expired *tuttiv1.Expired
@@ -67,7 +67,7 @@ func refusedAs(err error, code connect.Code) bool {
 	return ok && failure.Is(ErrRefused) && failure.Code == code
 }
 
-// withKey returns a copy of a call's error that names a submission's key.
+// withKey returns a copy of a call's error that names its key.
 func withKey(err error, key string) error {
 	failure, ok := errors.AsType[*Error](err)
 	if !ok {

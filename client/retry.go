@@ -32,6 +32,9 @@ func call[Request proto.Message, Response any](ctx context.Context, s *scheduler
 	if heard, ok := ctx.Value(heardKey{}).(func()); ok && err == nil {
 		heard()
 	}
+	if change, ok := any(request).(interface{ GetKey() string }); ok {
+		err = withKey(err, change.GetKey())
+	}
 	return response, err
 }
 

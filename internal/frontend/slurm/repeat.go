@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"connectrpc.com/connect/v2"
+
 	"tutti/api/tuttiv1"
 	"tutti/client"
 	"tutti/internal/frontend/once"
@@ -79,6 +81,9 @@ func (c *command) submitOnce(ctx context.Context, clock *time.Timer, try once.Tr
 		// A command that runs every night, with nobody to answer for it, must not fail for ever.
 		note.Drop()
 		return nil, nil, fmt.Errorf("%w\nThat was over an hour ago, so the next such command makes a new job", err)
+	case note.Earlier && refusedAs(err, connect.CodeOutOfRange):
+		note.Drop()
+		return nil, nil, fmt.Errorf("%w\nAn equal command made that job, and the next one makes a new job", err)
 	case ambiguous:
 		note.Reach(max(note.Stage, once.Warned))
 		return nil, nil, unanswered(note, fmt.Errorf("%w\nBegin the command with `sbatch --repeat` to take that job, or with `sbatch --new` for another", err))

@@ -127,6 +127,18 @@ func TestAnOldNoteOfAFinishedJobFailsOneCommand(t *testing.T) {
 	r.prints("sbatch "+sameOptions, "2001")
 }
 
+func TestTheNoteOfAnExpiredJobFailsOneCommand(t *testing.T) {
+	r := afterAnUnprintedID(t)
+	r.refuse = func(call apitest.Call) error {
+		if request, ok := call.Request.(*tuttiv1.SubmitRequest); ok && request.Spec.Key == r.keys[0] {
+			return connect.NewError(connect.CodeOutOfRange, "job 1001 has expired")
+		}
+		return nil
+	}
+	r.fails("sbatch "+sameOptions, 1, "has expired")
+	r.prints("sbatch "+sameOptions, "2001")
+}
+
 // While the first waits for its answer, another host takes it for dead, and its note for one that was left.
 func TestAStuckSbatchAndAnEqualOneDoNotBothClaimOneJob(t *testing.T) {
 	r := newRig(t)
