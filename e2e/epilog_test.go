@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
 const loneNodeSite = "name = 'one'\n[[cluster]]\nname = 'ash'\n[[cluster.nodes]]\nnames = 'ash1'\ncpus = 1\nmemory = '1G'\n"
@@ -116,4 +121,45 @@ func TestADaemonThatAPrologStartsLastOutlivesIt(t *testing.T) {
 	s := newSiteWithPrograms(t, loneNodeSite, "", map[string]string{"prolog": `(sleep 0.05; exec setsid sh -c 'sleep 2; echo alive >> log') >/dev/null 2>&1 &`})
 	s.submit(s.spec(1, time.Minute, "true"))
 	s.wantLog("alive")
+}
+
+func TestARestoreKeepsTheEpilogsThatAreOwed(t *testing.T) {
+	epilog := writeFile(t, "epilog", "#!/bin/sh\necho $SLURM_JOB_ID >> $0.log\n")
+	check(t, os.Chmod(epilog, 0o700))
+	sh, s := newOperatedSite(t, strings.Replace(loneNodeSite, "[[cluster.nodes]]", fmt.Sprintf("epilog = %q\n[[cluster.nodes]]", epilog), 1))
+	s.work = filepath.Dir(epilog)
+	id := s.running(s.spec(1, time.Minute, "sleep 60")).Summary.Id
+	sh.run(0, "backup", "site.zip")
+	sh.run(0, "down")
+	sh.run(0, "restore", "site.zip")
+	sh.run(0, "up")
+	if got := s.read("epilog.log"); got != fmt.Sprint(id) {
+		t.Errorf("epilogs ran for %q", got)
+	}
+}
+
+func TestADependentWaitsForAnEpilogOnAMachineThatStaysSilent(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite, "", map[string]string{"epilog": "mkdir once || exit 0; echo $SLURMD_NODENAME > node\n" + awaitFile("tidied")})
+	first := s.finish(s.submit(s.spec(1, time.Minute, "true")).Id, tuttiv1.State_STATE_COMPLETED)
+	next := s.submitAfter(first.Summary.Id, tuttiv1.Dependency_KIND_AFTER_OK, "test -e tidied")
+	revive := must(s.Kill(s.agentOf(s.read("node"))))(t)
+	time.Sleep(35 * time.Second)
+	s.touch("tidied")
+	check(t, revive())
+	s.finish(next, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestTheEpilogOfALostMachineDoesNotRunBesideTheNextAttempt(t *testing.T) {
+	s := newSiteWithPrograms(t, machinesSite+"[policy]\nnode_timeout = '5s'\n", "", map[string]string{"epilog": "echo tidies >> log"})
+	const script = "mkdir once && echo $SLURMD_NODENAME > node && sleep 60; echo begins >> log; until grep tidies log; do sleep 0.1; done; echo ends >> log"
+	id := s.running(withStageIn(s.spec(1, 20*time.Second, script), "true")).Summary.Id
+	revive := must(s.Kill(s.agentOf(s.read("node"))))(t)
+	time.Sleep(30 * time.Second)
+	s.wantLog("begins")
+	check(t, revive())
+	var wrong error
+	if job := s.await(id, "its end", func(job *tuttiv1.Job) bool { return job.Ended != 0 }); job.Summary.State == tuttiv1.State_STATE_COMPLETED {
+		wrong = errors.New("the script saw the epilog run")
+	}
+	knownbug.Expect(t, "A lost machine's epilog can run beside the next attempt", wrong)
 }

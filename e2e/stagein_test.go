@@ -119,3 +119,31 @@ func TestADependentWaitsForACancelledStageIn(t *testing.T) {
 		s.finish(next, tuttiv1.State_STATE_COMPLETED)
 	})
 }
+
+func TestAJobThatIsHeldAndReleasedWaitsForItsLastStageIn(t *testing.T) {
+	forJobAndWorkflow(t, func(t *testing.T, others []string) {
+		s := newSite(t)
+		const stubborn = "if [ -e pid ]; then ! kill -0 $(cat pid); exit; fi; trap '' TERM; echo $$ > pid; while :; do sleep 0.1; done"
+		id := s.submit(withStageIn(s.spec(1, time.Minute, append(others, "true")...), stubborn)).Id
+		s.read("pid")
+		s.typed(fmt.Sprintf("tutti hold %d && tutti release %[1]d", id))
+		s.finish(id, tuttiv1.State_STATE_COMPLETED)
+	})
+}
+
+func TestLateWordOfACompletionHoldsAJobThatHasStagedInAgain(t *testing.T) {
+	forJobAndWorkflow(t, func(t *testing.T, others []string) {
+		s := newSiteFrom(t, machinesSite+"[policy]\nnode_timeout = '5s'\n")
+		cd := "cd " + s.work + "; "
+		script := cd + "echo $SLURMD_NODENAME > node; " + awaitFile("done")
+		spec := withStageIn(s.spec(1, 15*time.Second, append([]string{script}, others...)...), cd+"echo stages >> log; [ ! -e node ] || sleep 150")
+		spec.Pieces[0].Script.Dir, spec.Pieces[0].Script.Output = "/proc", os.DevNull // No receipt can be left there.
+		id := s.running(spec).Summary.Id
+		revive := must(s.Kill(s.agentOf(s.read("node"))))(t)
+		s.touch("done")
+		time.Sleep(15 * time.Second)
+		s.awaitLog(2)
+		check(t, revive())
+		s.await(id, "a hold", func(job *tuttiv1.Job) bool { return strings.Contains(job.Summary.Reason, "undone its work") })
+	})
+}

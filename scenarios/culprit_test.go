@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/site"
 	"tutti/internal/lab/sim"
 	"tutti/internal/lab/trace"
 )
@@ -108,5 +109,26 @@ func TestANewLeaderKnowsWhoIsToBlame(t *testing.T) {
 	s.RunUntil(55)
 	if shown := s.get("second").Summary; shown.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || s.drained() > 0 {
 		t.Errorf("%d nodes are drained, and it is %v", s.drained(), shown)
+	}
+}
+
+func TestAJobWhosePrologFailsOnTheFewNodesThatSuitItIsHeld(t *testing.T) {
+	for _, rare := range []string{"a9", "a[9-10]"} {
+		t.Run(rare, func(t *testing.T) {
+			t.Parallel()
+			const nodes = "[[cluster.nodes]]\nnames = %q\ncpus = %d\nmemory = '1G'\n"
+			config, err := site.Parse("kinds.toml", fmt.Appendf(nil, "name = 'kinds'\n[[cluster]]\nname = 'a'\n"+nodes+nodes, "a[1-8]", 1, rare, 2))
+			if err != nil {
+				t.Fatal(err)
+			}
+			s, piece := stageOf(t, config, sim.Options{}, prolog("a[1-8],"+rare, 1, 2)), on("a", 1)
+			piece.CPUs = 2
+			s.send(0, ailing(rare, "prolog"))
+			s.send(1, job("j", "jo", 10, piece))
+			s.RunUntil(15 * minute)
+			if shown := s.get("j").Summary; shown.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES {
+				t.Errorf("it is %v", shown)
+			}
+		})
 	}
 }

@@ -114,3 +114,13 @@ func TestAHoldOfSlicesKeepsItsStartWhenAMachineFails(t *testing.T) {
 	s.send(90, nodeDown("b4-slice[1-4]", 1000))
 	s.finish(300).wantStart("w", 100, promised+5)
 }
+
+func TestSpareSlicesLieOnOtherMachinesAndComeFreeAtTheStart(t *testing.T) {
+	s := slicedStage(t, sim.Options{})
+	programs := prolog("a[1-4]-slice[1-4]", 1, 3)
+	programs.Epilog = []float64{1, 1}
+	s.send(0, programs)
+	s.send(1, job("w", "wendy", 2000, inSlices("a", 1), inSlices("a", 1), on("b", 1)))
+	s.send(minute, job("rest", "jo", 10, inSlices("a", 14)))
+	s.finish(hour).wantStart("rest", minute, 2*minute)
+}

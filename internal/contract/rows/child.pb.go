@@ -554,7 +554,9 @@ type ChildJob struct {
 	// Preparation is set while it is pending and has nodes.
 	Preparation *Preparation `protobuf:"bytes,180,opt,name=preparation,proto3" json:"preparation,omitempty"`
 	// Lingers marks a finished job of which a stage-in or an epilog may still be running.
-	Lingers       bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
+	Lingers bool `protobuf:"varint,830,opt,name=lingers,proto3" json:"lingers,omitempty"`
+	// StagedIn is the last attempt for which its prepare command may have begun.
+	StagedIn      uint32 `protobuf:"varint,831,opt,name=staged_in,json=stagedIn,proto3" json:"staged_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,6 +764,13 @@ func (x *ChildJob) GetLingers() bool {
 		return x.Lingers
 	}
 	return false
+}
+
+func (x *ChildJob) GetStagedIn() uint32 {
+	if x != nil {
+		return x.StagedIn
+	}
+	return 0
 }
 
 // ChildPart is a workflow's part that waits near the front of the queue.
@@ -1496,7 +1505,7 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\x04Peak\x12\x14\n" +
 	"\x05class\x18\x01 \x01(\x05R\x05class\x12\x14\n" +
 	"\x05nodes\x18\x02 \x01(\x05R\x05nodes\x12\x14\n" +
-	"\x05until\x18\x03 \x01(\x03R\x05until\"\xd6\x06\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\xf4\x06\n" +
 	"\bChildJob\x12\x17\n" +
 	"\x06unseen\x18\xb1\a \x01(\x04R\x06unseen\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
@@ -1524,7 +1533,8 @@ const file_tutti_rows_child_proto_rawDesc = "" +
 	"\acharged\x18p \x01(\x01H\x00R\acharged\x88\x01\x01\x126\n" +
 	"\vcorrections\x18q \x03(\v2\x14.tutti.v1.CorrectionR\vcorrections\x12:\n" +
 	"\vpreparation\x18\xb4\x01 \x01(\v2\x17.tutti.rows.PreparationR\vpreparation\x12\x19\n" +
-	"\alingers\x18\xbe\x06 \x01(\bR\alingersB\n" +
+	"\alingers\x18\xbe\x06 \x01(\bR\alingers\x12\x1c\n" +
+	"\tstaged_in\x18\xbf\x06 \x01(\rR\bstagedInB\n" +
 	"\n" +
 	"\b_chargedJ\x04\b[\x10\\\"f\n" +
 	"\tChildPart\x12$\n" +

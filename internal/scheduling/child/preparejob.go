@@ -24,6 +24,9 @@ func (c *Child) prepareJob(j *job, take []int32) bool {
 	}
 	j.Dequeue()
 	j.row.Preparation = &rows.Preparation{Berth: c.env.Random(), Until: int64(c.env.Now()) + j.Length}
+	if j.spec.Pieces[0].PrepareLimit > 0 {
+		j.row.StagedIn = j.row.Attempt
+	}
 	c.saveJob(j)
 	c.followPreparation(j, take)
 	return true

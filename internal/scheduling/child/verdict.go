@@ -17,7 +17,7 @@ func (j *job) attempt(late *rows.ChildLateEnd) jobspec.Attempt {
 	runs := []*wire.RunStatus{late.Run}
 	return jobspec.Attempt{
 		Number: late.Attempt, Outcome: late.Run.Outcome, Loss: lossOf(late.Run), Runs: runs, Work: runs,
-		Followed: !jobspec.RanLast(late.Attempt, late.FalseStarts, j.row.Attempt, j.row.FalseStarts),
+		Followed: !jobspec.RanLast(late.Attempt, late.FalseStarts, j.row.Attempt, j.row.FalseStarts) || j.row.StagedIn > late.Attempt,
 		Waived:   lobby.Waived(j.row.Ticket, late.Attempt), Recalled: lobby.Recalled(j.row.Ticket, late.Attempt),
 	}
 }

@@ -40,6 +40,9 @@ func (f *Fleet) sendCues(s *share) {
 	r := s.run
 	begin := r.row.Task.Waits && !r.awaitsCue() && !s.hasLeft()
 	if (begin || r.cancelled != nil) && (s.row.Lead || !r.row.Scripted) && s.mayStart() {
+		if begin {
+			f.sendPlaces(r) // Its script begins with those.
+		}
 		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: &wire.CueShare{Share: s.row.Id, Begin: begin, Cancelled: r.cancelled}}})
 	}
 }

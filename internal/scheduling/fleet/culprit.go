@@ -17,7 +17,7 @@ import (
 // to blame once it has failed on many nodes for jobs of theirs for which it has passed on none. Until it passes for them, the nodes on which
 // it fails are then let off, and each job whose prolog fails is held.
 
-// fewestToBlame is how many nodes must have failed, however few suit a job.
+// fewestToBlame is how many nodes must have failed, if so many suit a job.
 const fewestToBlame = 3
 
 // A guest is whom a node was last prepared for, or used by. The job of a task is its array.
@@ -104,7 +104,10 @@ func (f *Fleet) tallyPass(program wire.Chore_Kind, n int32) {
 // isEnoughToBlame counts machines, since all the slices of one may fail for one fault.
 func (f *Fleet) isEnoughToBlame(t *tally, wanted, suited int) bool {
 	all := int(float64(len(f.cluster.Nodes)) * f.cluster.MeanPortion())
-	enough := max(fewestToBlame, min(wanted+manyOf(all), min(suited, all)/2+1))
+	enough := max(min(fewestToBlame, max(2, suited)), min(wanted+manyOf(all), min(suited, all)/2+1))
+	if suited == 1 && slices.ContainsFunc(slices.Collect(maps.Keys(t.nodes)), func(n int32) bool { return f.offencesOf(n).Count > 1 }) {
+		return true // The only one has failed again.
+	}
 	return t.blamed || len(t.nodes) >= enough && len(f.machinesOf(slices.Sorted(maps.Keys(t.nodes)))) >= enough
 }
 

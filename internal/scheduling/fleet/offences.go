@@ -35,6 +35,7 @@ type unfitness struct {
 	// widespreadAt is when they were last more than a few.
 	widespreadAt core.Time
 	timer        timers.Timer
+	streaks      streaks
 	tallies      [wire.Chore_KIND_EPILOG + 1]tallies
 }
 
@@ -83,7 +84,7 @@ func (f *Fleet) takeOut(nodes []int32, reason string) {
 		if !widespread && !isUsersLaunch(reason) {
 			record.Count++
 		}
-		if record.At, record.Least = int64(now), 0; blind {
+		if record.At, record.Least = int64(now), 0; blind || reason == streakReason {
 			record.Least = int64(now.Add(blindRest * time.Duration(max(1, record.Count))))
 		}
 		f.env.Put(offenceKey(n), record)

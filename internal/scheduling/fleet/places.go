@@ -3,8 +3,6 @@ package fleet
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -113,15 +111,4 @@ func (f *Fleet) sendPlaces(r *Run) {
 }
 
 // meeting returns the run's with the present leads and ports, for a script that starts again.
-func (r *Run) meeting() *wire.Meeting {
-	meeting := proto.CloneOf(r.row.Meeting)
-	for _, place := range r.places() {
-		if int(place.Piece) < len(meeting.Leads) {
-			meeting.Leads[place.Piece] = place.Lead
-		}
-		if int(place.Piece) < len(meeting.Ports) {
-			meeting.Ports[place.Piece] = place.Port
-		}
-	}
-	return meeting
-}
+func (r *Run) meeting() *wire.Meeting { return jobspec.MeetingAt(r.row.Meeting, r.places()) }

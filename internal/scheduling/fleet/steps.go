@@ -180,6 +180,9 @@ func (f *Fleet) stir(n int32) {
 func (f *Fleet) stirAll(p *peer) {
 	for _, n := range f.cluster.Agents[p.number-1].Nodes {
 		f.stir(int32(n))
+		if t := f.traces[f.pool.nodes[n].after]; t != nil {
+			f.reviewTraceSoon(t)
+		}
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"tutti/internal/contract/wire"
 )
 
-// epilogSilence is how long an epilog is waited for once its agent is silent. That outlasts a restart of the agent.
+// epilogSilence is how long an epilog that has not begun is waited for once its agent is silent. That outlasts a restart of the agent.
 // A machine that is away for longer may run it at any later time, so no wait could be long enough.
 const epilogSilence = 30 * time.Second
 
@@ -184,10 +184,10 @@ func (f *Fleet) stageInStopped(g grant) core.Time {
 // epilogAwaited returns until when a node's is, as things stand.
 func (f *Fleet) epilogAwaited(n int32) core.Time {
 	switch node, p := &f.pool.nodes[n], &f.agents[f.agentOf(n)-1]; {
+	case node.step == tidying && (p.state == present || node.since < p.silentSince):
+		return node.since.Add(f.cluster.Epilog.Limit + epilogSilence)
 	case p.state != present:
 		return p.silentSince.Add(epilogSilence)
-	case node.step == tidying:
-		return node.since.Add(f.cluster.Epilog.Limit + epilogSilence)
 	}
 	return core.Never
 }

@@ -27,6 +27,7 @@ func isInService(reason string) bool { return reason == "" || IsUnfit(reason) }
 
 // hearUnfit takes what the end of a share says of its machine, before its nodes are freed.
 func (f *Fleet) hearUnfit(s *share, end *wire.ShareState) {
+	f.followStreak(s, end)
 	if end.Unfit != "" {
 		f.drainUnfit(s.agent, &wire.Checked{Trouble: end.Unfit})
 	}

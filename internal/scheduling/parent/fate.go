@@ -14,7 +14,7 @@ func (r *runner) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
 	a := jobspec.Attempt{
 		Number: loss.Attempt, Outcome: wire.Outcome_OUTCOME_COMPLETED, Runs: loss.Runs, Work: r.workOf(w, loss.Runs),
 		Results:  r.resultsOf(w, loss.Runs),
-		Followed: loss.Superseded || len(loss.Followers) > 0 || r.fencedLoss(w.id).GetAttempt() > loss.Attempt,
+		Followed: loss.Superseded || len(loss.Followers) > 0 || r.fencedLoss(w.id).GetAttempt() > loss.Attempt || w.mayHaveStagedInSince(loss.Attempt),
 		Waived:   lobby.Waived(w.row.Ticket, loss.Attempt), Recalled: lobby.Recalled(w.row.Ticket, loss.Attempt),
 	}
 	if v, bad := r.judgeLoss(w, loss); bad {

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
@@ -21,8 +20,7 @@ func (w *workflow) mayLinger(pt *part) bool {
 	if pt.ended() {
 		return pt.report.Lingers
 	}
-	stagesIn := slices.ContainsFunc(pt.wire.Pieces, func(piece *tuttiv1.Piece) bool { return piece.PrepareLimit > 0 })
-	return stagesIn && w.decided() && (pt.report != nil || !pt.link.open)
+	return slices.ContainsFunc(pt.wire.Pieces, stagesIn) && w.decided() && (pt.report != nil || !pt.link.open)
 }
 
 // lingering returns the last attempt that may, if the current one is over, and the groups where it may.

@@ -1,6 +1,8 @@
 package parent
 
 import (
+	"slices"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
@@ -9,6 +11,13 @@ import (
 
 // stageInTable marks each attempt on each cluster whose stage-ins have been charged for.
 const stageInTable = 'I'
+
+func stagesIn(piece *tuttiv1.Piece) bool { return piece.PrepareLimit > 0 }
+
+// mayHaveStagedInSince allows for any later attempt that may have had a start, since a child begins a stage-in with no further order.
+func (w *workflow) mayHaveStagedInSince(attempt uint32) bool {
+	return slices.ContainsFunc(w.spec.Pieces, stagesIn) && (w.row.Attempt > attempt+1 || w.row.Attempt > attempt && w.decided())
+}
 
 // chargeStageIns takes any report. The attempt may never have had a run, and its workflow may have gone on or finished since.
 func (r *runner) chargeStageIns(l *link, report *wire.Report) {

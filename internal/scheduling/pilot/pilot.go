@@ -128,15 +128,15 @@ func (p *Pilot) Obey(orders *wire.PilotOrders) {
 	case orders.Alert && !p.next.Alerted:
 		p.next.Alerted, p.due = true, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Arm{Arm: p.arm}})
+	case jobspec.RevisionOf(orders.Places) > p.next.Places:
+		p.next.Places, p.due = jobspec.RevisionOf(orders.Places), 0
+		p.order(&wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: &wire.Roster{Share: share, Places: orders.Places}}})
 	case orders.Begin && !p.next.Cued:
 		p.next.Cued, p.due = true, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Cue{Cue: &wire.CueShare{Share: share, Begin: true}}})
 	case orders.Signals.GetCount() > p.next.Signals:
 		p.next.Signals, p.due = orders.Signals.Count, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: &wire.SignalShare{Share: share, Signals: orders.Signals}}})
-	case jobspec.RevisionOf(orders.Places) > p.next.Places:
-		p.next.Places, p.due = jobspec.RevisionOf(orders.Places), 0
-		p.order(&wire.ToAgent{Body: &wire.ToAgent_Roster{Roster: &wire.Roster{Share: share, Places: orders.Places}}})
 	case orders.Lease > p.next.Lease && p.next.Lease != 0:
 		p.next.Lease, p.due = orders.Lease, 0
 		p.order(&wire.ToAgent{Body: &wire.ToAgent_Extend{Extend: &wire.ExtendShare{Share: share, Lease: orders.Lease}}})

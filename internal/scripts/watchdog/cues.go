@@ -1,14 +1,21 @@
 package watchdog
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 // The launcher of a script that waits does everything else at the start, and then blocks on a pipe. So a
-// launch that fails does so within its window, and a cue costs only an exec.
+// launch that fails does so within its window. At the cue it takes up what has changed meanwhile.
 
 const (
 	// cuesFile is written by the agent, with the latest cues.
@@ -36,9 +43,9 @@ func findCues(f folder, m *memory) *wire.CueShare {
 
 // A wait is the watchdog's side of that.
 type wait struct {
-	// asked holds a token when the agent may have left a cue, and cued is set once it has.
+	// asked holds a token when the agent may have left a cue, and cue is set once it has, to where the pieces then are.
 	asked chan struct{}
-	cued  bool
+	cue   *wire.Meeting
 	pipe  *os.File
 }
 
@@ -52,25 +59,46 @@ func (w *watchdog) openWait() (end *os.File, err error) {
 		for !findCues(w.folder, w.memory).Begin {
 			<-w.wait.asked
 		}
-		w.events <- func() { w.wait.cued = true }
+		meeting := presentMeeting(w.order, w.folder, w.memory)
+		w.events <- func() { w.wait.cue = meeting }
 	}()
 	return end, err
 }
 
 // letGo reports whether the script has begun, and has it begin if that is due.
 func (w *watchdog) letGo() bool {
-	if w.wait.cued && !w.state.Begun {
-		_, _ = w.wait.pipe.Write([]byte{0}) // A launcher that has died is about to be reaped.
+	if w.wait.cue != nil && !w.state.Begun {
+		go protodelim.MarshalTo(w.wait.pipe, w.wait.cue) //nolint:errcheck // A launcher that has died is about to be reaped.
 		w.state.Begun, w.state.BegunAt = true, int64(Now())
 		w.recorder.publish(w.report)
 	}
 	return w.state.Begun || !w.order.Task.Waits
 }
 
-// awaitCue is the launcher's side.
-func awaitCue() error {
-	if _, err := os.NewFile(handedCue, "cue").Read([]byte{0}); err != nil {
+// presentMeeting returns an order's, with the leads and ports of the pieces that have moved. A tunnel's end does not move.
+func presentMeeting(order *wire.StartShare, f folder, m *memory) *wire.Meeting {
+	var places []*wire.Place
+	for _, roster := range rostersIn(f, placesFile, m) {
+		places = jobspec.MergePlaces(places, roster.Places...)
+	}
+	fixed := append(farPieces(order), order.Task.Piece)
+	places = slices.DeleteFunc(places, func(place *wire.Place) bool { return place.Lead == "" || slices.Contains(fixed, place.Piece) })
+	return jobspec.MeetingAt(cmp.Or(order.Setting.GetMeeting(), &wire.Meeting{}), places)
+}
+
+// awaitCue is the launcher's side. The pieces that it has waited for may have made its folder or its files afresh.
+func awaitCue(order *wire.StartShare, dir string) error {
+	order.Setting.Meeting = &wire.Meeting{}
+	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(bufio.NewReader(os.NewFile(handedCue, "cue")), order.Setting.Meeting); err != nil {
 		return errors.New("the script's watchdog is gone")
+	}
+	if err := os.Chdir(dir); err != nil {
+		return fmt.Errorf("%w: %w", errNoFolder, err)
+	}
+	for _, s := range streamsOf(order, dir) {
+		if err := reopen(order, s); err != nil {
+			return fmt.Errorf("cannot open the %s file: %w", s.kind, err)
+		}
 	}
 	return nil
 }

@@ -74,6 +74,20 @@ func redirect(order *wire.StartShare, s stream) error {
 	return tell(&wire.ShareState{Error: name})
 }
 
+// reopen does that again, if the path has come to name another file or none. It empties nothing.
+func reopen(order *wire.StartShare, s stream) error {
+	var open, named unix.Stat_t
+	if unix.Fstat(s.fds[0], &open) == nil && unix.Stat(s.path, &named) == nil {
+		if marked := named.Mode&unix.S_ISVTX != 0; marked || open.Dev == named.Dev && open.Ino == named.Ino {
+			return nil
+		}
+	}
+	if s.fds[0] == syscall.Stdin {
+		return redirect(order, s)
+	}
+	return attach(jobenv.OpenOutput(s.path, true, order.Task.Script.Patterns))(s.fds...)
+}
+
 // withoutPath makes an error fit for a job's reason, which anyone can read. The owner sees the path in the job itself.
 func withoutPath(err error) error {
 	if named, ok := errors.AsType[*fs.PathError](err); ok {

@@ -60,7 +60,10 @@ func execScript(spec *rows.WatchdogSpec, owner *user.User, dir string, program [
 		}
 	}
 	if spec.Order.Task.Waits {
-		if err := awaitCue(); err != nil {
+		if err := awaitCue(spec.Order, dir); err != nil {
+			return startedError{err}
+		}
+		if env, err = prepareScript(spec, owner, dir, file); err != nil {
 			return startedError{err}
 		}
 	}

@@ -55,7 +55,7 @@ func Main(args []string) error {
 		return err
 	}
 	if len(args) > 1 && args[1] == probeWord {
-		return probe(spec)
+		return probe(f, spec)
 	}
 	if len(args) > 1 && args[1] == rehearseWord {
 		return printRehearsal(spec)

@@ -156,9 +156,12 @@ func (w *watchdog) lastWords() string {
 }
 
 // probe is the prober.
-func probe(spec *rows.WatchdogSpec) error {
+func probe(f folder, spec *rows.WatchdogSpec) error {
 	takeTag(spec)
 	_, _ = os.Stdin.Read([]byte{0}) // If the input has ended, the first try is the last.
+	if spec.Order.Task.Waits {
+		spec.Order.Setting.Meeting = presentMeeting(spec.Order, f, &memory{})
+	}
 	if err := enterGroup(spec); err != nil {
 		return err
 	}

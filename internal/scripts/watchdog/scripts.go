@@ -60,6 +60,7 @@ type Scripts struct {
 	checks     singleflight.Group
 	lookAt     core.Time // when News next looks for stalled watchdogs
 	damage     error     // names the records that cannot be read, and have no watchdog
+	damaged    []folder
 
 	// draining counts the tunnels of forgotten scripts that still carry their last bytes.
 	draining sync.WaitGroup
@@ -74,10 +75,15 @@ type Scripts struct {
 // Background is the agent's core.World.Background.
 func Open(dir string, background func(work, done func())) (*Scripts, error) {
 	s, err := openReadable(dir, background)
-	if err == nil && s.damage != nil {
-		return nil, errors.Join(s.damage, s.Close())
+	if err != nil {
+		return nil, err
 	}
-	return s, err
+	for _, f := range s.damaged { // They are as good as lost, and their scripts have been killed as such.
+		if err := f.remove(); err != nil {
+			return nil, errors.Join(err, s.Close())
+		}
+	}
+	return s, nil
 }
 
 // openReadable is Open, but passes over the records that it notes in damage.
@@ -113,9 +119,7 @@ func openReadable(dir string, background func(work, done func())) (*Scripts, err
 	if err := s.adoptAll(); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
-	if s.damage == nil {
-		s.killUnrecorded()
-	}
+	s.killUnrecorded()
 	s.awaitDead()
 	return s, nil
 }
@@ -139,7 +143,7 @@ func (s *Scripts) awaitDead() {
 func (s *Scripts) adoptAll() error {
 	entries, err := os.ReadDir(s.dir)
 	known := map[folder]bool{}
-	s.damage = nil
+	s.damage, s.damaged = nil, nil
 	for _, w := range s.handles {
 		known[w.folder] = true
 	}
@@ -162,6 +166,7 @@ func (s *Scripts) adopt(f folder) error {
 		// It was being made or removed, or is as good as lost. A watchdog that finds it gone stops its script.
 		return f.remove()
 	case damaged:
+		s.damaged = append(s.damaged, f)
 		s.damage = errors.Join(s.damage, fmt.Errorf("%w, and its watchdog is gone: see that nothing of its job runs here, and then remove %s", err, f))
 		return nil
 	case err != nil:

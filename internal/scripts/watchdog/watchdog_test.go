@@ -223,14 +223,20 @@ func TestADamagedRecordCountsAsLost(t *testing.T) {
 	}
 }
 
-func TestADamagedRecordWithNoWatchdogKeepsTheAgentFromStarting(t *testing.T) {
-	f := folder(filepath.Join(t.TempDir(), "7"))
-	if err := errors.Join(os.Mkdir(string(f), 0o700), os.WriteFile(f.path(specFile), []byte("\xff\xff"), 0o600)); err != nil {
+func TestADamagedRecordWithNoWatchdogHasItsScriptKilled(t *testing.T) {
+	r := newRig(t, "setsid sleep 600 & echo $! > pids; wait")
+	r.scripts.Start(r.order)
+	pids, watchdog, f := r.pids(1), r.watchdogPid(), r.scripts.handles[r.order.Share].folder
+	r.scripts.Close()
+	if err := syscall.Kill(watchdog, syscall.SIGKILL); err != nil {
 		t.Fatal(err)
 	}
-	if _, refusal := Open(filepath.Dir(string(f)), nil); !errors.Is(refusal, errDamaged) {
-		t.Errorf("nothing can find the script's processes, and Open returned %v", refusal)
+	r.eventually("the watchdog is gone", func() bool { return !lives(watchdog) })
+	if err := os.WriteFile(f.path(specFile), []byte("\xff\xff"), 0o600); err != nil {
+		t.Fatal(err)
 	}
+	r.open()
+	r.wantGone(pids)
 }
 
 func TestADamagedRecordWithNoWatchdogSparesNoOtherScript(t *testing.T) {

@@ -55,5 +55,19 @@ func (f Folder) Refound(s *site.Site, text []byte, authority *pki.Authority, mar
 	if err != nil {
 		return "", err
 	}
-	return aside, errors.Join(os.Rename(fresh, f.processes()), syncDir(string(f)))
+	return aside, errors.Join(keepPrograms(s, aside, fresh), os.Rename(fresh, f.processes()), syncDir(string(f)))
+}
+
+// keepPrograms gives new agents the records of the old ones' node programs, since their nodes are still owed those epilogs.
+func keepPrograms(s *site.Site, old, fresh string) (all error) {
+	if old == "" {
+		return nil
+	}
+	for _, addr := range Addrs(s) {
+		err := os.Rename(processIn(old, s, addr).Programs(), processIn(fresh, s, addr).Programs())
+		if !errors.Is(err, fs.ErrNotExist) {
+			all = errors.Join(all, err)
+		}
+	}
+	return all
 }

@@ -1,0 +1,57 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
+)
+
+// newSiteWithOnlyABadNodeFree has two users' jobs on the others, until the file done is touched. Submit's jobs fail on that node alone.
+func newSiteWithOnlyABadNodeFree(t *testing.T) (s *site, submit func(count int, user string) []uint64) {
+	s = newSiteWithBadNode(t, 2, withoutMount)
+	check(t, os.Chmod(filepath.Dir(s.work), 0o755))
+	check(t, os.Chmod(s.work, 0o777))
+	s.touch("input")
+	submit = func(count int, user string) (ids []uint64) {
+		for range count {
+			spec := s.spec(1, time.Minute, "test -e input")
+			spec.User = user
+			ids = append(ids, s.submit(spec).Id)
+		}
+		return ids
+	}
+	for _, user := range []string{"root", "nobody", "root"} {
+		spec := s.spec(1, 3*time.Minute, awaitFile("done"))
+		spec.User, spec.Pieces[0].Exclude = user, "ash2"
+		s.running(spec)
+	}
+	return s, submit
+}
+
+func TestANodeThatFailsSeveralUsersScriptsInARowIsTakenOut(t *testing.T) {
+	s, submit := newSiteWithOnlyABadNodeFree(t)
+	for _, id := range submit(4, "nobody") {
+		s.finish(id, tuttiv1.State_STATE_FAILED)
+	}
+	s.awaitDrains()
+	ids := submit(12, "root")
+	s.eventually("a drain", func() bool { return s.drainsOfAsh() != nil })
+	s.wantDrained("ash2", "job after job")
+	s.touch("done")
+	s.finish(ids[len(ids)-1], tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestANodeThatFailsOneUsersScriptsInARowIsTakenOut(t *testing.T) {
+	s, submit := newSiteWithOnlyABadNodeFree(t)
+	last := s.await(submit(20, "nobody")[19], "a drain, or its end", func(job *tuttiv1.Job) bool { return job.Ended != 0 || s.drainsOfAsh() != nil })
+	var wrong error
+	if last.Summary.State == tuttiv1.State_STATE_FAILED {
+		wrong = errors.New("it failed 20 jobs, and is in service")
+	}
+	knownbug.Expect(t, "A node can fail one user's jobs in a row", wrong)
+}

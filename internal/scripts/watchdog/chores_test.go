@@ -1,0 +1,34 @@
+package watchdog
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"tutti/internal/contract/site"
+	"tutti/internal/contract/wire"
+)
+
+func TestAnEpilogWaitsUntilItsRecordCanBeWritten(t *testing.T) {
+	t.Parallel()
+	cluster := &site.Cluster{Nodes: []site.Node{{Name: "n1"}}, Classes: []site.Class{{}}}
+	dir, ended := t.TempDir(), make(chan string)
+	cluster.Epilog, _ = install(t, "#!/bin/sh\necho it ran; exit 1")
+	chores, err := (&Scripts{background: func(work, done func()) { go func() { work(); done() }() }}).OpenChores(dir, cluster, unlogged)
+	if err != nil {
+		t.Fatal(err)
+	}
+	obstacle := filepath.Join(dir, nodePrefix+"n1")
+	if err := os.WriteFile(obstacle, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	chores.Run(&wire.Chore{Kind: wire.Chore_KIND_EPILOG, Node: "n1", Job: &wire.StartShare{Job: 7, Task: &wire.Task{}}}, func(words string) { ended <- words })
+	time.Sleep(2 * time.Second)
+	if err := os.Remove(obstacle); err != nil {
+		t.Fatal(err)
+	}
+	if words := <-ended; words != "it ran (exit code 1)" {
+		t.Errorf("it ended with %q", words)
+	}
+}

@@ -1,0 +1,13 @@
+# E18: A node without a script's mount failed most of the queue
+
+**Found by** a model that tested the real programs.
+
+**How it showed.** One node of three failed 26 of 30 jobs, since each left it free at once.
+
+**Cause.** Only launches were looked into, and these succeeded.
+
+**Fix.** A machine is taken out once six scripts in a row have failed within 30 s, if at least two of their owners have scripts running or just completed elsewhere. It rests as after a failed prolog, and only a few machines are out for this at once.
+
+**What stays.** This narrows the bug. The jobs of the streak stay failed, since their scripts ran and exited by themselves. One user's failures drain nothing: the tasks of an array that fail for their own inputs also gather on the one free node, and look the same. A jury whose five machines all lack a mount still fails a sound job.
+
+**Test.** `TestANodeThatFailsSeveralUsersScriptsInARowIsTakenOut`. `TestANodeThatFailsOneUsersScriptsInARowIsTakenOut` is expected to fail.
