@@ -8,4 +8,4 @@
 
 **Cost.** One more write as a guest starts. Keeping the cluster's rows was not built: the home would hear of a plain loss, and run again by itself what may have completed.
 
-**Tests.** In `hosting/record_test.go`, `TestAGuestThatItsClusterHasForgottenIsStillCharged`.
+**Tests.** In `hosting/record_test.go`, `TestAGuestThatItsClusterHasForgottenIsStillCharged` and `TestARestoreEndsAGuestsRunAtTheBackup`.

@@ -6,6 +6,6 @@
 
 **Fix.** The session lasts while either site may still run something of the other's, up to `max_grace`, and a new leader takes that up. A guest that its host cancels while the home is away is billed once it has stopped.
 
-If the partner is out of reach at the end, the command is still the admin's word that nothing is to be waited for.
+The first version did not wait for a partner that was away at that moment, as in an election. One that stays away for 25 s is written off, on the admin's word.
 
-**Tests.** In `hosting/record_test.go`, `TestAGuestIsChargedIfItsHostCancelsItAfterItsHomeHasGone`, and `TestEndingAPartnershipWaitsOutAGuestsGrace` in `e2e`.
+**Tests.** In `hosting/record_test.go`, `TestAGuestIsChargedIfItsHostCancelsItAfterItsHomeHasGone`, `TestAPartnershipThatEndsInAShortCutStillEndsItsGuests`, and `TestEndingAPartnershipWaitsOutAGuestsGrace` in `e2e`.

@@ -7,10 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/hosting"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/parent"
 )
@@ -326,5 +331,32 @@ func TestTheCapOnOneJobCountsAllOfTheHostsClusters(t *testing.T) {
 		return strings.Contains(m.GetNews().GetQuote().GetReason(), "(max_job_nodes), not 4")
 	}) {
 		t.Errorf("the home was told %v", r.toHome)
+	}
+}
+
+func TestAPartnershipThatEndsInAShortCutStillEndsItsGuests(t *testing.T) {
+	p := newPair(t)
+	p.submit(workflow(500, there(1)))
+	p.home.parent.Disconnected(homePeer)
+	p.home.end()
+	if p.wait(5 * time.Second); len(p.home.machines[0].env.Partners) == 0 {
+		t.Fatal("the home takes no more sessions")
+	}
+	p.reconnect()
+	p.wait(15 * time.Second)
+	if p.host.want(firstGuest, cancelled); len(p.home.machines[0].env.Partners) != 0 {
+		t.Error("the session outlasts the guest")
+	}
+}
+
+func TestARestoreEndsAGuestsRunAtTheBackup(t *testing.T) {
+	r := newRig(t, 100)
+	r.start(part(5000, 2), 1)
+	row := &rows.Guest{}
+	r.machines[0].env.Get(core.NumberKey(hosting.Table, firstGuest), row)
+	saved, _ := proto.Marshal(row)
+	restored, err := hosting.Restore(saved, core.Time(row.Underway.Pieces[0].Started).Add(15*time.Second))
+	if err != nil || proto.Unmarshal(restored, row) != nil || row.Underway.Pieces[0].GetNodeSeconds() != 30 {
+		t.Errorf("the row is %v: %v", row, err)
 	}
 }

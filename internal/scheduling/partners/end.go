@@ -27,7 +27,7 @@ func (p *partner) end() {
 	if p.connected {
 		wait = farewell
 	}
-	p.takeLeave(wait, p.connected)
+	p.takeLeave(wait)
 }
 
 // resumeEnd is for a new leader.
@@ -37,13 +37,13 @@ func (p *partner) resumeEnd() {
 		p.writeOff()
 		return
 	}
-	p.takeLeave(farewell, true)
+	p.takeLeave(farewell)
 	p.openSessions()
 }
 
-// takeLeave ends the session after some time. If it is patient, it also waits for whatever is being stopped, as long as
-// that may take and the partner stays in reach.
-func (p *partner) takeLeave(least time.Duration, patient bool) {
+// takeLeave ends the session after some time. It also waits for whatever is being stopped, as long as
+// that may take and the partner is not long out of reach.
+func (p *partner) takeLeave(least time.Duration) {
 	began := p.env.Now()
 	heard, waited := began, false
 	p.overstaying = false
@@ -53,7 +53,7 @@ func (p *partner) takeLeave(least time.Duration, patient bool) {
 		if p.connected {
 			heard = now
 		}
-		waits := patient && p.stopping() && now.Sub(heard) < core.LinkLease && now.Sub(began) < p.site.Policy.MaxGrace+farewell
+		waits := p.stopping() && now.Sub(heard) < core.LinkLease && now.Sub(began) < p.site.Policy.MaxGrace+farewell
 		if waits || waited { // The last end has yet to be answered.
 			waited, p.overstaying = waits, true
 			p.timers.Set(&p.leaving, now.Add(farewellPoll), look)
