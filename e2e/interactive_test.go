@@ -196,7 +196,9 @@ func TestSrunSaysThatItsNodeIsOutOfReach(t *testing.T) {
 	s.read("began")
 	agent := s.pids()["ash-agent-1"]
 	check(t, syscall.Kill(agent, syscall.SIGSTOP))
+	s.signalPorters(syscall.SIGSTOP)
 	away, _ := said.ReadString('\n')
+	s.signalPorters(syscall.SIGCONT)
 	check(t, syscall.Kill(agent, syscall.SIGCONT))
 	sh.shows(away+must(said.ReadString('\n'))(t), "ash1 is out of reach", "ash1 is back")
 	s.touch("go")

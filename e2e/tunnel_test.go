@@ -180,7 +180,7 @@ func TestATunnelOutlastsItsGatewaysAndEndsWithThePartnership(t *testing.T) {
 	}
 }
 
-func TestATunnelOpensAgainAfterAnAgentRestarts(t *testing.T) {
+func TestATunnelOpensAgainAfterItsAgentAndPorterAreKilled(t *testing.T) {
 	t.Parallel()
 	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
 	join(coast, home, 0)
@@ -190,7 +190,7 @@ func TestATunnelOpensAgainAfterAnAgentRestarts(t *testing.T) {
 	s.echo(1)
 	home.await(s.id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	there, back := s.greet(0, 1), s.greet(1, 0)
-	check(t, coast.kill(ash, "cluster")())
+	coast.restartWithPorters()
 	s.isReset(there)
 	s.isReset(back)
 	check(t, isEchoed(s.greet(0, 1), 1000))

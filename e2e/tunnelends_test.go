@@ -106,7 +106,7 @@ func TestAShortMessageOutlastsItsSendersTunnel(t *testing.T) {
 	home.sh.shows(<-heard, "^200000 <nil>$")
 }
 
-func TestATunnelsListeningEndIsResetIfTheCallersAgentRestarts(t *testing.T) {
+func TestATunnelsListeningEndIsResetIfTheCallerLosesIt(t *testing.T) {
 	t.Parallel()
 	home, coast := newFacility(t, "home", "ash", 0), newFacility(t, "coast", "petrel", 0)
 	join(home, coast, 0)
@@ -119,7 +119,7 @@ func TestATunnelsListeningEndIsResetIfTheCallersAgentRestarts(t *testing.T) {
 	})
 	home.await(s.id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	s.greet(1, 0)
-	check(t, coast.kill(ash, "cluster")())
+	coast.restartWithPorters()
 	home.eventually("the reset", func() bool { return len(ended) > 0 })
 	home.sh.shows(fmt.Sprint(<-ended), "reset")
 }

@@ -4,6 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tutti/internal/scripts/watchdog"
+	"tutti/internal/server/daemon"
 )
 
 func newWatchdogCommand() *cobra.Command {
@@ -11,6 +12,11 @@ func newWatchdogCommand() *cobra.Command {
 		Use:    "watchdog",
 		Short:  "Run one script for an agent",
 		Hidden: true,
-		RunE:   func(_ *cobra.Command, args []string) error { return watchdog.Main(args) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			if len(args) == 1 && args[0] == watchdog.PorterWord {
+				return daemon.RunPorter()
+			}
+			return watchdog.Main(args)
+		},
 	}
 }

@@ -6,4 +6,4 @@
 
 **Fix.** While they are apart, the listener asks the caller's machine to meet it every 5 s. Six such meetings in a row, with none of the tunnel's, end the tunnel. That also covers a caller that has given up.
 
-**Tests.** `TestATunnelsListeningEndIsResetIfTheCallersAgentRestarts`.
+**Tests.** `TestATunnelsListeningEndIsResetIfTheCallerLosesIt`.

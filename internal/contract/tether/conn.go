@@ -135,6 +135,9 @@ func (c *Conn) Close() error {
 	return nil
 }
 
+// Wait returns once no more will be carried. A process that exits sooner may cut the stream short.
+func (c *Conn) Wait() { <-c.over }
+
 // carry uses one meeting, until it fails or both ends have said their last.
 func (c *Conn) carry(ctx context.Context, wire net.Conn) error {
 	defer wire.Close()

@@ -19,6 +19,28 @@ func Entrance(mark string) *net.UnixAddr { return Allocator("entrance of " + mar
 // DialEntrance reaches it.
 func DialEntrance(mark string) (*net.UnixConn, error) { return dialWatchdog(mark, Entrance(mark)) }
 
+// PorterOf returns the address of the process that carries the tunnels of the script with this mark.
+func PorterOf(mark string) *net.UnixAddr { return Allocator("porter of " + mark) }
+
+// DialPorter reaches it, if it is this user's.
+func DialPorter(mark string) (*net.UnixConn, error) {
+	conn, err := net.DialUnix("unix", nil, PorterOf(mark))
+	if err == nil && !isTrusted(conn) {
+		conn.Close()
+		return nil, errStranger
+	}
+	return conn, err
+}
+
+// Gone reports whether nothing listens at an address that the watchdog with this mark keeps to its end.
+func Gone(mark string) bool {
+	conn, err := net.DialUnix("unix", nil, DevicesOf(mark))
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
+}
+
 // A Visit is a stream to one of a job's nodes, from outside the job.
 type Visit struct {
 	conn io.Closer

@@ -24,7 +24,6 @@ import (
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
 	"tutti/internal/scripts/step"
-	"tutti/internal/scripts/tunnel"
 )
 
 // orphanPatience is how long a new agent waits for what dead watchdogs have left to be killed.
@@ -55,7 +54,7 @@ type Scripts struct {
 	adopted    []*wire.StartShare
 	handles    map[uint64]*handle
 	reserved   map[uint64]*reservation
-	tunnels    map[uint64]*tunnel.End
+	tunnels    map[uint64]tunnelEnd
 	listening  bool
 	checks     singleflight.Group
 	lookAt     core.Time // when News next looks for stalled watchdogs
@@ -105,7 +104,7 @@ func openReadable(dir string, background func(work, done func())) (*Scripts, err
 	}
 	s := &Scripts{
 		dir: dir, tmp: os.TempDir(), boot: string(boot), Occupied: func() error { return nil }, background: background, reserved: map[uint64]*reservation{},
-		handles: map[uint64]*handle{}, tunnels: map[uint64]*tunnel.End{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
+		handles: map[uint64]*handle{}, tunnels: map[uint64]tunnelEnd{}, posted: make(chan struct{}, 1), closed: make(chan struct{}),
 	}
 	if err := s.adoptAll(); err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -208,9 +207,12 @@ func (s *Scripts) Adopt() []*wire.StartShare { return s.adopted }
 func (s *Scripts) Start(order *wire.StartShare) {
 	endpoint, reserved := s.takePort(order)
 	order, found := withFreePort(order)
-	spec := s.newSpec(s.withTunnels(order))
+	order, ports := withFarPorts(order)
+	spec := s.newSpec(order)
 	spec.HasEndpoint = endpoint != nil
-	go s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec).start(endpoint, cmp.Or(found, reserved))
+	w := s.newHandle(folder(filepath.Join(s.dir, fmt.Sprintf("%016x", order.Share))), spec)
+	s.openTunnels(w, ports)
+	go w.start(endpoint, cmp.Or(found, reserved))
 }
 
 func (s *Scripts) newSpec(order *wire.StartShare) *rows.WatchdogSpec {

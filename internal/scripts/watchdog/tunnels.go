@@ -1,6 +1,8 @@
 package watchdog
 
 import (
+	"path/filepath"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/internal/contract/wire"
@@ -12,7 +14,7 @@ import (
 func (s *Scripts) UseBoards(boards tunnel.Boards) {
 	s.Host.Boards = boards
 	for _, order := range s.adopted {
-		s.withTunnels(order)
+		s.openTunnels(s.handles[order.Share], nil)
 	}
 }
 
@@ -31,23 +33,67 @@ func farPieces(order *wire.StartShare) (far []int32) {
 	return far
 }
 
-// withTunnels opens a port on this machine for each piece at another site, and returns the order that gives those for the pieces' own.
+// farPorts has the port on this machine that stands for each piece at another site.
+type farPorts map[int32]*reservation
+
+// withFarPorts opens those, and returns the order that gives them for the pieces' own.
 // Each has the number that the order gave, if that is free, so an adopted script's are where they were.
-func (s *Scripts) withTunnels(order *wire.StartShare) *wire.StartShare {
+func withFarPorts(order *wire.StartShare) (*wire.StartShare, farPorts) {
 	far := farPieces(order)
 	if far == nil {
-		return order
+		return order, nil
 	}
 	order = proto.CloneOf(order)
-	end, meeting := tunnel.NewEnd(order, s.Host.Boards), order.Setting.Meeting
-	s.tunnels[order.Share] = end
+	ports, meeting := farPorts{}, order.Setting.Meeting
 	for _, piece := range far {
 		if r, err := reserveFrom(order.Setting.Host, jobenv.Port(order, int(piece))); err == nil {
-			meeting.Leads[piece], meeting.Ports[piece] = order.Setting.Host, int32(portOf(r.listener))
-			end.Lead(piece, r.listener, r.claim)
+			meeting.Leads[piece], meeting.Ports[piece], ports[piece] = order.Setting.Host, int32(portOf(r.listener)), r
 		}
 	}
-	return order
+	return order, ports
+}
+
+func (f farPorts) close() {
+	for _, r := range f {
+		r.listener.Close()
+		r.claim.Close()
+	}
+}
+
+// lead has this process carry the ports' connections.
+func (f farPorts) lead(order *wire.StartShare, boards tunnel.Boards) tunnelEnd {
+	end := tunnel.NewEnd(order, boards)
+	for piece, r := range f {
+		end.Lead(piece, r.listener, r.claim)
+	}
+	return ownEnd{end, boards}
+}
+
+// A tunnelEnd has a script's tunnels, in this process or in a porter.
+type tunnelEnd interface {
+	Answer(*wire.Visit)
+	Follow(*wire.ShareState)
+	Close()
+}
+
+type ownEnd struct {
+	*tunnel.End
+	boards tunnel.Boards
+}
+
+func (e ownEnd) Answer(visit *wire.Visit) { tunnel.Answer(e.End, visit, e.boards) }
+
+// openTunnels is given no ports for an adopted script.
+func (s *Scripts) openTunnels(w *handle, ports farPorts) {
+	switch order := w.spec.Order; {
+	case farPieces(order) == nil:
+	case s.Host.PorterEnv == nil:
+		s.tunnels[order.Share] = ports.lead(order, s.Host.Boards)
+	default:
+		p := &tunnelPorter{host: &s.Host, order: proto.CloneOf(order), load: load{Mark: filepath.Base(w.spec.Scratch), Folder: w.folder}, notes: make(chan porterNote), left: s.closed}
+		s.tunnels[order.Share] = p
+		go p.keep(ports)
+	}
 }
 
 // tellTunnels returns the news that it is given.

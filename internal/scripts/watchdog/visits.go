@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -20,10 +21,12 @@ import (
 // mostVisits is how many one owner may have on a machine at once.
 const mostVisits = 64
 
-// A Host meets visitors on behalf of a machine, outside its agent's loop. A visit ends with the host's process.
+// A Host meets visitors on behalf of a machine, outside its agent's loop.
 type Host struct {
 	// Boards gives the ways to the cluster's replicas.
 	Boards tunnel.Boards
+	// PorterEnv lets a porter find the same ways. It is nil in a process that no script outlives, which carries all by itself.
+	PorterEnv []string
 
 	mu     sync.Mutex
 	counts map[string]int
@@ -32,12 +35,16 @@ type Host struct {
 // Visit meets a visitor. Share is the job's on the visit's node, or zero.
 func (s *Scripts) Visit(visit *wire.Visit, share uint64) {
 	switch w := s.handles[share]; {
+	case visit.Hail != nil && s.tunnels[share] != nil:
+		go s.tunnels[share].Answer(visit)
 	case visit.Hail != nil:
-		go tunnel.Answer(s.tunnels[share], visit, s.Host.Boards)
+		go tunnel.Answer(nil, visit, s.Host.Boards)
 	case len(visit.Files) > 0:
 		s.Host.ServeFiles(visit)
 	case w == nil:
-		go s.Host.meet(visit, func() (io.ReadWriteCloser, error) { return nil, errNotRunning })
+		go s.Host.refuse(visit, errNotRunning)
+	case s.Host.PorterEnv != nil:
+		go s.Host.sendPorter(visit, filepath.Base(w.spec.Scratch))
 	default:
 		go s.Host.meet(visit, func() (io.ReadWriteCloser, error) { return enter(filepath.Base(w.spec.Scratch)) })
 	}
@@ -46,6 +53,25 @@ func (s *Scripts) Visit(visit *wire.Visit, share uint64) {
 // ServeFiles meets a visitor who wants to read files, and does not wait.
 func (h *Host) ServeFiles(visit *wire.Visit) {
 	go h.meet(visit, func() (io.ReadWriteCloser, error) { return startReader(visit) })
+}
+
+// sendPorter has one meet a visitor, and waits for its end.
+func (h *Host) sendPorter(visit *wire.Visit, mark string) {
+	leave, err := h.seat(visit.Owner)
+	var porter *exec.Cmd
+	if err == nil {
+		porter, err = h.startPorter(load{Mark: mark, Visit: visit})
+	}
+	if err == nil {
+		_ = porter.Wait() // Its visitor can tell.
+	}
+	if leave(); err != nil {
+		h.refuse(visit, err)
+	}
+}
+
+func (h *Host) refuse(visit *wire.Visit, why error) {
+	h.meet(visit, func() (io.ReadWriteCloser, error) { return nil, why })
 }
 
 // meet starts nothing until the visitor has come, and then joins it to what open gives.
@@ -58,12 +84,12 @@ func (h *Host) meet(visit *wire.Visit, open func() (io.ReadWriteCloser, error)) 
 	if err != nil {
 		return
 	}
+	defer visitor.Wait()
 	defer visitor.Close()
-	defer h.count(visit.Owner, -1)
+	leave, err := h.seat(visit.Owner)
+	defer leave()
 	var inside io.ReadWriteCloser
-	if h.count(visit.Owner, 1) > mostVisits {
-		err = fmt.Errorf("%s has %d visits to that machine already, which is the limit", visit.Owner, mostVisits)
-	} else {
+	if err == nil {
 		inside, err = open()
 	}
 	link := step.NewLink(visitor, visitor)
@@ -73,6 +99,14 @@ func (h *Host) meet(visit *wire.Visit, open func() (io.ReadWriteCloser, error)) 
 	}
 	link.Send(&wire.Reception{})
 	step.Splice(visitor, visitor, inside)
+}
+
+// seat counts a visit until it leaves, even one that is too many.
+func (h *Host) seat(owner string) (leave func(), err error) {
+	if h.count(owner, 1) > mostVisits {
+		err = fmt.Errorf("%s has %d visits to that machine already, which is the limit", owner, mostVisits)
+	}
+	return func() { h.count(owner, -1) }, err
 }
 
 func (h *Host) count(owner string, change int) int {

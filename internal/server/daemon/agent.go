@@ -28,6 +28,9 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
+	if scripts.Host.PorterEnv, err = d.porterEnv(); err != nil {
+		return err
+	}
 	scripts.UseBoards(d.boards)
 	scripts.Occupied = d.checkPredecessors
 	above := scripts.UseCgroups()
