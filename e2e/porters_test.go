@@ -88,8 +88,10 @@ func TestATunnelsConnectionsOutliveBothAgents(t *testing.T) {
 		check(t, isEchoed(there, 1<<20))
 	}
 	back := s.greet(1, 0)
+	killed := coast.porters()
 	coast.signalPorters(syscall.SIGKILL)
 	s.isReset(back)
+	coast.eventually("a new porter", func() bool { now := coast.porters(); return now != nil && !slices.Equal(now, killed) })
 	check(t, isEchoed(s.greet(1, 0), 1000))
 	must(home.client.Cancel(home.ctx, s.id))(t)
 	home.eventually("the porters' end", func() bool { return home.porters() == nil && coast.porters() == nil })

@@ -29,6 +29,13 @@ type Request struct {
 	Node       string
 	Terminal   bool
 	Interrupts step.Interrupts
+	// Skip rules out so many of the first nodes, and Avoid those that it names.
+	Skip  int
+	Avoid []string
+	// Limit bounds the command's time, unless it is zero.
+	Limit time.Duration
+	// Warnings are shown before the command starts.
+	Warnings []string
 	// Role replaces the usual mark of its processes, unless it is empty.
 	Role string
 	// Unnamed has those of the caller's variables that they did not name. No other user or site is given them.
@@ -43,6 +50,9 @@ func Run(ctx context.Context, c *client.Client, r Request) (int, error) {
 	if err != nil {
 		return 1, err
 	}
+	if err := r.chooseNode(ctx, c, id, max(piece, 0)); err != nil {
+		return 1, err
+	}
 	r.Env = append(r.Env, cmp.Or(r.Role, jobenv.AsVisitor))
 	return r.run(ctx, c, id, max(piece, 0))
 }
@@ -51,6 +61,14 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 	conn, node, err := c.Visit(ctx, &tuttiv1.VisitRequest{Id: id, Piece: int32(piece), Node: r.Node})
 	if err != nil {
 		return 1, err
+	}
+	if r.Node != "" {
+		if r.Model, err = fetchModel(ctx, c, id, piece, node); err != nil {
+			r.Warnings = append(r.Warnings, fmt.Sprint("the script's node did not give its variables: ", err))
+		}
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(r.Stderr, "tutti: warning:", warning)
 	}
 	// From here on the node must be told of the end, or the command would outlive this process for a while.
 	signals := make(chan os.Signal, 8)
@@ -64,7 +82,7 @@ func (r *Request) run(ctx context.Context, c *client.Client, id uint64, piece in
 	if conn.Own() {
 		r.Env = slices.Concat(r.Unnamed, r.Env)
 	}
-	r.Env = append(r.Env, "TUTTI_NODE="+node, "SLURMD_NODENAME="+node)
+	r.Env = append(r.Env, variablesOf(node)...)
 	if r.Terminal {
 		r.Window, r.Env = r.window(), append(r.Env, "TERM="+cmp.Or(os.Getenv("TERM"), "dumb"))
 		if keyboard, ok := r.keyboard(); ok {
@@ -105,12 +123,7 @@ func (r *Request) tellOfOutages(conn client.Stream, node string, over <-chan str
 }
 
 func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int, err error) {
-	command := r.Command
-	if keyboard, ok := r.keyboard(); ok {
-		signal.Ignore(syscall.SIGTTIN)
-		command.Stdin = foreground{r.Stdin, keyboard}
-	}
-	wait, ended := visit.Start(&command), make(chan struct{})
+	wait, ended := visit.Start(&r.Command), make(chan struct{})
 	go func() {
 		defer close(ended)
 		code, err = wait()
@@ -121,9 +134,15 @@ func (r *Request) attend(visit *step.Visit, signals <-chan os.Signal) (code int,
 		return signalled(s), nil
 	}
 	// aborted is set while the tasks of an interrupted srun have their last words.
-	var aborted <-chan time.Time
+	var aborted, limit <-chan time.Time
+	if r.Limit > 0 {
+		limit = time.After(r.Limit)
+	}
 	for {
 		select {
+		case <-limit:
+			stopped, _ := quit(syscall.SIGTERM)
+			return stopped, errors.New("the step reached its time limit")
 		case <-aborted:
 			return quit(syscall.SIGINT)
 		case <-ended:

@@ -3,6 +3,7 @@ package srun
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -107,7 +108,7 @@ func (o option) define(flags *pflag.FlagSet, w *words, text string) {
 		letter, name = "", letter
 	}
 	flags.FuncP(name, letter, "", func(value string) error {
-		if o.refusal != "" {
+		if o.refusal != "" && !slices.Contains(w.lifted, name) {
 			w.refusal = fmt.Errorf("--%s cannot be honoured: %s", name, o.refusal)
 		} else if o.warning != "" && !asksNothing(name, value) {
 			w.warn(fmt.Sprintf("--%s is ignored: %s", name, o.warning))

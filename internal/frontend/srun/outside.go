@@ -10,15 +10,15 @@ import (
 	"tutti/internal/frontend/sbatch"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
-	"tutti/internal/text/hostlist"
 )
 
 // FromOutside returns what runs a command line in the job that its --jobid names, unless this process
 // is in that job, or the line names none. The job's own srun then does the rest. A terminal is for one task, and needs no srun.
 // It always comes from outside.
 func FromOutside(args []string) (*inside.Request, error) {
-	w := &words{}
+	w := &words{lifted: []string{"pty", "clusters"}}
 	flags := newFlags(w)
+	w.flags = flags
 	if flags.Parse(withPlainK(args)) != nil || flags.Changed("version") {
 		return nil, nil //nolint:nilerr // The usual reading says what is wrong.
 	}
@@ -44,10 +44,11 @@ func FromOutside(args []string) (*inside.Request, error) {
 		r.Args = slices.Concat([]string{"srun"}, withoutJobID(options), command)
 		return r, nil
 	}
-	nodes, err := hostlist.Expand(w.include)
-	if w.include != "" && err != nil {
+	if err := cmp.Or(w.readNodes(), w.readModes(), w.fitTerminal()); err != nil {
 		return nil, err
 	}
+	r.Skip, r.Avoid, r.Limit, r.Warnings = w.Relative, w.Exclude, w.Limit, w.warnings
+	nodes := w.Include
 	several := w.Tasks > 1 || w.PerNode > 1 || len(nodes) > 1 || w.nodes != "" && w.nodes != "1"
 	if id == own && w.Tasks == 0 {
 		env := os.Environ()

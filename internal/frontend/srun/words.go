@@ -27,6 +27,8 @@ type words struct {
 
 	warnings []string
 	refusal  error
+	// lifted has the options that a step refuses, and this line may have.
+	lifted []string
 }
 
 // A count is a flag for a number from 1.

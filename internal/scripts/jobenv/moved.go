@@ -35,3 +35,24 @@ func WithNodes(env []string, order *wire.StartShare, roster *wire.Roster) []stri
 	}
 	return env
 }
+
+// OnNode returns what must change in a script's environment, for a command on one of its nodes.
+func OnNode(env []string, order *wire.StartShare, node string) []string {
+	setting, naming := order.Setting, NamingOf(order)
+	nodes := NodeNames(setting.GetNodes())
+	at := slices.Index(nodes, node)
+	if at < 1 || at >= len(setting.Cpus) {
+		return nil
+	}
+	var own GPURange
+	for i, name := range nodes[:at+1] {
+		if naming.Machine(name) != naming.Machine(node) {
+			continue
+		}
+		if own = (GPURange{own.First + own.Count, int(setting.Gpus)}); i < len(setting.NodeGpus) {
+			own.Count = int(setting.NodeGpus[i])
+		}
+	}
+	return append(MoveGPUs(env, GPURange{0, int(setting.Gpus)}, own),
+		"HOSTNAME="+naming.Machine(node), "SLURM_TOPOLOGY_ADDR="+node, fmt.Sprint("SLURM_CPUS_ON_NODE=", setting.Cpus[at]))
+}

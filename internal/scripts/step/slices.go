@@ -3,6 +3,7 @@ package step
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/text/hostlist"
@@ -32,6 +33,15 @@ func (g *Group) asNamed(nodes []string) (names []string) {
 		names = append(names, cmp.Or(g.aliases[node], node))
 	}
 	return names
+}
+
+// positionOf takes a node that is not the group's for its first.
+func (g *Group) positionOf(node string) int32 {
+	return int32(max(0, slices.Index(g.names, cmp.Or(g.aliases[node], node))))
+}
+
+func (g *Group) gpusOf(node int32) jobenv.GPURange {
+	return jobenv.GPURange{First: int(g.firstGPUs[node]), Count: int(GPUsOn(g.layout, node))}
 }
 
 // apart makes names differ, as MPI libraries need. Two pieces may each have a slice that goes by the same machine's.

@@ -55,6 +55,8 @@ type Part struct {
 	*Group
 	*Request
 	taskSets []*taskSet
+	// origin is the position of the node that its variables describe.
+	origin int32
 }
 
 // A Job is the running piece that this process belongs to.
@@ -133,6 +135,7 @@ func (j *Job) Run(parts ...*Part) (int, error) {
 // gather makes a task set of the part's tasks on each agent.
 func (p *Part) gather(tasks []*task, env []string, world *wire.World) error {
 	roster := p.layout.Roster
+	p.origin = p.positionOf(jobenv.Value(p.Env, "SLURMD_NODENAME"))
 	_, crowded := hostsOf(tasks)
 	byEndpoint := map[int32]*taskSet{}
 	for _, t := range tasks {

@@ -113,7 +113,7 @@ func (s *taskSet) follow(hear func(*taskSet, *wire.FromTasks)) error {
 
 // feed copies input to the task sets, no faster than the slowest takes it.
 func feed(input io.Reader, taskSets []*taskSet) {
-	buffer := make([]byte, Chunk)
+	input, buffer := inForeground(input), make([]byte, Chunk)
 	for len(taskSets) > 0 {
 		n, _ := io.ReadAtLeast(input, buffer, 1) // An error ends the input, as it does for a program that reads it.
 		for _, s := range taskSets {

@@ -66,8 +66,8 @@ func (t *task) variables() []string {
 		devices[i] += base
 	}
 	env := entries(t.part.GPUs.variables(devices, t.local))
-	if first, own := GPUsOn(t.part.layout, 0), GPUsOn(t.part.layout, t.node); (own != first || base > 0) && !t.part.GPUs.chooses() {
-		env = jobenv.MoveGPUs(t.part.Env, int(first), int(base), int(own))
+	if from, to := t.part.gpusOf(t.part.origin), t.part.gpusOf(t.node); (from != to || base > 0) && !t.part.GPUs.chooses() {
+		env = jobenv.MoveGPUs(t.part.Env, from, to)
 	}
 	env.set(t.Rank, "TUTTI_RANK", "SLURM_PROCID")
 	env.set(t.Node, "TUTTI_NODE", "SLURMD_NODENAME", "SLURM_TOPOLOGY_ADDR")

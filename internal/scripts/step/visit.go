@@ -1,10 +1,12 @@
 package step
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 
 	"tutti/internal/contract/wire"
@@ -84,6 +86,8 @@ type Command struct {
 	Args, Env []string
 	// Dir takes the place of the script's folder, if the node has it.
 	Dir string
+	// Model is for a node that may not be the script's.
+	Model Model
 	// Window gives the command a terminal, unless it is nil.
 	Window         *Window
 	Stdin          io.Reader
@@ -113,8 +117,10 @@ func (v *Visit) Signal(s syscall.Signal) {
 // Start sends the command. It returns what waits for its end, closes the visit, and gives its exit code.
 func (v *Visit) Start(c *Command) (wait func() (int, error)) {
 	s := &taskSet{link: v.link, close: v.Close, more: make(chan struct{}, 1), ended: make(chan struct{})}
+	model := c.Model.launch
 	v.link.Send(&wire.ToTasks{Body: &wire.ToTasks_Launch{Launch: &wire.Launch{
-		Tasks: []*wire.Launch_Member{{ReadsInput: true}}, Args: JoinWords(c.Args), Env: JoinWords(c.Env), Dir: []byte(c.Dir),
+		Tasks: []*wire.Launch_Member{{ReadsInput: true}}, Args: JoinWords(c.Args), Env: slices.Concat(model.GetEnv(), JoinWords(c.Env)),
+		Dir: []byte(cmp.Or(c.Dir, string(model.GetDir()))), Path: model.GetPath(), Umask: model.GetUmask(), Limits: model.GetLimits(),
 		Unbuffered: true, Terminal: c.Window.message(),
 	}}})
 	go feed(c.Stdin, []*taskSet{s})

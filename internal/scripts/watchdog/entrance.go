@@ -56,7 +56,7 @@ func (w *watchdog) startVisit(file *os.File, mark string) bool {
 // superviseVisit joins the job as its script did, and is then a step's supervisor.
 func superviseVisit(spec *rows.WatchdogSpec) error {
 	takeTag(spec)
-	task := spec.Order.Task
+	task, scripted := spec.Order.Task, spec.Order.Task.Script != nil
 	task.Script = cmp.Or(task.Script, &tuttiv1.Script{Dir: spec.Order.Setting.GetDir()})
 	err := cgroup(spec.Cgroup).join()
 	if err != nil {
@@ -72,11 +72,25 @@ func superviseVisit(spec *rows.WatchdogSpec) error {
 	return tend(func(launch *wire.Launch) {
 		dirs := []string{string(launch.Dir), task.Script.Dir, owner.HomeDir, "/"}
 		dir := dirs[max(0, slices.IndexFunc(dirs, func(dir string) bool { return unix.Access(dir, unix.X_OK) == nil }))]
-		env := environment(spec, owner, dir)
-		launch.Dir, launch.Path = []byte(dir), []byte(jobenv.Value(env, "PATH"))
-		launch.Env = step.JoinWords(jobenv.Merge(env, step.Words(launch.Env)))
-		launch.Umask, launch.Limits = int32(jobenv.UmaskOf(task.Script)), jobenv.LimitsOf(task.Script)
+		env, given := environment(spec, owner, dir), step.Words(launch.Env)
+		if !scripted {
+			env = slices.DeleteFunc(env, needsScript)
+		}
+		env = append(env, jobenv.OnNode(env, spec.Order, jobenv.Value(given, "SLURMD_NODENAME"))...)
+		launch.Dir, launch.Env = []byte(dir), step.JoinWords(jobenv.Merge(env, given))
+		if launch.Path == nil { // Otherwise the script's node has given these.
+			launch.Path, launch.Umask, launch.Limits = []byte(jobenv.Value(env, "PATH")), int32(jobenv.UmaskOf(task.Script)), jobenv.LimitsOf(task.Script)
+		}
+		if launch.Args == nil {
+			step.SendModel(os.Stdout, launch)
+		}
 	})
+}
+
+// needsScript matches the variables of a run that only its script's machine knows.
+func needsScript(entry string) bool {
+	name, _, _ := strings.Cut(entry, "=")
+	return (jobenv.DescribesRun(name) || name == "HOSTNAME") && !slices.Contains([]string{"TUTTI_JOB_ID", "TUTTI_PIECE", "SLURM_JOB_ID", "SLURM_JOBID"}, name)
 }
 
 // refuseVisit waits for the launch, since the agent must hear of its admission first.

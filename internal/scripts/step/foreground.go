@@ -1,8 +1,10 @@
-package inside
+package step
 
 import (
 	"errors"
 	"io"
+	"os"
+	"os/signal"
 	"syscall"
 	"time"
 
@@ -12,10 +14,20 @@ import (
 // foregroundPoll is how often a process in the background tries its terminal.
 const foregroundPoll = 200 * time.Millisecond
 
-// A foreground reads a terminal, and waits while the process is in the background. SIGTTIN must be ignored.
+// A foreground reads a terminal, and waits while the process is in the background.
 type foreground struct {
 	io.Reader
 	descriptor int
+}
+
+// inForeground keeps an input that is a terminal from stopping this process.
+func inForeground(input io.Reader) io.Reader {
+	file, isFile := input.(*os.File)
+	if !isFile || !term.IsTerminal(int(file.Fd())) {
+		return input
+	}
+	signal.Ignore(syscall.SIGTTIN)
+	return foreground{file, int(file.Fd())}
 }
 
 func (f foreground) Read(p []byte) (int, error) {

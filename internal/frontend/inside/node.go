@@ -1,0 +1,51 @@
+package inside
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tutti/api/tuttiv1"
+	"tutti/client"
+	"tutti/internal/scripts/jobenv"
+	"tutti/internal/scripts/step"
+	"tutti/internal/text/hostlist"
+)
+
+// chooseNode settles on the first of a piece's nodes that the request allows.
+func (r *Request) chooseNode(ctx context.Context, c *client.Client, id uint64, piece int) error {
+	if r.Skip == 0 && r.Avoid == nil {
+		return nil
+	}
+	job, err := c.Get(ctx, id)
+	if err != nil || piece >= len(job.Runs) || job.Runs[piece].Nodes == "" {
+		return err // Without one, the visit says why the job has no nodes.
+	}
+	run := job.Runs[piece]
+	nodes, aliases := jobenv.NodeNames(run.Nodes), jobenv.NodeNames(hostlist.Naming(run.Portion != 0).ForScript(run.Nodes))
+	for i := r.Skip; i < len(nodes); i++ {
+		isIt := func(name string) bool { return name == nodes[i] || name == aliases[i] }
+		if (r.Node == "" || isIt(r.Node)) && !slices.ContainsFunc(r.Avoid, isIt) {
+			r.Node = nodes[i]
+			return nil
+		}
+	}
+	return errors.New("--exclude, --relative and --nodelist leave none of the job's nodes")
+}
+
+func variablesOf(node string) []string {
+	return []string{"TUTTI_NODE=" + node, "SLURMD_NODENAME=" + node}
+}
+
+// fetchModel asks the script's node what a command on another is to inherit.
+func fetchModel(ctx context.Context, c *client.Client, id uint64, piece int, node string) (step.Model, error) {
+	conn, _, err := c.Visit(ctx, &tuttiv1.VisitRequest{Id: id, Piece: int32(piece)})
+	if err != nil {
+		return step.Model{}, err
+	}
+	visit, err := step.Arrive(conn)
+	if err != nil {
+		return step.Model{}, err
+	}
+	return visit.Model(variablesOf(node))
+}
