@@ -151,8 +151,8 @@ func (a *Allocation) enter(ctx context.Context, c *client.Client, submitted *tut
 		case a.Piece < len(job.Runs) && job.Runs[a.Piece].Waiting:
 			continue
 		}
+		notice.Stop() // A slow way in is no wait for nodes.
 		if leave, err = a.attendJob(ctx, c, submitted.Id, pipe); err == nil {
-			notice.Stop()
 			a.Granted(job.Summary)
 			return leave, nil
 		}
