@@ -8,6 +8,7 @@ import (
 
 	"tutti/internal/contract/site"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 )
 
 func TestAnEpilogWaitsUntilItsRecordCanBeWritten(t *testing.T) {
@@ -30,5 +31,14 @@ func TestAnEpilogWaitsUntilItsRecordCanBeWritten(t *testing.T) {
 	}
 	if words := <-ended; words != "it ran (exit code 1)" {
 		t.Errorf("it ended with %q", words)
+	}
+}
+
+func TestAStageInThatIsFrozenUntilItsLimitHasNotTimedOut(t *testing.T) {
+	job := newRig(t, "true").order
+	job.Task.Script.Prepare, job.Task.PrepareLimit = "sleep 600", int64(8*time.Second)
+	chore := &wire.Chore{Kind: wire.Chore_KIND_STAGE, Job: job, Limit: job.Task.PrepareLimit, Fence: int64(Now().Add(6 * time.Second))}
+	if trouble := new(Scripts).StageIn(t.Context(), t.TempDir(), chore, nil); !jobspec.Lost(chore.End.Outcome) {
+		t.Errorf("it is blamed: %s", trouble)
 	}
 }

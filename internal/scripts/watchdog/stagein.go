@@ -90,6 +90,9 @@ func stageTrouble(chore *wire.Chore, end *wire.ShareState) string {
 	switch {
 	case end.Outcome == wire.Outcome_OUTCOME_COMPLETED:
 		return ""
+	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && agent.FrozenFor(end, Now()) > 0:
+		end.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
+		return "it was frozen for some of its time, for want of word from its scheduler"
 	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT:
 		trouble = "it did not end within " + units.FormatDuration(time.Duration(chore.Limit))
 	case end.Outcome == wire.Outcome_OUTCOME_FAILED && end.Ran:
