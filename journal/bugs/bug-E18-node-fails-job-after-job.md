@@ -6,7 +6,9 @@
 
 **Cause.** Only launches were looked into, and these succeeded.
 
-**Fix.** A machine is taken out once six scripts in a row have failed within 30 s, if at least two of their owners have scripts running or just completed elsewhere. It rests as after a failed prolog, and only a few machines are out for this at once.
+**Fix.** A machine is taken out once six scripts in a row have failed within 30 s, if they are of several users, one of whom has a script running or just completed elsewhere. It rests as after a failed prolog, and only a few machines are out for this at once.
+
+**What failed.** The first rule (e767f849) wanted two such users, and looked only at every third failure. The node failed 14 of the 30 jobs.
 
 **What stays.** This narrows the bug. The jobs of the streak stay failed, since their scripts ran and exited by themselves. One user's failures drain nothing: the tasks of an array that fail for their own inputs also gather on the one free node, and look the same. A jury whose five machines all lack a mount still fails a sound job.
 
