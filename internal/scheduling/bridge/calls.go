@@ -160,6 +160,8 @@ func (p *piece) passOrders() {
 	case kill != wire.Outcome_OUTCOME_UNSPECIFIED:
 		if p.latest.Kill == wire.Outcome_OUTCOME_UNSPECIFIED {
 			p.answer(&wire.PilotOrders{Kill: kill})
+		} else if p.latest.Share.GetRan() && p.newSignals() != nil {
+			p.answer(&wire.PilotOrders{Signals: p.newSignals()})
 		}
 	case row.Phase != going:
 		if p.isToStage() && p.latest.Staging == nil && p.latest.Ready && p.seen != 0 {
@@ -178,8 +180,8 @@ func (p *piece) passOrders() {
 		}})
 	case p.lacksCue():
 		p.answer(&wire.PilotOrders{Begin: true})
-	case p.latest.Signals < jobspec.SignalsOf(h.signals, p.row.Status.Piece).GetCount():
-		p.answer(&wire.PilotOrders{Signals: jobspec.SignalsOf(h.signals, p.row.Status.Piece)})
+	case p.newSignals() != nil:
+		p.answer(&wire.PilotOrders{Signals: p.newSignals()})
 	case p.latest.Lease < h.lease:
 		p.answer(&wire.PilotOrders{Lease: h.lease})
 	case p.latest.Places < jobspec.RevisionOf(h.places):
@@ -187,4 +189,12 @@ func (p *piece) passOrders() {
 	case len(p.visits) > 0:
 		p.answer(&wire.PilotOrders{})
 	}
+}
+
+// newSignals returns the piece's signals if its pilot lacks some, and otherwise nil.
+func (p *piece) newSignals() *wire.Signals {
+	if signals := jobspec.SignalsOf(p.hold.signals, p.row.Status.Piece); p.latest.Signals < signals.GetCount() {
+		return signals
+	}
+	return nil
 }

@@ -94,8 +94,10 @@ func (f *Fleet) resume(s *share, phase wire.ShareState_Phase) {
 	switch r := s.run; {
 	case r.decided():
 		f.sendKill(s.agent, s.row.Id, r.killedAs())
+		f.sendSignals(s)
 	case s.hasLeft():
 		f.stopIfLeft(s)
+		f.sendSignals(s)
 	case phase != wire.ShareState_PHASE_UNSPECIFIED:
 		f.sendLease(s)
 		f.sendSignals(s)

@@ -8,11 +8,11 @@ import (
 	"tutti/internal/scheduling/jobspec"
 )
 
-// Signal passes users' signals on to the processes of a run that is going. Repeating it
+// Signal passes users' signals on to the processes of a run, even in its grace. Repeating it
 // changes nothing, and an agent that is out of touch is told when it returns.
 func (f *Fleet) Signal(id RunID, signals *wire.Signals) {
 	r := f.runs[id]
-	if r == nil || r.decided() || signals.GetCount() <= r.row.Signals.GetCount() {
+	if r == nil || r.Status.Ended != 0 || signals.GetCount() <= r.row.Signals.GetCount() {
 		return
 	}
 	if slices.ContainsFunc(jobspec.SignalsAfter(signals, r.row.Signals.GetCount()), (*tuttiv1.Signal).GetRestart) {
@@ -37,7 +37,7 @@ func (f *Fleet) Deaf(id RunID) bool {
 }
 
 func (f *Fleet) sendSignals(s *share) {
-	if r := s.run; r.row.Signals != nil && r.script != nil && s.mayStart() && !s.hasLeft() {
+	if r := s.run; r.row.Signals != nil && r.script != nil && s.mayStart() && !s.row.Kept {
 		order := &wire.SignalShare{Share: s.row.Id, Signals: s.signals()}
 		f.send(s.agent, &wire.ToAgent{Body: &wire.ToAgent_Signal{Signal: order}})
 	}

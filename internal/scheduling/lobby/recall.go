@@ -67,7 +67,10 @@ func (l *Lobby) recall(id uint64, job Job, by string, hold tuttiv1.Cause) {
 	l.host.Recall(id)
 }
 
-func (job Job) mayBeRecalled() bool { return job.Begun && job.Started != 0 && !job.NoRequeue }
+// mayRecall reports whether a job is running, and could run again if it were stopped.
+func (l *Lobby) mayRecall(id uint64, job Job) bool {
+	return job.Begun && job.Started != 0 && !job.NoRequeue && l.env.Now() <= l.host.LastStart(id)
+}
 
 // vetRequeue is vetUpdate for a request that is the caller's to make. It is refused unless some job can be requeued.
 func (l *Lobby) vetRequeue(c *rows.Change, request *tuttiv1.UpdateRequest, ids []uint64) error {
@@ -81,10 +84,12 @@ func (l *Lobby) vetRequeue(c *rows.Change, request *tuttiv1.UpdateRequest, ids [
 	var refusal error
 	for _, id := range ids {
 		switch job, _ := l.host.Live(id); {
-		case job.mayBeRecalled():
+		case l.mayRecall(id, job):
 			return nil
 		case job.NoRequeue:
 			refusal = connect.Errorf(connect.CodeFailedPrecondition, "job %d has no_requeue, and runs at most once: cancel it, and submit it again", named)
+		case job.Begun && job.Started != 0:
+			refusal = connect.Errorf(connect.CodeFailedPrecondition, "job %d has no time left for another run, by its deadline or reservation, so it was not requeued", id)
 		case job.Begun:
 			refusal = connect.Errorf(connect.CodeUnavailable, "it is not yet known whether job %d has started, so it was not requeued", id)
 		}

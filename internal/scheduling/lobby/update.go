@@ -84,7 +84,7 @@ func holdOf(request *tuttiv1.UpdateRequest, byOwner bool) *tuttiv1.Cause {
 func (l *Lobby) change(id uint64, c *rows.Change) {
 	job, _ := l.host.Live(id)
 	if c.Requeue {
-		if job.mayBeRecalled() {
+		if l.mayRecall(id, job) {
 			l.recall(id, job, c.By, c.GetHold())
 		}
 		return
