@@ -26,3 +26,9 @@ func TestBridgeSaysWhichPieceWasNotReady(t *testing.T) {
 	s.wantTyped(`printf 'limit="1m"\n[[piece]]\ncluster="%s"\nnodes=1\nworld=true\ncommand="srun a"\n' ash >w.toml
 		printf '[[piece]]\ncluster="birch"\nnodes=1\nworld=true\ncommand="srun b"\n' >>w.toml; tutti submit w.toml`, "ash keeps its own Slurm, whose srun cannot")
 }
+
+func TestBridgePassesASignalOnInTheGrace(t *testing.T) {
+	s := newBridgedSite(t, false)
+	s.signalInGrace(s.workflow(stubbornInGrace, stubbornInGrace), "tutti requeue %d", "0", "1")
+	s.nothingLeft()
+}

@@ -15,7 +15,9 @@ func (c *Child) serveSignal(call *core.Call, request *tuttiv1.SignalRequest) err
 		if j := c.jobs.get(request.Id); j != nil {
 			job = c.details(j.row, call)
 		}
-		if err := jobspec.CheckRestart(c.site, job, request); err != nil {
+		run := c.runOf(c.jobs.get(request.Id))
+		stopping := run != nil && run.Status.Outcome != wire.Outcome_OUTCOME_UNSPECIFIED
+		if err := jobspec.CheckRestart(c.site, job, request, stopping); err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,7 @@ func checkNodeLosses(s *site.Site, spec *tuttiv1.JobSpec) error {
 }
 
 // CheckRestart refuses a request to restart a piece whose script cannot be started again. Job may be nil.
-func CheckRestart(s *site.Site, job *tuttiv1.Job, request *tuttiv1.SignalRequest) error {
+func CheckRestart(s *site.Site, job *tuttiv1.Job, request *tuttiv1.SignalRequest, stopping bool) error {
 	pieces, why := job.GetSpec().GetPieces(), ""
 	if !request.Signal.GetRestart() || request.GetPiece() < 0 || int(request.GetPiece()) >= len(pieces) {
 		return nil
@@ -79,6 +79,8 @@ func CheckRestart(s *site.Site, job *tuttiv1.Job, request *tuttiv1.SignalRequest
 		why = piece.Cluster + " keeps its own Slurm, whose job ends with its script"
 	case int(request.GetPiece()) < len(job.Runs) && job.Runs[request.GetPiece()].Ended != 0:
 		why = "the piece has ended"
+	case stopping:
+		why = "the piece is being stopped"
 	default:
 		return nil
 	}

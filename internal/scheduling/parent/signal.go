@@ -8,6 +8,7 @@ import (
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
+	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/jobspec"
 )
@@ -19,10 +20,12 @@ func (p *Parent) signal(call *core.Call, request *tuttiv1.SignalRequest) error {
 	}
 	if request.Signal.GetRestart() {
 		job := cmp.Or(p.lookUp(request.Id), p.lobby.Describe(request.Id))
+		var stopping bool
 		if w := p.live[request.Id]; w != nil {
+			stopping = w.row.Stage == rows.ParentProgress_STAGE_STOPPING || w.runs()[request.GetPiece()].GetOutcome() != wire.Outcome_OUTCOME_UNSPECIFIED
 			job.Spec = p.lobby.WithScripts(w.spec, w.row.Ticket.GetArray())
 		}
-		if err := jobspec.CheckRestart(p.site, job, request); err != nil {
+		if err := jobspec.CheckRestart(p.site, job, request, stopping); err != nil {
 			return err
 		}
 	} else if err := p.checkBegun(request); err != nil {
