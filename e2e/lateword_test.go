@@ -101,12 +101,12 @@ func TestMoreTimeCutsNoLongerLimitOfAnAlternative(t *testing.T) {
 	s.read("limit.ash")
 	s.nodesNow(id)
 	must(s.client.Update(s.ctx, &tuttiv1.UpdateRequest{Id: id, Limit: new(900.0)}))(t)
-	s.typed(fmt.Sprint("tutti drain ash1 --reason broken; tutti requeue ", id))
+	s.wantTyped(fmt.Sprint("tutti drain ash1 --reason broken && tutti requeue ", id), "will run again")
 	if limit := s.read("limit.birch"); limit != "3600" {
-		t.Errorf("its alternative has %s s", limit)
+		t.Fatalf("its alternative has %s s", limit)
 	}
 	s.nodesNow(id)
-	s.typed(fmt.Sprint("rm limit.ash; tutti resume ash1; tutti requeue ", id))
+	s.wantTyped(fmt.Sprint("rm limit.ash && tutti resume ash1 && tutti requeue ", id), "will run again")
 	if limit := s.read("limit.ash"); limit != "900" {
 		t.Errorf("its first choice has %s s", limit)
 	}

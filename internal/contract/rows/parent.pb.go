@@ -359,6 +359,8 @@ type ParentProgress struct {
 	Priority *int32 `protobuf:"varint,21,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
 	// Limit does the same for the time limit, unless it is zero.
 	Limit float64 `protobuf:"fixed64,60,opt,name=limit,proto3" json:"limit,omitempty"`
+	// KeepsLonger says that it was only raised as the workflow ran, which leaves an alternative's longer limit alone.
+	KeepsLonger bool `protobuf:"varint,843,opt,name=keeps_longer,json=keepsLonger,proto3" json:"keeps_longer,omitempty"`
 	// Why says what keeps the decided start from being sooner.
 	Why string `protobuf:"bytes,61,opt,name=why,proto3" json:"why,omitempty"`
 	// NodeSeconds is what earlier attempts used.
@@ -577,6 +579,13 @@ func (x *ParentProgress) GetLimit() float64 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ParentProgress) GetKeepsLonger() bool {
+	if x != nil {
+		return x.KeepsLonger
+	}
+	return false
 }
 
 func (x *ParentProgress) GetWhy() string {
@@ -1370,7 +1379,7 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tutti.v1.JobSpecR\x04spec\x12\x1c\n" +
 	"\tsubmitted\x18\x03 \x01(\x03R\tsubmitted\x12\x1b\n" +
 	"\thas_slack\x18\x04 \x01(\bR\bhasSlack\x12\x17\n" +
-	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\x9b\f\n" +
+	"\x06stowed\x18\x97\x04 \x01(\x05R\x06stowed\"\xbf\f\n" +
 	"\x0eParentProgress\x12\x1d\n" +
 	"\tlingering\x18\xbe\x06 \x03(\x05R\tlingering\x12,\n" +
 	"\x11lingering_attempt\x18\xbf\x06 \x01(\rR\x10lingeringAttempt\x12\x10\n" +
@@ -1397,7 +1406,8 @@ const file_tutti_rows_parent_proto_rawDesc = "" +
 	"\ahistory\x18\x0f \x03(\v2\x0f.tutti.v1.EventR\ahistory\x12*\n" +
 	"\x06ticket\x18\x14 \x01(\v2\x12.tutti.rows.TicketR\x06ticket\x12\x1f\n" +
 	"\bpriority\x18\x15 \x01(\x05H\x00R\bpriority\x88\x01\x01\x12\x14\n" +
-	"\x05limit\x18< \x01(\x01R\x05limit\x12\x10\n" +
+	"\x05limit\x18< \x01(\x01R\x05limit\x12\"\n" +
+	"\fkeeps_longer\x18\xcb\x06 \x01(\bR\vkeepsLonger\x12\x10\n" +
 	"\x03why\x18= \x01(\tR\x03why\x12!\n" +
 	"\fnode_seconds\x18\x1e \x01(\x01R\vnodeSeconds\x12#\n" +
 	"\rpiece_seconds\x183 \x03(\x01R\fpieceSeconds\x12!\n" +

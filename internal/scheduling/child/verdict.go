@@ -8,6 +8,7 @@ import (
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/fleet"
 	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scheduling/lobby"
 )
@@ -91,4 +92,16 @@ func (c host) Settle(id uint64, state tuttiv1.State, reason string) {
 	} else {
 		c.finishAs(j, j.late(j.row.Ticket.GetDoubted()), state, reason)
 	}
+}
+
+// MayYetComplete implements lobby.Host. The fleet keeps a lost run until its machines are heard.
+func (c host) MayYetComplete(id uint64) uint32 {
+	j := c.jobs.get(id)
+	for attempt := j.row.Attempt - 1; attempt > 0 && j.row.Attempt-attempt <= j.row.FalseStarts+1; attempt-- {
+		run := c.fleet.Run(fleet.RunID{Job: id, Attempt: attempt})
+		if run != nil && j.attempt(&rows.ChildLateEnd{Attempt: attempt, FalseStarts: run.FalseStarts(), Run: run.Status}).MayYetComplete() {
+			return attempt
+		}
+	}
+	return 0
 }

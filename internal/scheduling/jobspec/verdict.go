@@ -73,10 +73,25 @@ func Matters(noRequeue bool, a Attempt) bool {
 	return Decide(noRequeue, a).Fate != RunsAgain
 }
 
-func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
-	if a.Results == nil {
-		a.Results = a.Work
+// MayYetComplete reports whether word of a lost attempt's silent machines could complete its job.
+func (a Attempt) MayYetComplete() bool {
+	silent := func(run *wire.RunStatus) bool { return run.GetBasis() == wire.Basis_BASIS_SILENCE && run.Unheard != "" }
+	fellShort := func(run *wire.RunStatus) bool {
+		return !ExitedWithZero(run) && (!silent(run) || run.ScriptEnded != 0 || !MayHaveRun(run))
 	}
+	return !a.Followed && !a.Waived && !a.Recalled && WishOf(a.Runs...) == wire.Wish_WISH_UNSPECIFIED &&
+		slices.ContainsFunc(a.Runs, silent) && !slices.ContainsFunc(a.results(), fellShort)
+}
+
+func (a Attempt) results() []*wire.RunStatus {
+	if a.Results == nil {
+		return a.Work
+	}
+	return a.Results
+}
+
+func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
+	a.Results = a.results()
 	switch {
 	case a.Outcome == wire.Outcome_OUTCOME_CANCELLED && slices.ContainsFunc(a.Runs, CancelledThere) && !a.Followed:
 		return Stands, ""

@@ -12,6 +12,9 @@ import (
 // A job fails for its deadline only once its last start has passed. No plan is asked, since any job may end early.
 // Nor does it fail while an earlier attempt may yet turn out to have completed, or by a clock that is a guess.
 
+// noWordAndNoStart comes before the reason for which a job that is held will fail, unless its last attempt has completed.
+const noWordAndNoStart = "there is no word of its end, and "
+
 // guessPoll is how often a lobby with overdue jobs asks whether its clock is still a guess.
 const guessPoll = time.Second
 
@@ -47,7 +50,11 @@ func (l *Lobby) MindDeadline(id uint64, spec *tuttiv1.JobSpec) {
 // FailUnlessInDoubt fails a job that has no start, unless an earlier attempt may still run or may have completed.
 func (l *Lobby) FailUnlessInDoubt(id uint64, why string) {
 	if job, ok := l.changeable(id); ok && !job.Placed && !job.Fenced && !untold(job.Ticket) {
-		l.host.Settle(id, tuttiv1.State_STATE_FAILED, why)
+		if attempt := l.host.MayYetComplete(id); attempt != 0 {
+			l.holdInDoubt(id, attempt, noWordAndNoStart+why)
+		} else {
+			l.host.Settle(id, tuttiv1.State_STATE_FAILED, why)
+		}
 	}
 }
 

@@ -1,6 +1,8 @@
 package lobby
 
 import (
+	"strings"
+
 	"connectrpc.com/connect/v2"
 
 	"tutti/api/tuttiv1"
@@ -26,6 +28,10 @@ func (l *Lobby) Follow(id uint64, v jobspec.Verdict) {
 	case v.Fate == jobspec.InDoubt:
 		if t.GetDoubted() != v.Attempt || t.GetLastTry() != v.Why {
 			l.holdInDoubt(id, v.Attempt, v.Why)
+		}
+	case untold(t) && strings.HasPrefix(t.LastTry, noWordAndNoStart):
+		if l.host.MayYetComplete(id) == 0 {
+			l.host.Settle(id, tuttiv1.State_STATE_FAILED, strings.TrimPrefix(t.LastTry, noWordAndNoStart))
 		}
 	case untold(t):
 		l.endDoubt(id, job)

@@ -54,6 +54,8 @@ type Host interface {
 	Live(id uint64) (Job, bool)
 	// LastStart returns the time after which a live job cannot begin an attempt, for its deadline, booking or reservation.
 	LastStart(id uint64) core.Time
+	// MayYetComplete returns a waiting job's lost attempt that word of its machines could show to have completed, or 0.
+	MayYetComplete(id uint64) uint32
 	// Silence says why a live job's state is unknown, or returns nil if it is known.
 	Silence(id uint64) *tuttiv1.Silence
 	// Unfinished counts a user's jobs for the site's limit.

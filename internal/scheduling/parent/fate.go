@@ -1,6 +1,8 @@
 package parent
 
 import (
+	"slices"
+
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
@@ -110,4 +112,14 @@ func (p host) Settle(id uint64, state tuttiv1.State, reason string) {
 	} else {
 		p.running.finish(w, state, reason, 0)
 	}
+}
+
+// MayYetComplete implements lobby.Host.
+func (p host) MayYetComplete(id uint64) uint32 {
+	for _, loss := range slices.Backward(p.losses[id]) {
+		if p.running.attemptOf(p.live[id], loss).MayYetComplete() {
+			return loss.Attempt
+		}
+	}
+	return 0
 }

@@ -33,7 +33,7 @@ func (p host) SetLimit(id uint64, limit float64) {
 	w := p.live[id]
 	p.agreeing.dropRound(w)
 	p.agreeing.dropFallback(w)
-	w.row.Limit = limit
+	w.row.Limit, w.row.KeepsLonger = limit, false
 	w.applyChanges()
 	p.agreeing.queueAfresh(w)
 	p.seek(w)
@@ -48,7 +48,14 @@ func (w *workflow) applyChanges() {
 	}
 	w.asked = proto.CloneOf(w.asked)
 	w.asked.Priority = priority
-	if w.row.Limit != 0 {
+	if w.row.KeepsLonger {
+		w.asked.Limit = max(w.asked.Limit, w.row.Limit)
+		for option := range jobspec.EveryOption(w.asked.Pieces) {
+			if option.Limit != 0 {
+				option.Limit = max(option.Limit, w.row.Limit)
+			}
+		}
+	} else if w.row.Limit != 0 {
 		w.asked.Limit = w.row.Limit
 		for option := range jobspec.EveryOption(w.asked.Pieces) {
 			option.Limit = 0
@@ -58,7 +65,12 @@ func (w *workflow) applyChanges() {
 	for _, pt := range w.ways() {
 		pt.wire = proto.CloneOf(pt.wire)
 		pt.wire.Priority = int64(priority)
-		if w.row.Limit != 0 {
+		if least := int64(core.DurationOf(w.row.Limit)); w.row.KeepsLonger {
+			pt.wire.Limit = max(pt.wire.Limit, least)
+			for i, limit := range pt.wire.Limits {
+				pt.wire.Limits[i] = max(limit, least)
+			}
+		} else if w.row.Limit != 0 {
 			pt.wire.Limit, pt.wire.Limits = int64(w.limit()), nil
 		}
 	}

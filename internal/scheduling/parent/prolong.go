@@ -105,7 +105,7 @@ func (p *Parent) decideLimit(w *workflow, limit float64, by string, stopped, lat
 		refusal = jobspec.NotProlonged(w.id, "it is being stopped")
 	case refusal != nil:
 	case silent == nil:
-		w.row.Limit = limit
+		w.row.Limit, w.row.KeepsLonger = limit, w.menu != nil && (w.row.Limit == 0 || w.row.KeepsLonger)
 		w.applyChanges()
 		p.note(w, 0, "%s", jobspec.LimitNote(limit, by))
 		p.show(w, core.Time(w.row.ShownStart), w.summary.Reason)
