@@ -106,7 +106,7 @@ func TestMoreTimeCutsNoLongerLimitOfAnAlternative(t *testing.T) {
 		t.Fatalf("its alternative has %s s", limit)
 	}
 	s.nodesNow(id)
-	s.wantTyped(fmt.Sprint("rm limit.ash && tutti resume ash1 && tutti requeue ", id), "will run again")
+	s.wantTyped(fmt.Sprint("rm limit.ash && tutti resume ash1 && tutti drain birch[1-4] --reason broken && tutti requeue ", id), "will run again")
 	if limit := s.read("limit.ash"); limit != "900" {
 		t.Errorf("its first choice has %s s", limit)
 	}
