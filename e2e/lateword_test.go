@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/lab/trace"
 	"tutti/internal/scheduling/jobspec"
 )
 
@@ -29,7 +30,7 @@ func (s *site) signalInGrace(spec *tuttiv1.JobSpec, stop string, pieces ...strin
 	s.typed(fmt.Sprintf(stop, id))
 	await("told")
 	if strings.Contains(stop, "requeue") {
-		s.wantTyped(fmt.Sprint("tutti restart-piece ", id, "+0"), "is being stopped")
+		s.wantTyped(fmt.Sprint("tutti restart-piece ", id, "+0"), "cannot have a piece restarted")
 	}
 	s.wantTyped(fmt.Sprint("tutti signal USR1 ", id), "sent")
 	await("got")
@@ -109,5 +110,9 @@ func TestMoreTimeCutsNoLongerLimitOfAnAlternative(t *testing.T) {
 	s.wantTyped(fmt.Sprint("rm limit.ash && tutti resume ash1 && tutti drain birch[1-4] --reason broken && tutti requeue ", id), "will run again")
 	if limit := s.read("limit.ash"); limit != "900" {
 		t.Errorf("its first choice has %s s", limit)
+	}
+	s.kill(parent, trace.Leader)
+	if job := s.await(id, "a new leader", inState(tuttiv1.State_STATE_RUNNING)); job.Asked[0].Or[0].Limit != 3600 {
+		t.Errorf("it now asks for %v", job.Asked)
 	}
 }

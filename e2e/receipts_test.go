@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,4 +46,31 @@ func TestAReceiptBringsARequestForAHold(t *testing.T) {
 	must(s.Pause(machine.agent))(t)
 	s.touch("go")
 	s.awaitHold(id, tuttiv1.Cause_CAUSE_HELD)
+}
+
+func TestAReceiptIsFoundThoughItsMachineLosesItsFenceEarly(t *testing.T) {
+	t.Parallel()
+	for _, how := range []string{"power_off", "dead"} {
+		t.Run(how, func(t *testing.T) {
+			var s *site
+			if how == "dead" {
+				s = newSiteFrom(t, machines("15s"))
+			} else {
+				s = newSiteWithPrograms(t, machines("15s"), "", map[string]string{how: "true"})
+			}
+			id := s.submit(s.spec(1, time.Hour, unheardRun)).Id
+			machine := s.machineOf(0)
+			s.nodesNow(id)
+			must(s.Pause(machine.agent))(t)
+			s.touch("go")
+			s.eventually("the receipt", func() bool { return must(filepath.Glob(s.work+"/.tutti-*-completed-"+strings.Repeat("?", 16)))(t) != nil })
+			if how == "dead" {
+				s.await(id, "the silence", inState(tuttiv1.State_STATE_UNKNOWN))
+				s.typed("tutti dead " + machine.node)
+			}
+			if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); s.ranAgain() {
+				t.Errorf("it ran again: %v", job)
+			}
+		})
+	}
 }

@@ -45,22 +45,21 @@ func TestAStepWaitsForAReplacementOnlyIfItNeedsOne(t *testing.T) {
 	}
 }
 
-func TestAScriptThatStartsAgainKeepsItsPortOnlyIfThatIsFree(t *testing.T) {
-	s := newSite(t)
-	id := s.submit(s.spec(1, time.Hour, "echo $TUTTI_PORT > port$TUTTI_RESTARTS; exec sleep 600", "exec sleep 600")).Id
-	restart := func(n int) string {
-		s.nodesNow(id)
-		s.typed(fmt.Sprint("tutti restart-piece ", id, "+0"))
-		port := s.read(fmt.Sprint("port", n))
-		s.await(id, "word of the restart", func(job *tuttiv1.Job) bool { return strings.Count(job.String(), "started its script again") == n })
-		return port
-	}
-	first := s.read("port")
-	if port := restart(1); port != first {
+func TestAScriptThatStartsAgainKeepsItsPortUnlessItMovesWhereThatIsTaken(t *testing.T) {
+	s := newSiteFrom(t, machines("5s"))
+	spec := s.spec(1, time.Hour, "echo $TUTTI_PORT > port$TUTTI_RESTARTS; exec sleep 600", "exec sleep 600")
+	spec.Pieces[0].OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
+	id := s.submit(spec).Id
+	first, node := s.read("port"), s.nodesNow(id)[0]
+	// On its own node this stands for what is left of its connections, and on the next for another program.
+	defer must(net.Listen("tcp", "127.0.0.1:"+first))(t).Close()
+	s.typed(fmt.Sprint("tutti restart-piece ", id, "+0"))
+	if port := s.read("port1"); port != first {
 		t.Fatalf("it had port %s, and now has %s", first, port)
 	}
-	defer must(net.Listen("tcp", "127.0.0.1:"+first))(t).Close()
-	if restart(2) == first {
+	s.awaitEvent(id, "started its script again")
+	s.lose(node)
+	if s.read("port2") == first {
 		t.Error("it was given a port that another program has")
 	}
 }

@@ -14,6 +14,6 @@ The fleet hears it as it would the silent agent, so every rule for late word app
 **Cost.** A hidden file lies in the working folder until the machine is heard, and for good if it never is.
 
 **What stays open.** With no folder that two machines share, or a cut from the file system too, the schedulers and every other machine have had the same messages as after a death ([bug 003](bug-003-completed-but-unheard.md)).
-Nobody looks if the schedulers are away for all of those 16 s, or if an admin declares the machine dead. A pilot on Slurm leaves only its own receipt, with Slurm.
+Nobody looks if the schedulers are away for all of those 16 s. A pilot on Slurm leaves only its own receipt, with Slurm.
 
 **Test.** `TestAJobThatCompletesOnAMachineThatStaysSilentDoesNotRunAgain` and `TestAReceiptBringsARequestForAHold`.

@@ -10,4 +10,4 @@
 
 **A wrong guess.** Obeying the order alone would have given every restart a new port, and broken the partners that reconnect to the old one.
 
-**Test.** `TestAScriptThatStartsAgainKeepsItsPortOnlyIfThatIsFree`.
+**Test.** `TestAScriptThatStartsAgainKeepsItsPortUnlessItMovesWhereThatIsTaken`.

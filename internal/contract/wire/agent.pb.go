@@ -3054,6 +3054,8 @@ type ShareState struct {
 	Inferred bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
 	// Unreached says that some other node of its script gave no word at all as that exited, not even a refusal.
 	Unreached bool `protobuf:"varint,100,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// Downed says that it was stopped by `tutti down`, and not by its machine's service manager.
+	Downed bool `protobuf:"varint,101,opt,name=downed,proto3" json:"downed,omitempty"`
 	// Shed lists the simulated nodes that failed while the rest of it ran on.
 	Shed []*Shed `protobuf:"bytes,220,rep,name=shed,proto3" json:"shed,omitempty"`
 	// Begun says that a task that waits has been let go.
@@ -3333,6 +3335,13 @@ func (x *ShareState) GetInferred() bool {
 func (x *ShareState) GetUnreached() bool {
 	if x != nil {
 		return x.Unreached
+	}
+	return false
+}
+
+func (x *ShareState) GetDowned() bool {
+	if x != nil {
+		return x.Downed
 	}
 	return false
 }
@@ -3779,7 +3788,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\xf4\v\n" +
+	"unconfined\"\x8c\f\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3816,7 +3825,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
 	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12\x1a\n" +
 	"\binferred\x18c \x01(\bR\binferred\x12\x1c\n" +
-	"\tunreached\x18d \x01(\bR\tunreached\x12%\n" +
+	"\tunreached\x18d \x01(\bR\tunreached\x12\x16\n" +
+	"\x06downed\x18e \x01(\bR\x06downed\x12%\n" +
 	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\x12\x15\n" +
 	"\x05begun\x18\xc8\x01 \x01(\bR\x05begun\x12\x15\n" +
 	"\x05ready\x18\xc9\x01 \x01(\bR\x05ready\x12\x1a\n" +

@@ -1468,7 +1468,10 @@ type Changes struct {
 	Loss      *End  `protobuf:"bytes,6,opt,name=loss,proto3" json:"loss,omitempty"`
 	FeltUntil int64 `protobuf:"varint,7,opt,name=felt_until,json=feltUntil,proto3" json:"felt_until,omitempty"`
 	// WaitsAgain says that a script which needs others has been started again, and has yet to be told to begin.
-	WaitsAgain    bool `protobuf:"varint,8,opt,name=waits_again,json=waitsAgain,proto3" json:"waits_again,omitempty"`
+	WaitsAgain bool `protobuf:"varint,8,opt,name=waits_again,json=waitsAgain,proto3" json:"waits_again,omitempty"`
+	// The latest such wait lasted from waited_from until waited_until, which is zero while it goes on.
+	WaitedFrom    int64 `protobuf:"varint,9,opt,name=waited_from,json=waitedFrom,proto3" json:"waited_from,omitempty"`
+	WaitedUntil   int64 `protobuf:"varint,10,opt,name=waited_until,json=waitedUntil,proto3" json:"waited_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1557,6 +1560,20 @@ func (x *Changes) GetWaitsAgain() bool {
 		return x.WaitsAgain
 	}
 	return false
+}
+
+func (x *Changes) GetWaitedFrom() int64 {
+	if x != nil {
+		return x.WaitedFrom
+	}
+	return 0
+}
+
+func (x *Changes) GetWaitedUntil() int64 {
+	if x != nil {
+		return x.WaitedUntil
+	}
+	return 0
 }
 
 // Streak is one signal, sent so many times in a row.
@@ -1748,7 +1765,7 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\aSilence\x12\x14\n" +
 	"\x05nodes\x18\x01 \x01(\tR\x05nodes\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12\x18\n" +
-	"\aawaited\x18\x03 \x01(\bR\aawaited\"\x80\x02\n" +
+	"\aawaited\x18\x03 \x01(\bR\aawaited\"\xc4\x02\n" +
 	"\aChanges\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12'\n" +
 	"\x06latest\x18\x02 \x03(\v2\x0f.tutti.v1.EventR\x06latest\x12\x1f\n" +
@@ -1760,7 +1777,11 @@ const file_tutti_wire_run_proto_rawDesc = "" +
 	"\n" +
 	"felt_until\x18\a \x01(\x03R\tfeltUntil\x12\x1f\n" +
 	"\vwaits_again\x18\b \x01(\bR\n" +
-	"waitsAgain*\xf3\x01\n" +
+	"waitsAgain\x12\x1f\n" +
+	"\vwaited_from\x18\t \x01(\x03R\n" +
+	"waitedFrom\x12!\n" +
+	"\fwaited_until\x18\n" +
+	" \x01(\x03R\vwaitedUntil*\xf3\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_COMPLETED\x10\x01\x12\x12\n" +

@@ -84,7 +84,7 @@ func (a *Agent) hear(news *wire.ShareState) {
 		s.state.ExitCode, s.state.Detail, s.state.OutOfMemory = news.ExitCode, cmp.Or(news.Detail, s.state.Detail), news.OutOfMemory
 	}
 	if news.Phase == wire.ShareState_PHASE_ENDED {
-		s.state.CostsTry, s.state.Unfit, s.state.Inferred = news.CostsTry, news.Unfit, news.Inferred
+		s.state.CostsTry, s.state.Unfit, s.state.Inferred, s.state.Downed = news.CostsTry, news.Unfit, news.Inferred, news.Downed
 		if news.Unfit != "" {
 			a.retest = retest{} // The machine's own test is now what it must pass.
 		}

@@ -117,12 +117,12 @@ func (c *Child) redescribe(j *job) *job {
 }
 
 // serveDrain gives a machine that is said to be dead a moment, since one that has only
-// just died still seems to be in touch.
+// just died still seems to be in touch, and a job that it had completed may have left a receipt.
 func (c *Child) serveDrain(call *core.Call, request *tuttiv1.DrainRequest) error {
 	if !request.Dead || !call.Admin {
 		return c.answerDrain(call, request)
 	}
-	if nodes, err := c.fleet.Find(request.Nodes); err != nil || c.fleet.InTouch(nodes) == "" {
+	if nodes, err := c.fleet.Find(request.Nodes); err != nil || !c.fleet.SeekReceipts(nodes) && c.fleet.InTouch(nodes) == "" {
 		return c.answerDrain(call, request)
 	}
 	c.after(&timers.Timer{}, deathPatience, func() {

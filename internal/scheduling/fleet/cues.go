@@ -21,8 +21,8 @@ func (f *Fleet) Cue(id RunID, cues *wire.Cues) {
 	}
 	if r.awaitsCue() && slices.Contains(cues.Begin, id.Piece) {
 		f.revise(r).Waiting = false
-		if r.changed() {
-			r.Status.Changes.WaitsAgain = false
+		if changes := r.Status.Changes; changes.GetWaitsAgain() {
+			changes.WaitsAgain, changes.WaitedUntil = false, int64(f.env.Now())
 		}
 		f.forShares(r, urgent, f.sendCues)
 	}

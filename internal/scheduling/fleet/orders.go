@@ -17,7 +17,8 @@ func (f *Fleet) sendArm(s *share) {
 	if r := s.run; s.row.Lead && r.script != nil && r.leased() {
 		order.WantsPort, order.KeepsPort = true, r.script.Hetjob && r.ID.Piece > 0
 		if s.row.Recruit != nil {
-			order.Port = r.Status.Port
+			// On its own node the port is still the script's, though its old connections may make it look taken.
+			order.WantsPort, order.Port = s.row.Nodes[0] != r.row.LeadNode, r.Status.Port
 		}
 	}
 	if s.run.Status.Started != 0 {

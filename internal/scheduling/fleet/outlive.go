@@ -201,9 +201,13 @@ func (f *Fleet) hearLeaving(s *share, state *wire.ShareState) bool {
 }
 
 // stoppedWithSite reports whether a script was stopped on purpose, and its scheduler too. No node was lost,
-// and to go on would count the outage against the job's limit.
+// and to go on would count the outage against the job's limit. A mere change of leader is no such outage.
 func (f *Fleet) stoppedWithSite(s *share, state *wire.ShareState) bool {
-	return s.row.Lead && state.Detail == jobspec.StoppedWithAgent && f.stopTime(s, state) < f.ledSince.Add(jobspec.Simultaneous)
+	if !s.row.Lead || state.Detail != jobspec.StoppedWithAgent {
+		return false
+	}
+	leaderless := f.ledSince.Sub(f.stopTime(s, state))
+	return leaderless > blindSpot || state.Downed && leaderless > -jobspec.Simultaneous
 }
 
 // succeed follows the retirement of a share that has left, and of which nothing remains.

@@ -9,22 +9,44 @@ import (
 )
 
 func TestAJobThatReplacesNodesIsRequeuedByAStopOfItsSite(t *testing.T) {
-	w, task := newWorld(t, newCluster(2, 1, 1)), scriptFor(time.Hour)
+	for outage, downed := range map[time.Duration]bool{time.Minute: false, 2 * time.Second: true} {
+		w, actors := replacing(t)
+		for _, a := range actors[:2] {
+			a.host.hangUp()
+			a.state.Downed = downed
+			a.stop(nodeFailure, jobspec.StoppedWithAgent, false)
+		}
+		w.pass(outage)
+		w.failOver()
+		w.connect(w.hosts[1])
+		w.connect(w.hosts[0])
+		w.pass(time.Second)
+		w.wantEnded(job1, nodeFailure)
+		if jobspec.CostsTry(w.status(job1)) {
+			t.Error("that costs it a try")
+		}
+	}
+}
+
+func TestAScriptsNodeIsReplacedThoughItIsShutDownAtAChangeOfLeader(t *testing.T) {
+	w, actors := replacing(t)
+	actors[0].host.hangUp()
+	actors[0].stop(nodeFailure, jobspec.StoppedWithAgent, false)
+	w.pass(2 * time.Second)
+	w.failOver()
+	w.connectAll()
+	w.pass(time.Second)
+	if got := w.status(job1); got.Outcome != 0 || got.Changes.GetLoss() == nil {
+		t.Errorf("it is %v", got)
+	}
+}
+
+// replacing has a job that replaces nodes running on two of three.
+func replacing(t *testing.T) (*world, []*actor) {
+	w, task := newWorld(t, newCluster(3, 1, 1)), scriptFor(time.Hour)
 	actors := withActors(w)
 	task.OnNodeLoss = tuttiv1.NodeLoss_NODE_LOSS_REPLACE
 	w.launch(job1, task, 2)
 	w.pass(3 * time.Second)
-	for _, a := range actors {
-		a.host.hangUp()
-		a.stop(nodeFailure, jobspec.StoppedWithAgent, false)
-	}
-	w.pass(time.Minute)
-	w.failOver()
-	w.connect(w.hosts[1])
-	w.connect(w.hosts[0])
-	w.pass(time.Second)
-	w.wantEnded(job1, nodeFailure)
-	if jobspec.CostsTry(w.status(job1)) {
-		t.Error("that costs it a try")
-	}
+	return w, actors
 }

@@ -19,22 +19,58 @@ const (
 
 // seekReceipt has a silent share's looked for, if its job could soon run again. It returns when to look again.
 func (f *Fleet) seekReceipt(s *share, rerun core.Time) core.Time {
-	r, now := s.run, f.env.Now()
-	script := cmp.Or(s.row.Folder, r.script)
-	if !s.runsScript() || script == nil || r.row.Own != nil || r.row.Task.NoRequeue || s.agent.state != silent {
+	now := f.env.Now()
+	if !s.mayHaveReceipt() {
 		return core.Never
 	}
 	if due := max(rerun.Add(-firstLook), s.nextLook); now < due {
 		return due
 	}
+	f.lookForReceipt(s)
+	s.nextLook = now.Add(max(leastLookGap, rerun.Sub(now)/2))
+	return s.nextLook
+}
+
+// mayBeUnfenced returns a time by which to have looked. A machine that is switched off loses its fence at once.
+func (f *Fleet) mayBeUnfenced(fence core.Time) core.Time {
+	if f.power.off != nil {
+		return min(fence, f.env.Now().Add(2*leastLookGap))
+	}
+	return fence
+}
+
+// mayHaveReceipt reports whether the share may have left one that would spare its job another run.
+func (s *share) mayHaveReceipt() bool {
+	r := s.run
+	return s.runsScript() && s.mayStart() && cmp.Or(s.row.Folder, r.script) != nil && r.row.Own == nil && !r.row.Task.NoRequeue && s.agent.state == silent
+}
+
+func (f *Fleet) lookForReceipt(s *share) {
 	if by := f.presentFrom(s.agent.number + s.looks*max(1, len(f.agents)/lookers)); by != nil {
-		blank := agent.BlankReceipt(s.row.Id, s.row.Job, r.row.Task, script)
+		blank := agent.BlankReceipt(s.row.Id, s.row.Job, s.run.row.Task, cmp.Or(s.row.Folder, s.run.script))
 		blank.Agent = int32(s.agent.number)
 		f.send(by, &wire.ToAgent{Body: &wire.ToAgent_FindReceipt{FindReceipt: blank}})
 	}
 	s.looks++
-	s.nextLook = now.Add(max(leastLookGap, rerun.Sub(now)/2))
-	return s.nextLook
+}
+
+// SeekReceipts has those of some nodes looked for, before they are declared dead. It reports whether there may be any.
+func (f *Fleet) SeekReceipts(nodes []int32) (sought bool) {
+	seen := map[*peer]bool{}
+	for _, n := range nodes {
+		p := &f.agents[f.cluster.Nodes[n].Agent-1]
+		if seen[p] {
+			continue
+		}
+		seen[p] = true
+		for _, s := range append(f.sharesOn(p), fencedOn(p)...) {
+			if s.mayHaveReceipt() {
+				f.lookForReceipt(s)
+				sought = true
+			}
+		}
+	}
+	return sought
 }
 
 // noteFolder comes before a silent share is given up, after which its run may drop the script.

@@ -290,7 +290,10 @@ func (f *Fleet) handOver(r *Run) {
 		r.row.ScriptRestarts++
 	}
 	r.row.ScriptBegan, r.row.ScriptWaited = int64(f.env.Now()), false
-	f.revise(r).Changes.WaitsAgain = r.row.Task.Waits && !r.Status.Waiting
+	if r.row.Task.Waits && !r.Status.Waiting {
+		changes := f.revise(r).Changes
+		changes.WaitsAgain, changes.WaitedFrom, changes.WaitedUntil = true, r.row.ScriptBegan, 0
+	}
 	f.revise(r).Port = cmp.Or(r.lead.port, r.Status.Port)
 }
 

@@ -72,7 +72,7 @@ func (r *runner) restart(w *workflow, why string) {
 		Lingering: lingering, LingeringAttempt: lingeringAttempt,
 		Job: w.id, Attempt: w.row.Attempt + 1, FalseStarts: falseStarts, Uncounted: uncounted, Reserved: 1, Fallback: w.row.Fallback, Retries: w.row.Retries,
 		History: w.row.History, NodeSeconds: w.used(), PieceSeconds: w.usedByPiece(), Earlier: w.usedByCluster(),
-		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
+		Ticket: w.row.Ticket, Priority: w.row.Priority, Limit: w.row.Limit, KeepsLonger: w.row.KeepsLonger, Chosen: w.row.Chosen, Accepted: w.accepted(), Evicted: w.evicted(),
 	}
 	r.noteLingering(w)
 	w.phase, w.offered, w.rounds = due, 0, 0

@@ -26,7 +26,13 @@ func (w *workflow) besideLateCue(v verdict, runs []*wire.RunStatus) verdict {
 		if due == core.Never || notStarted(run) || wasCancelled(run) {
 			continue
 		}
-		late := min(cmp.Or(core.Time(run.BegunAt), jobspec.Stopped(run)), jobspec.Stopped(v.run)).Sub(due)
+		waited := func(from core.Time, until int64) time.Duration {
+			return min(cmp.Or(core.Time(until), jobspec.Stopped(run)), jobspec.Stopped(v.run)).Sub(from)
+		}
+		late := waited(due, run.BegunAt)
+		if again := core.Time(run.Changes.GetWaitedFrom()); again != 0 {
+			late = max(late, waited(max(due, again), run.Changes.WaitedUntil))
+		}
 		if late > longestCue+due.Sub(core.Time(run.Started))/cueDrift {
 			detail := "it waited " + units.FormatDuration(late.Round(time.Second)) + " for word that they were ready, and the time limit ran out"
 			return verdict{piece: piece, outcome: wire.Outcome_OUTCOME_KILLED_ALONE, run: &wire.RunStatus{Detail: detail}}

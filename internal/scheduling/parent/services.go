@@ -52,8 +52,11 @@ func (r *runner) resultsOf(w *workflow, runs []*wire.RunStatus) []*wire.RunStatu
 	return all
 }
 
-// killedCode is that of a script that had SIGKILL, which is no answer to another's exit.
-const killedCode = 137
+// crashed reports whether an exit code is that of a signal which is no answer to another's exit. Only SIGPIPE is one.
+func crashed(code int32) bool {
+	const signalled, brokenPipe, signals = 128, 13, 31
+	return code > signalled && code <= signalled+signals && code != signalled+brokenPipe
+}
 
 // outlivedWork marks a service whose end, of whatever kind, came after every other piece had completed.
 func (w *workflow) outlivedWork(runs []*wire.RunStatus, v verdict) bool {
@@ -71,7 +74,7 @@ func (w *workflow) outlivedWork(runs []*wire.RunStatus, v verdict) bool {
 		}
 	}
 	end := v.end()
-	if end.Outcome == wire.Outcome_OUTCOME_FAILED && v.run.GetExitCode() != killedCode {
+	if end.Outcome == wire.Outcome_OUTCOME_FAILED && !crashed(v.run.GetExitCode()) {
 		// A service can see its last client go, and exit, in less time than two machines agree on.
 		end.At += int64(jobspec.Simultaneous)
 	}

@@ -276,8 +276,8 @@ func (w *handle) conclude() {
 		}
 		_ = w.folder.write(reportFile, report, false) // If it is lost, the next agent concludes the same.
 	}
-	if state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, &wire.ShareState{}) == nil {
-		state.Detail, state.Killed = jobspec.StoppedWithAgent, false
+	if stop := (&wire.ShareState{}); state.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE && w.folder.read(stoppedFile, stop) == nil {
+		state.Detail, state.Killed, state.Downed = jobspec.StoppedWithAgent, false, stop.Downed
 	}
 	w.scripts.blameMachine(state)
 	w.scripts.postEnd(w, state)

@@ -27,7 +27,7 @@ func Main(args []string) error {
 		return cgroup(args[1]).join()
 	}
 	if len(args) == 2 && args[0] == stopWord {
-		return StopAll(args[1])
+		return stopAll(args[1], nil, &wire.ShareState{})
 	}
 	// The kernel ties a child to the thread, not the process, that it is to die with.
 	runtime.LockOSThread()

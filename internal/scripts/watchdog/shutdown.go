@@ -110,6 +110,11 @@ func StopAll(dir string) error { return StopAllBut(dir, nil) }
 
 // StopAllBut is StopAll, but spares the scripts that have some names in dir.
 func StopAllBut(dir string, spared []string) error {
+	return stopAll(dir, spared, &wire.ShareState{Downed: true})
+}
+
+// stopAll leaves a note of the stop with each script.
+func stopAll(dir string, spared []string, note *wire.ShareState) error {
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
@@ -123,7 +128,7 @@ func StopAllBut(dir string, spared []string) error {
 	})
 	for _, order := range left {
 		if w := s.handles[order.Share]; w.read().State.Phase != wire.ShareState_PHASE_ENDED {
-			_ = w.folder.write(stoppedFile, &wire.ShareState{}, true) // Without it, the job uses up a try.
+			_ = w.folder.write(stoppedFile, note, true) // Without it, the job uses up a try.
 		}
 		s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
 	}
