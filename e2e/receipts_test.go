@@ -63,7 +63,9 @@ func TestAReceiptIsFoundThoughItsMachineLosesItsFenceEarly(t *testing.T) {
 			s.nodesNow(id)
 			must(s.Pause(machine.agent))(t)
 			s.touch("go")
-			s.eventually("the receipt", func() bool { return must(filepath.Glob(s.work+"/.tutti-*-completed-"+strings.Repeat("?", 16)))(t) != nil })
+			s.eventually("the receipt", func() bool {
+				return must(filepath.Glob(s.work+"/.tutti-*-completed-"+strings.Repeat("?", 16)))(t) != nil
+			})
 			if how == "dead" {
 				s.await(id, "the silence", inState(tuttiv1.State_STATE_UNKNOWN))
 				s.typed("tutti dead " + machine.node)
