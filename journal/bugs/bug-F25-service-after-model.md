@@ -1,11 +1,12 @@
-# F25: service after model
+# F25: a service that fails as its model hangs up fails the workflow
 
 **Found by** a model tester.
 
-**How it showed.** A service that exited with 1 as its completed model hung up failed the workflow.
+**How it showed.** A model exited with 0. Its service saw the connection close, and exited with 1 within 3 ms. The workflow was often `failed`.
 
-**Cause.** The dates of two machines were compared with no margin.
+**Cause.** A process closes its connections before its exit can be seen, and two machines date the two exits. So the service can seem to have gone first.
 
-**Fix.** The failure is given 0.25 s, unless it was by SIGKILL. The cost is that a service which really fails first is excused, if all the others exit with 0 within that time.
+**Fix.** None. It stays open. 49f69268 excused a failure up to 0.25 s before the last completion, and that was undone: it also excused [a service that crashed](bug-T5-4-crashed-service-excused.md), whose reader then exited with 0 on half its input. Sparing only signals would still have excused a crash with an exit code. The two orders give the same reports, and a false completion is the worse.
+A next try could hold such a workflow, as an end with two readings.
 
-**Test.** `TestAServiceMayFailAsItsModelHangsUp`.
+**Test.** `TestKnownAServiceThatFailsAsItsModelHangsUpFailsTheWorkflow` is expected to fail.

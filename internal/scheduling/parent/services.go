@@ -52,12 +52,6 @@ func (r *runner) resultsOf(w *workflow, runs []*wire.RunStatus) []*wire.RunStatu
 	return all
 }
 
-// crashed reports whether an exit code is that of a signal which is no answer to another's exit. Only SIGPIPE is one.
-func crashed(code int32) bool {
-	const signalled, brokenPipe, signals = 128, 13, 31
-	return code > signalled && code <= signalled+signals && code != signalled+brokenPipe
-}
-
 // outlivedWork marks a service whose end, of whatever kind, came after every other piece had completed.
 func (w *workflow) outlivedWork(runs []*wire.RunStatus, v verdict) bool {
 	if !w.spec.Pieces[v.piece].Service || v.outcome == wire.Outcome_OUTCOME_REQUEUED { // A restore may have lost the order.
@@ -73,12 +67,7 @@ func (w *workflow) outlivedWork(runs []*wire.RunStatus, v verdict) bool {
 			last.At = max(last.At, int64(jobspec.Stopped(run)))
 		}
 	}
-	end := v.end()
-	if end.Outcome == wire.Outcome_OUTCOME_FAILED && !crashed(v.run.GetExitCode()) {
-		// A service can see its last client go, and exit, in less time than two machines agree on.
-		end.At += int64(jobspec.Simultaneous)
-	}
-	return jobspec.Cause(last, end) == 0
+	return jobspec.Cause(last, v.end()) == 0
 }
 
 // asScript returns the run of a piece with a script, marked as unstarted if that was never told to begin.

@@ -2,10 +2,10 @@ package parent
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -24,27 +24,27 @@ func serviceGoing(t *testing.T) *rig {
 	return r
 }
 
-func TestAServiceMayFailAsItsModelHangsUp(t *testing.T) {
-	for when, want := range map[float64]tuttiv1.State{104.997: tuttiv1.State_STATE_COMPLETED, 104.5: tuttiv1.State_STATE_FAILED} {
-		for seed := range uint64(20) {
-			t.Run(fmt.Sprint(when, " ", seed), func(t *testing.T) {
-				r := serviceGoing(t)
-				r.until(130)
-				r.hearInAnyOrder(rand.New(rand.NewPCG(seed, 0)), map[int]*wire.Report{a: stopped(a, completed, 105, 0), b: stopped(b, failed, when, 0)})
-				r.wantSummary(r.job().Summary, want, "")
-			})
-		}
+// endTogether returns the workflow whose service is dated to fail 3 ms before its model completes.
+func endTogether(t *testing.T, code int32) *tuttiv1.Summary {
+	r, service := serviceGoing(t), stopped(b, failed, 104.997, 0)
+	service.Pieces[0].ExitCode = code
+	r.until(130)
+	r.report(b, service)
+	r.report(a, stopped(a, completed, 105, 0))
+	return r.job().Summary
+}
+
+func TestKnownAServiceThatFailsAsItsModelHangsUpFailsTheWorkflow(t *testing.T) {
+	var wrong error
+	if job := endTogether(t, 1); job.State != tuttiv1.State_STATE_COMPLETED {
+		wrong = fmt.Errorf("it is %v: %s", job.State, job.Reason)
 	}
+	knownbug.Expect(t, "a service that fails as its model ends", wrong)
 }
 
 func TestAServiceThatCrashesJustBeforeItsModelEndsFailsTheWorkflow(t *testing.T) {
-	for code, want := range map[int32]tuttiv1.State{139: tuttiv1.State_STATE_FAILED, 141: tuttiv1.State_STATE_COMPLETED} {
-		r, service := serviceGoing(t), stopped(b, failed, 104.997, 0)
-		service.Pieces[0].ExitCode = code
-		r.until(130)
-		r.report(b, service)
-		r.report(a, stopped(a, completed, 105, 0))
-		r.wantSummary(r.job().Summary, want, "")
+	if job := endTogether(t, 139); job.State != tuttiv1.State_STATE_FAILED {
+		t.Errorf("it is %v", job)
 	}
 }
 
