@@ -48,7 +48,10 @@ func (g *registry) lingersUntil(w *workflow) (until core.Time) {
 	return until
 }
 
-func (g *registry) lingers(w *workflow) bool { return g.env.Now() < g.lingersUntil(w) }
+// lingers reads no clock while rows are loaded, which is before Start has dated the links. The site's time is not settled until then.
+func (g *registry) lingers(w *workflow) bool {
+	return len(w.row.Lingering) > 0 && g.link(int(w.row.Lingering[0])).closedAt != 0 && g.env.Now() < g.lingersUntil(w)
+}
 
 // ceased notes that an attempt no longer lingers on a cluster.
 func (r *runner) ceased(l *link, job uint64, attempt uint32) {
