@@ -3,6 +3,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,7 +25,9 @@ func TestAPieceThatWaitsBeginsInItsFolderAsThatThenIs(t *testing.T) {
 }
 
 func TestAPieceThatWaitsIsToldWhereItsServiceThenIs(t *testing.T) {
-	s := newSiteFrom(t, machinesSite)
+	s := newSiteFrom(t, strings.Replace(smallSite, "[[cluster.nodes]]", `agent = [
+{nodes = "ash1", host = "127.0.1.1"}, {nodes = "ash2", host = "127.0.1.2"}, {nodes = "ash3", host = "127.0.1.3"}, {nodes = "ash4", host = "127.0.1.4"}]
+[[cluster.nodes]]`, 1))
 	const where = "echo $TUTTI_HOST_DB $TUTTI_PORT_DB > "
 	spec := s.spec(1, time.Minute, "mkdir once && echo $SLURMD_NODENAME > first || "+where+"db; sleep 60", where+"model")
 	db, model := spec.Pieces[0], spec.Pieces[1]
@@ -35,4 +38,15 @@ func TestAPieceThatWaitsIsToldWhereItsServiceThenIs(t *testing.T) {
 	if job := s.finish(id, tuttiv1.State_STATE_COMPLETED); job.Attempt != 1 || s.read("model") != s.read("db") || s.read("probe") != s.read("db") {
 		t.Errorf("in attempt %d the service was at %s, and was sought at %s and %s", job.Attempt, s.read("db"), s.read("model"), s.read("probe"))
 	}
+}
+
+func TestAPieceThatWaitsKeepsAFolderThatWasOnlyMoved(t *testing.T) {
+	s := newSite(t)
+	spec := s.spec(1, time.Minute, awaitFile("run/out")+"sleep 1; mv run moved", "ls out")
+	spec.Pieces[0].Name, spec.Pieces[0].Script.Ready, spec.Pieces[1].Needs = "setup", "test -e moved", []string{"setup"}
+	model := spec.Pieces[1].Script
+	model.Dir, model.Output = filepath.Join(s.work, "run"), "out"
+	check(t, os.Mkdir(model.Dir, 0o700))
+	s.finish(s.submit(spec).Id, tuttiv1.State_STATE_COMPLETED)
+	s.awaitText("moved/out", "out")
 }

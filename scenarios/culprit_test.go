@@ -112,17 +112,21 @@ func TestANewLeaderKnowsWhoIsToBlame(t *testing.T) {
 	}
 }
 
+// withRareNodes returns a piece that only those suit.
+func withRareNodes(t *testing.T, rare string) (*stage, trace.Piece) {
+	t.Parallel()
+	const nodes = "[[cluster.nodes]]\nnames = %q\ncpus = %d\nmemory = '1G'\n"
+	config, err := site.Parse("kinds.toml", fmt.Appendf(nil, "name = 'kinds'\n[[cluster]]\nname = 'a'\n"+nodes+nodes, "a[1-8]", 1, rare, 2))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return stageOf(t, config, sim.Options{}, prolog("a[1-8],"+rare, 1, 2)), trace.Piece{Cluster: "a", Nodes: 1, CPUs: 2}
+}
+
 func TestAJobWhosePrologFailsOnTheFewNodesThatSuitItIsHeld(t *testing.T) {
 	for _, rare := range []string{"a9", "a[9-10]"} {
 		t.Run(rare, func(t *testing.T) {
-			t.Parallel()
-			const nodes = "[[cluster.nodes]]\nnames = %q\ncpus = %d\nmemory = '1G'\n"
-			config, err := site.Parse("kinds.toml", fmt.Appendf(nil, "name = 'kinds'\n[[cluster]]\nname = 'a'\n"+nodes+nodes, "a[1-8]", 1, rare, 2))
-			if err != nil {
-				t.Fatal(err)
-			}
-			s, piece := stageOf(t, config, sim.Options{}, prolog("a[1-8],"+rare, 1, 2)), on("a", 1)
-			piece.CPUs = 2
+			s, piece := withRareNodes(t, rare)
 			s.send(0, ailing(rare, "prolog"))
 			s.send(1, job("j", "jo", 10, piece))
 			s.RunUntil(15 * minute)
@@ -131,4 +135,13 @@ func TestAJobWhosePrologFailsOnTheFewNodesThatSuitItIsHeld(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTwoFailuresOfALoneNodeWithAPassBetweenHoldNoJob(t *testing.T) {
+	s, piece := withRareNodes(t, "a9")
+	for i, name := range []string{"first", "second"} {
+		s.send(float64(i)*hour, &trace.Line{NodeSick: "a9", How: "prolog", For: minute})
+		s.send(float64(i)*hour+1, job(name, "jo", 10, piece))
+	}
+	s.finish(2*hour).wantCompleted("first", "second")
 }

@@ -8,4 +8,6 @@
 
 **Fix.** It still does, so that a bad launch fails within the window. At the cue it enters the folder again, and opens again each file whose path has come to name another.
 
+**What failed.** At first a piece failed if its folder or a file's had only been moved away. It now keeps those. A model found that, and `TestAPieceThatWaitsKeepsAFolderThatWasOnlyMoved` shows it.
+
 **Test.** `TestAPieceThatWaitsBeginsInItsFolderAsThatThenIs`.

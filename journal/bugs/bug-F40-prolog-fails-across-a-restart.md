@@ -8,4 +8,6 @@
 
 **Fix.** It takes the prolog up as its own. A failure stays on the disk until a scheduler has saved it.
 
+**What failed.** Format 6 left a prolog's record after telling of it, so the upgrade drained a mended node again. A prolog that is awaited now has a mark. A model found that, and `TestThePrologOfAnAgentOfFormat6IsNotToldOfAgain` shows it.
+
 **Test.** `TestAPrologThatFailsAcrossARestartDrainsItsNode`.

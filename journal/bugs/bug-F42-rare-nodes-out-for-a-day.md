@@ -8,4 +8,6 @@
 
 **Fix.** Where fewer suit the job, it needs both of two, or a second failure of the only one.
 
+**What failed.** The first rule counted the node's own record, so one failure held a job after an unrelated one that day. The two must now be for one user, with no pass between. A model found that, and `TestTwoFailuresOfALoneNodeWithAPassBetweenHoldNoJob` shows it.
+
 **Test.** `TestAJobWhosePrologFailsOnTheFewNodesThatSuitItIsHeld`.

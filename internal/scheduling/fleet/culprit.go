@@ -75,7 +75,7 @@ func (f *Fleet) tallyFailure(program wire.Chore_Kind, n int32) *tally {
 	}
 	t := cmp.Or(f.tallyOf(all, guest.user), &tally{nodes: map[int32]uint64{}})
 	if all.byUser[guest.user], t.latest = t, f.env.Now(); !t.blamed {
-		t.nodes[n] = guest.job
+		t.nodes[n], t.again = guest.job, last == guest.user
 	}
 	return t
 }
@@ -105,8 +105,8 @@ func (f *Fleet) tallyPass(program wire.Chore_Kind, n int32) {
 func (f *Fleet) isEnoughToBlame(t *tally, wanted, suited int) bool {
 	all := int(float64(len(f.cluster.Nodes)) * f.cluster.MeanPortion())
 	enough := max(min(fewestToBlame, max(2, suited)), min(wanted+manyOf(all), min(suited, all)/2+1))
-	if suited == 1 && slices.ContainsFunc(slices.Collect(maps.Keys(t.nodes)), func(n int32) bool { return f.offencesOf(n).Count > 1 }) {
-		return true // The only one has failed again.
+	if suited == 1 && t.again {
+		return true
 	}
 	return t.blamed || len(t.nodes) >= enough && len(f.machinesOf(slices.Sorted(maps.Keys(t.nodes)))) >= enough
 }

@@ -23,6 +23,8 @@ type tallies struct {
 
 // A tally has the nodes on which it has failed for one user, each with its job or array. It has none once that user is blamed.
 type tally struct {
+	// again says that the latest node had also failed for the user the time before. It is not saved.
+	again  bool
 	nodes  map[int32]uint64
 	latest core.Time
 	blamed bool
@@ -38,7 +40,7 @@ func (f *Fleet) talliesOf(program wire.Chore_Kind) *tallies {
 	row := &rows.FleetTallies{}
 	f.env.Get(all.key, row)
 	for _, saved := range row.Tallies {
-		t := &tally{map[int32]uint64{}, min(core.Time(saved.Latest), f.env.Now()), saved.Blamed}
+		t := &tally{nodes: map[int32]uint64{}, latest: min(core.Time(saved.Latest), f.env.Now()), blamed: saved.Blamed}
 		for i, n := range saved.Nodes {
 			t.nodes[n] = saved.Jobs[i]
 		}

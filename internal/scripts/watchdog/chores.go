@@ -25,6 +25,8 @@ const (
 	owedFile = "owed"
 	// troubleFile has the failure of a prolog or an epilog, until a scheduler has saved it.
 	troubleFile = "trouble"
+	// awaitedFile marks a prolog whose end no agent has seen. In format 6 its record outlasted that.
+	awaitedFile = "awaited"
 	// nodePrefix begins the name of a node's folder.
 	nodePrefix = "node-"
 )
@@ -184,12 +186,15 @@ func (c *Chores) Run(chore *wire.Chore, done func(trouble string)) {
 func (c *Chores) runProgram(f folder, chore *wire.Chore) (words string) {
 	run, what := programRun{folder: folder(f.path(choreFolders[chore.Kind]))}, agent.PrologFailed
 	if slices.Contains(c.owed, chore) {
-		words = run.await()
+		if said := run.await(); f.has(awaitedFile) {
+			words = said
+		}
 	} else {
 		env := jobenv.OfProlog(chore, c.cluster.Name, c.cluster.GPUsOf(chore.Node), ownerOf(chore.Job.Task))
 		run = newProgramRun(string(run.folder), c.program(chore.Kind), env)
 		if chore.Kind == wire.Chore_KIND_PROLOG {
 			run.discard()
+			_ = f.write(awaitedFile, &wire.Chore{}, false) // This agent awaits it all the same.
 			words = run.finish(c.log)
 		} else {
 			words, what = run.insist(c.log), agent.EpilogFailed
@@ -202,6 +207,7 @@ func (c *Chores) runProgram(f folder, chore *wire.Chore) (words string) {
 		_ = os.Remove(f.path(owedFile)) // If it stays, the next agent runs the epilog again.
 	}
 	run.discard()
+	_ = os.Remove(f.path(awaitedFile)) // It means nothing without the record.
 	return words
 }
 

@@ -42,3 +42,23 @@ func TestAStageInThatIsFrozenUntilItsLimitHasNotTimedOut(t *testing.T) {
 		t.Errorf("it is blamed: %s", trouble)
 	}
 }
+
+func TestThePrologOfAnAgentOfFormat6IsNotToldOfAgain(t *testing.T) {
+	t.Parallel()
+	program, _ := install(t, "#!/bin/sh\nexit 1")
+	dir := t.TempDir()
+	node := folder(filepath.Join(dir, nodePrefix+"n1"))
+	if err := os.Mkdir(string(node), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	if newProgramRun(node.path(choreFolders[wire.Chore_KIND_PROLOG]), program, nil).finish(unlogged) == "" {
+		t.Fatal("it passed")
+	}
+	chores, err := new(Scripts).OpenChores(dir, &site.Cluster{}, unlogged)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if words := chores.runProgram(node, chores.Owed()[0]); words != "" {
+		t.Errorf("it is told as %q", words)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -87,16 +88,19 @@ func presentMeeting(order *wire.StartShare, f folder, m *memory) *wire.Meeting {
 }
 
 // awaitCue is the launcher's side. The pieces that it has waited for may have made its folder or its files afresh.
+// One that has only been moved away is kept.
 func awaitCue(order *wire.StartShare, dir string) error {
 	order.Setting.Meeting = &wire.Meeting{}
 	if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(bufio.NewReader(os.NewFile(handedCue, "cue")), order.Setting.Meeting); err != nil {
 		return errors.New("the script's watchdog is gone")
 	}
 	if err := os.Chdir(dir); err != nil {
-		return fmt.Errorf("%w: %w", errNoFolder, err)
+		if _, deleted := syscall.Getwd(); deleted != nil {
+			return fmt.Errorf("%w: %w", errNoFolder, err)
+		}
 	}
 	for _, s := range streamsOf(order, dir) {
-		if err := reopen(order, s); err != nil {
+		if err := reopen(order, s); err != nil && !hasName(s.fds[0]) {
 			return fmt.Errorf("cannot open the %s file: %w", s.kind, err)
 		}
 	}

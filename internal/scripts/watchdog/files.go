@@ -88,6 +88,11 @@ func reopen(order *wire.StartShare, s stream) error {
 	return attach(jobenv.OpenOutput(s.path, true, order.Task.Script.Patterns))(s.fds...)
 }
 
+func hasName(fd int) bool {
+	var open unix.Stat_t
+	return unix.Fstat(fd, &open) == nil && open.Nlink > 0
+}
+
 // withoutPath makes an error fit for a job's reason, which anyone can read. The owner sees the path in the job itself.
 func withoutPath(err error) error {
 	if named, ok := errors.AsType[*fs.PathError](err); ok {
