@@ -1,4 +1,4 @@
-// Package knownbug marks a test that shows a bug which is still open. docs/known-issues.md
+// Package knownbug marks a test that shows a bug which is still open. The README
 // describes each.
 package knownbug
 
@@ -10,7 +10,7 @@ import "testing"
 func Expect(t testing.TB, issue string, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Fatalf("the known issue %q no longer shows: make this an ordinary test, and take it out of docs/known-issues.md", issue)
+		t.Fatalf("the known issue %q no longer shows: make this an ordinary test, and take it out of the README", issue)
 	}
 	t.Skipf("expected failure, for the known issue %q: %v", issue, wrong)
 }
