@@ -1,43 +1,94 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"syscall"
 	"testing"
+	"time"
+
+	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
-func TestASchedulerWhoseFoldersAllGoBackIsToldSoByItsNeighbours(t *testing.T) {
-	for scheduler, clusters := range map[string][]string{"ash": {"ash"}, "parent": {"ash", "birch"}} {
-		t.Run(scheduler, func(t *testing.T) {
-			sh, s := newOperatedSite(t, smallSite)
-			submit := func() uint64 {
-				spec := simulated(1, 0, clusters...)
-				spec.Held = true
-				return s.submit(spec).Id
-			}
-			whileDown := func(change func(dir string)) {
-				sh.run(0, "down")
-				for _, n := range []string{"1", "2", "3"} {
-					change(filepath.Dir(s.process(scheduler + "-replica-" + n).Data()))
-				}
-				sh.run(0, "up")
-			}
-			warned := func() bool { return strings.Contains(sh.run(0, "clusters"), "its data has gone back") }
-			submit()
-			whileDown(func(dir string) { check(t, exec.Command("cp", "-a", dir, dir+".then").Run()) })
-			lost := submit()
-			if whileDown(func(string) {}); warned() {
-				t.Error("a plain restart is taken for a loss")
-			}
-			whileDown(func(dir string) {
-				check(t, os.RemoveAll(dir))
-				check(t, os.Rename(dir+".then", dir))
-			})
-			if s.eventually("a warning", warned); submit() <= lost {
-				t.Error("an id is used again")
-			}
-		})
+func TestGoingOnFromOneOldDiskRunsNothingTwice(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "drain", "ash[1-4]")
+	once := s.spec(1, time.Hour, countsItsStarts)
+	once.NoRequeue = true
+	runs, ends := s.submit(once).Id, s.submit(s.spec(1, time.Hour, countsItsStarts)).Id
+	sh.run(0, "restart") // Every replica then has them.
+	s.terminate("ash-replica-3")
+	sh.run(0, "resume", "ash[1-4]")
+	s.touch(fmt.Sprint("end", ends))
+	s.finish(ends, tuttiv1.State_STATE_COMPLETED)
+	s.awaitStarts(runs, 1)
+	for _, n := range []string{"1", "2"} {
+		s.terminate("ash-replica-" + n)
+		check(t, os.RemoveAll(s.process("ash-replica-"+n).Data()))
 	}
+	for n, trust := range map[string]string{"1": "true", "2": "true", "3": "false"} {
+		replica := sh.command("replica", "ash", n, "--trust-disk="+trust)
+		check(t, replica.Start())
+		t.Cleanup(func() { _, _ = replica.Process.Kill(), replica.Wait() })
+	}
+	s.heldAfterRestore(ends)
+	s.touch(fmt.Sprint("end", runs))
+	s.finish(runs, tuttiv1.State_STATE_COMPLETED)
+	s.awaitStarts(runs, 1)
+	sh.run(0, "resume", "ash[1-4]")
+	sh.run(0, "release", "--restored")
+	s.finish(ends, tuttiv1.State_STATE_COMPLETED)
+}
+
+// cancelAndGoBack cancels a job, does something more, and puts all of ash's folders back to before that. It returns an error if the job then runs.
+func cancelAndGoBack(t *testing.T, more func(*site)) error {
+	sh, s := newOperatedSite(t, smallSite)
+	first := s.running(simulated(4, time.Hour, "ash")).Summary.Id
+	spec := s.spec(1, time.Hour, "true")
+	spec.After = []*tuttiv1.Dependency{{Kind: tuttiv1.Dependency_KIND_AFTER_ANY, Job: first}}
+	id, saved := s.submit(spec).Id, t.TempDir()
+	replicas, pids := []string{"ash-replica-1", "ash-replica-2", "ash-replica-3"}, s.pids()
+	folderOf := func(name string) string { return filepath.Dir(s.process(name).Data()) }
+	for _, name := range replicas {
+		if pids[name] == 0 {
+			t.Fatal(name, "is not running")
+		}
+		check(t, syscall.Kill(pids[name], syscall.SIGSTOP))
+	}
+	copied := exec.Command("cp", "-a", folderOf(replicas[0]), folderOf(replicas[1]), folderOf(replicas[2]), saved).Run()
+	for _, name := range replicas {
+		check(t, syscall.Kill(pids[name], syscall.SIGCONT))
+	}
+	check(t, copied)
+	sh.run(0, "cancel", fmt.Sprint(id))
+	more(s)
+	for _, name := range replicas {
+		s.terminate(name)
+		check(t, errors.Join(os.RemoveAll(folderOf(name)), os.Rename(filepath.Join(saved, name), folderOf(name))))
+	}
+	sh.run(0, "down") // Its agents would follow no leader of an earlier term.
+	sh.run(0, "up")
+	sh.run(0, "cancel", fmt.Sprint(first))
+	job := s.await(id, "its hold or its end", func(job *tuttiv1.Job) bool {
+		return job.Ended != 0 || job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_RESTORE
+	})
+	if job.Ended != 0 {
+		return fmt.Errorf("job %d had been cancelled, and ran", id)
+	}
+	return nil
+}
+
+func TestAClusterWhoseFoldersHaveGoneBackHoldsItsJobs(t *testing.T) {
+	check(t, cancelAndGoBack(t, func(s *site) {
+		s.submit(simulated(1, 0, "ash"))
+		time.Sleep(15 * time.Second) // The parent is told of new ids every 10 s.
+	}))
+}
+
+func TestKnownALossWithNoLaterSubmissionIsNotNoticed(t *testing.T) {
+	knownbug.Expect(t, "folders go back whole", cancelAndGoBack(t, func(*site) {}))
 }

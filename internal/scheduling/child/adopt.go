@@ -1,6 +1,7 @@
 package child
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,9 +28,9 @@ type finds struct {
 	poll timers.Timer
 }
 
-// seeks reports whether a start may have come after the backup, and is the latest that is known of its job.
+// seeks reports whether a start is later than the rows, and is the latest that is known of its job.
 func (c *Child) seeks(id, rank uint64) bool {
-	if core.GroupOf(id) != c.cluster.Group || id/core.MaxGroups > c.state.Restored {
+	if core.GroupOf(id) != c.cluster.Group {
 		return false
 	}
 	j := c.jobs.get(id)
@@ -37,7 +38,7 @@ func (c *Child) seeks(id, rank uint64) bool {
 		return c.lobby.Unborn(id)
 	}
 	run := c.runOf(j)
-	return j.row.Unseen != 0 && j.row.Unseen <= rank && !jobspec.Finished(j.row.State) && (run == nil || run.Rank() < rank)
+	return cmp.Or(j.row.Unseen, fleet.StartRank(j.row.Attempt, 0)) <= rank && !jobspec.Finished(j.row.State) && (run == nil || run.Rank() < rank)
 }
 
 // noteFind saves what any word of a job's find shows.
@@ -46,6 +47,10 @@ func (c *Child) noteFind(id uint64) {
 	if j == nil || !c.seeks(id, find.Rank) {
 		return
 	}
+	if j.row.Unseen == 0 && !c.lobby.HasFence() {
+		c.lobby.WentBack() // No restore accounts for it.
+	}
+	j.row.Unseen = cmp.Or(j.row.Unseen, fleet.StartRank(j.row.Attempt, 0))
 	if run := c.runOf(j); run != nil {
 		c.supersede(j.row, run, find)
 	}

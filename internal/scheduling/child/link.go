@@ -102,6 +102,7 @@ func (l *link) Watch(part *wire.Part) {
 }
 
 func (l *link) Watched() {
+	l.lobby.MarksCompared()
 	l.timers.Stop(&l.awaiting)
 	l.planner.WithdrawUnmentionedBookings()
 }

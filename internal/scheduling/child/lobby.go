@@ -127,4 +127,9 @@ func (c host) Silence(id uint64) *tuttiv1.Silence {
 
 func (c host) Summary(id uint64) (*tuttiv1.Summary, error) { return c.summaryOf(id), nil }
 
-func (c host) Resume() { c.planner.Replan() }
+func (c host) Resume() {
+	c.planner.Replan()
+	if c.lobby.HasFence() {
+		c.followMachinesSoon()
+	}
+}

@@ -153,6 +153,13 @@ func (c *Child) unwanted(job uint64) bool {
 
 func (c host) LastStart(id uint64) core.Time { return jobspec.LastStart(c.jobs.get(id).spec) }
 
+func (c host) LiveIDs() (ids []uint64) {
+	for _, page := range c.jobs.pageNumbers() {
+		c.jobs.eachOn(page, func(j *job) { ids = append(ids, j.ID) })
+	}
+	return ids
+}
+
 func (c host) HadScript(id uint64) bool { return c.findJob(id).GetHasScript() }
 
 // Renumber implements core.Renumberer. If the site has been restored and this cluster has not, an
@@ -166,6 +173,7 @@ func (c *Child) Renumber(parents uint64) {
 
 // SkipNumbers implements core.NumberSkipper.
 func (c *Child) SkipNumbers() {
+	c.lobby.WentBack()
 	c.state.Jobs = max(c.state.Jobs, jobspec.NumberAt(c.env.Now()))
 	c.env.Put(CounterKey, c.state)
 }

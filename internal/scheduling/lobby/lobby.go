@@ -52,6 +52,8 @@ type Host interface {
 	// Live describes a job that has not ended for good. A cancelled job is live for
 	// as long as any of it may be running.
 	Live(id uint64) (Job, bool)
+	// LiveIDs lists, in order, at least those of the unfinished jobs.
+	LiveIDs() []uint64
 	// LastStart returns the time after which a live job cannot begin an attempt, for its deadline, booking or reservation.
 	LastStart(id uint64) core.Time
 	// MayYetComplete returns a waiting job's lost attempt that word of its machines could show to have completed, or 0.
@@ -162,8 +164,9 @@ type Lobby struct {
 	// marking is pending while the neighbours have yet to be told of the latest id.
 	marking timers.Timer
 
-	fence  restoreFence
-	barred barredKeys
+	fence   restoreFence
+	setback setback
+	barred  barredKeys
 
 	deadlines deadlines
 	census    census
@@ -246,6 +249,7 @@ func (l *Lobby) Start() {
 	l.countGrowth()
 	l.resumeSweeps()
 	l.startFence()
+	l.resumeSetback()
 	l.History.Start(l.host.LastID())
 	l.awaitRound()
 }

@@ -55,6 +55,7 @@ func (l *Lobby) hearMarks(neighbour int, news *wire.JobNews) {
 	}
 	if last, now := l.host.LastID(), l.env.Now(); news.Heard > last {
 		l.env.Put(markKey(l.group), &rows.LobbyMark{Last: news.Heard, After: last, Noticed: int64(now)})
+		l.WentBack()
 		l.host.SkipTo(max(news.Heard/core.MaxGroups, jobspec.NumberAt(now)))
 	}
 }

@@ -85,6 +85,12 @@ func Restore(key core.Key, value []byte) (_ []byte, keep bool, _ error) {
 	if err := proto.Unmarshal(value, row); err != nil {
 		return nil, false, err
 	}
+	holdChores(row)
+	value, err := proto.Marshal(row)
+	return value, true, err
+}
+
+func holdChores(row *rows.LobbyArray) {
 	for _, chore := range row.Chores {
 		switch c := chore.Change; {
 		case c == nil || c.GetHold() != 0:
@@ -94,8 +100,6 @@ func Restore(key core.Key, value []byte) (_ []byte, keep bool, _ error) {
 			c.Hold = nil
 		}
 	}
-	value, err := proto.Marshal(row)
-	return value, true, err
 }
 
 // holdOn returns the hold that a job has, or will have once its attempt is over. An admin's outranks any other.

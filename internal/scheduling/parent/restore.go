@@ -1,6 +1,9 @@
 package parent
 
 import (
+	"maps"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"tutti/api/tuttiv1"
@@ -135,6 +138,9 @@ func (p *Restorer) charge(row *rows.ParentProgress, pieces []*tuttiv1.Piece) {
 	}
 }
 
+// LiveIDs implements lobby.Host.
+func (p host) LiveIDs() []uint64 { return slices.Sorted(maps.Keys(p.live)) }
+
 // LastStart implements lobby.Host.
 func (p host) LastStart(id uint64) core.Time {
 	w := p.live[id]
@@ -151,6 +157,7 @@ func (p host) LastStart(id uint64) core.Time {
 
 // SkipNumbers implements core.NumberSkipper.
 func (p *Parent) SkipNumbers() {
+	p.lobby.WentBack()
 	p.counter.Last = max(p.counter.Last, jobspec.NumberAt(p.env.Now()))
 	p.env.Put(core.NumberKey(counterTable), &p.counter)
 }
