@@ -37,10 +37,20 @@ func (j *job) waived(a *attempt, by float64) bool {
 	})
 }
 
+// releasedUnawares reports whether an attempt ended between a backup and the loss of its scheduler's disks, and the job was then held
+// and by some time released.
+func (h *history) releasedUnawares(j *job, a *attempt, by float64) bool {
+	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		return f.Backup != nil && *f.Backup-blur <= a.lastEnd && a.lastEnd <= f.At && slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+			return !u.Halt && u.Held != nil && !*u.Held && u.Sent <= by && j.haltedIn(f.At, u.Sent)
+		})
+	})
+}
+
 // checkOnce checks that a job which is not to be requeued ran again only when a person asked for that.
-func checkOnce(v *Verdict, j *job) {
+func (h *history) checkOnce(v *Verdict, j *job) {
 	for i, a := range j.attempts[1:] {
-		if j.submit.NoRequeue && !j.waived(j.attempts[i], a.firstStart) {
+		if j.submit.NoRequeue && !j.waived(j.attempts[i], a.firstStart) && !h.releasedUnawares(j, j.attempts[i], a.firstStart) {
 			v.blame(j, "ran again at %v, although it was not to be requeued", moment(a.firstStart))
 		}
 	}

@@ -87,7 +87,7 @@ func (h *history) checkGates(v *Verdict) (checked int) {
 		if j.submit == nil || len(j.attempts) == 0 {
 			continue
 		}
-		checkOnce(v, j)
+		h.checkOnce(v, j)
 		if !j.gated() {
 			continue
 		}

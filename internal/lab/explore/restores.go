@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 
@@ -23,8 +24,10 @@ const restoreSeeds = 1 << 54
 // A setback is such a loss. The backup was asked for at taken, and the scheduler is started again at back.
 // A parent with partners has resumed them all by resumed.
 type setback struct {
-	group                      int
-	taken, lost, back, resumed float64
+	group                                  int
+	taken, lost, back, resumed, releasedAt float64
+	// released has the reasons for which the jobs that an admin then released were held, by their ids.
+	released map[string]string
 }
 
 const setbackSite = "[[cluster]]\nname = '%[1]s'\nnodes_per_agent = 2\n[[cluster.nodes]]\nnames = '%[1]s[1-8]'\ncpus = 1\nmemory = '1G'\n"
@@ -51,6 +54,9 @@ func (r *run) playRestore(seed uint64, log io.Writer) (*record.Record, error) {
 		if err := r.resumePartners(s); err != nil {
 			return nil, err
 		}
+	}
+	if r.releasesRestored() {
+		r.releaseRestored(s)
 	}
 	r.sim.RunUntil(r.trace.Stop)
 	r.sim.Heal()
@@ -104,7 +110,7 @@ func (r *run) awaitLateJobs() {
 
 // planSetback also takes leaders and links away while the restored scheduler finds its feet.
 func (r *run) planSetback() *setback {
-	s := &setback{group: pick(r.dice, core.ParentGroup, core.ParentGroup, 1), taken: r.seconds(1, 60)}
+	s := &setback{group: pick(r.dice, core.ParentGroup, core.ParentGroup, 1), taken: r.seconds(1, 60), releasedAt: math.Inf(1)}
 	gap, outage := r.scale(0.01, 60), r.scale(1, 120)
 	r.sim.At(s.taken, func() {
 		r.sim.BackUp(s.group, func(b *sim.Backup) {
@@ -214,13 +220,16 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 		}
 		used := float64(len(expand(run.Nodes))) * (*run.End - run.Start)
 		smallest, largest := portions(played, run, submit)
-		least, most, outlasted = least+used*smallest, most+used*largest, outlasted || *run.End > s.lost && played.Site.FacilityOf(run.Cluster) == submit.Home
+		least, most, outlasted = least+used*smallest, most+used*largest, outlasted || *run.End > s.lost && run.Start < s.releasedAt && played.Site.FacilityOf(run.Cluster) == submit.Home
 		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
 			pieces[key], completed = true, append(completed, run.Attempt)
 			cutShort = cutShort || wasLastWork(played, submit, run)
 		}
 	}
 	completions, requeues := wholeAttempts(completed, len(submit.Pieces)), int(requeuesOf(played, submit.ID))
+	if s.released[submit.ID] != "" && !outlasted {
+		requeues++ // Nothing could know of its first run's end.
+	}
 	// A run that outlasts the parent's loss is known to its cluster. A partner's word alone makes no workflow.
 	known := submit.Job != 0 && (core.GroupOf(submit.Job) != s.group || s.group == core.ParentGroup && outlasted)
 	switch summary := job.GetSummary(); {
@@ -347,6 +356,9 @@ func (s *setback) explain(played *record.Record, jobs map[string]*tuttiv1.Job) {
 		if s.lacks(submit) && (job == nil || failedAsLost(submit, job.Summary)) {
 			played.Submits[i].Answer, played.Submits[i].Start = record.Unknown, nil
 			played.Finals = slices.Delete(played.Finals, final, final+1)
+		} else if reason := s.released[submit.ID]; reason != "" {
+			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.heldAt(played, submit.ID, reason), Reason: reason})
+			played.Queries = slices.DeleteFunc(played.Queries, s.laterSays(submit.ID, record.Pending))
 		} else if job != nil && jobspec.Held(job.Summary.Cause) && strings.Contains(job.Summary.Reason, "restore") {
 			played.Halts = append(played.Halts, record.Halt{ID: submit.ID, At: s.heldAt(played, submit.ID, job.Summary.Reason), Reason: job.Summary.Reason})
 			played.Finals[final].State = record.Unknown

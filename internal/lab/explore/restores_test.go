@@ -11,6 +11,15 @@ func TestRestoringOneSchedulerLosesNothingThatAnotherKnows(t *testing.T) {
 	})
 }
 
+func TestWhatARestoreHoldsRunsRightlyOnceReleased(t *testing.T) {
+	t.Parallel()
+	Many(t.Context(), restoreSeeds|releaseSeeds, 24, 2, func(result Result) {
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", result.Seed, result.Err)
+		}
+	})
+}
+
 func TestARestoreBesideUrgentJobsAndReservations(t *testing.T) {
 	t.Parallel()
 	for what, seed := range map[string]uint64{
