@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
+	"tutti/internal/contract/knownbug"
 )
 
 func TestAReservationsJobsStillRunOnceLesserNodesAreAdded(t *testing.T) {
@@ -95,4 +97,19 @@ func TestARestoresFenceWaitsForARemovedNodeThatHadWork(t *testing.T) {
 	sh.shows(sh.run(0, "show", fmt.Sprint(id)), "since the restore")
 	check(t, syscall.Kill(removed, syscall.SIGCONT))
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
+}
+
+func TestKnownARestoreLosesTheDrainOfANodeThatHasMovedSince(t *testing.T) {
+	sh, s := newOperatedSite(t, smallSite)
+	sh.run(0, "drain", "ash4", "--reason", "bad memory")
+	sh.run(0, "backup", "site.zip")
+	moved := strings.NewReplacer("ash[1-4]", "ash[1-3]", "birch[1-4]", "birch[1-4],ash4").Replace(smallSite)
+	sh.run(0, "restart", "--site", writeFile(t, "new.toml", moved))
+	sh.shows(sh.run(0, "nodes", "-M", "birch"), "bad memory")
+	s.restoreAlone(sh, "birch")
+	var wrong error
+	if !strings.Contains(sh.run(0, "nodes", "-M", "birch"), "bad memory") {
+		wrong = errors.New("ash4 takes jobs, and nobody has resumed it")
+	}
+	knownbug.Expect(t, "a moved node's drain", wrong)
 }
