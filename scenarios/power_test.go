@@ -137,6 +137,9 @@ func TestAFailedPowerOffDoesNotEndTheWaitForAnEarlierLeaders(t *testing.T) {
 	s.send(givenUpAt+5, fault(trace.Kill, "a", trace.Leader, 5))
 	s.At(givenUpAt+4, func() { s.how = sim.Switching{Takes: time.Second} })
 	s.send(givenUpAt+25, job("wide", "wendy", minute, on("a", 3)))
+	if s.RunUntil(givenUpAt + 50); s.drainOf("a") == "" {
+		t.Error("the machine is back in service while the first program may run")
+	}
 	played := s.finish(givenUpAt + 5*minute)
 	s.wantSwitched("a1", "a1")
 	played.wantUndisturbed("wide")
