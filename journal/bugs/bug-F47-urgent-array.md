@@ -7,6 +7,11 @@
 **Fix.** A batch lists the victims once. A pass or survey keeps a second line without them, a `plan.Overlay`, which follows the first. The search for cheaper victims is skipped where the cheapest nodes are just enough.
 Clearing is under [the bound on a batch](bug-F46-array-in-a-reservation.md).
 
+**At ten times the size** leaders still fell, on four busy cores. We first blamed a new leader's slow start, but a test showed that three replicas settle in spite of that. The cause was single steps that took every victim off a line, one at a time.
+Such lines are now built in order of time, and a gap that no victim could leave in time is refused at once.
+
+**Still open.** At that size the leader now stays, but each batch lists 60,000 victims and takes a third of a second. The array hardly starts, and another user missed 26 of 30 starts.
+
 **Not chosen.** Rounding the victims' ends would have merged them, but hides room in one direction and invents it in the other.
 
 **Tests:** `TestTheUrgentPartsOfABatchShareOneListOfVictims` and `TestAnOverlayFollowsItsLineAndKeepsWhatIsReservedInIt`.

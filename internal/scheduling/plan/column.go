@@ -75,7 +75,11 @@ func (c *column) add(from, until int64, delta int32) {
 
 // addToSteps changes the steps in [first, end). Whole blocks change lazily.
 func (c *column) addToSteps(first, end cursor, delta int32) {
-	for b := first.block; b <= end.block; b++ {
+	inner := c.bounds[min(first.block+1, end.block):end.block]
+	for b := range inner {
+		inner[b].shift(delta)
+	}
+	for b := first.block; b <= end.block; b += len(inner) + 1 {
 		lo, hi := c.part(b, first, cursor{end.block, end.step - 1})
 		if hi-lo == c.blocks[b].steps {
 			c.bounds[b].shift(delta)

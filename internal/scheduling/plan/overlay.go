@@ -17,11 +17,7 @@ func (p *Pass) With(o *Overlay, other *Timeline, look func()) {
 		sum.forget()
 	} else {
 		sum.Borrow(&p.Timeline, p.start)
-		for class, own := range sum.own[:len(sum.columns)] {
-			own.setToSum(p.columns[class], other.columns[class], p.start)
-			sum.columns[class] = own
-			p.Looks += own.steps() / cellsPerLook
-		}
+		p.Looks += sum.addToBorrowed(other) / cellsPerLook
 	}
 	before := sum.version()
 	p.trade(sum)
@@ -30,6 +26,23 @@ func (p *Pass) With(o *Overlay, other *Timeline, look func()) {
 	p.redo(sum.journal[before.edits:])
 	p.forget()
 	o.other, o.upTo = other, p.version()
+}
+
+// Plus returns a new timeline, with another's counts added.
+func (t *Timeline) Plus(other *Timeline) *Timeline {
+	sum := &Timeline{}
+	sum.borrow(t)
+	sum.addToBorrowed(other)
+	return sum
+}
+
+// addToBorrowed is for a timeline that has changed nothing since it borrowed.
+func (t *Timeline) addToBorrowed(other *Timeline) (steps int) {
+	for class, own := range t.own[:len(t.columns)] {
+		own.setToSum(t.columns[class], other.columns[class], t.start)
+		t.columns[class], steps = own, steps+own.steps()
+	}
+	return steps
 }
 
 // trade exchanges all but the count of looks.

@@ -51,11 +51,10 @@ func (g gap) gainsFrom(s Span) bool {
 	})
 }
 
-// soonest returns the first time, to the millisecond, from which the gap is filled once some spans are off its line. That is plan.Never if it is after last.
-func (g gap) soonest(lifted []Span, last int64) int64 {
+// soonest returns the first time, to the millisecond, from which the gap is filled once another line is added to its own. That is plan.Never if it is after last.
+func (g gap) soonest(freed *plan.Timeline, last int64) int64 {
 	const step = int64(time.Millisecond)
-	swap(g.line, lifted, nil)
-	defer swap(g.line, nil, lifted)
+	g.line = g.line.Plus(freed)
 	first, steps := g.from, int((max(0, min(last, g.until-step)-g.from)+step-1)/step)+1
 	found := sort.Search(steps, func(i int) bool {
 		g.from = first + int64(i)*step
@@ -73,6 +72,9 @@ const mostTries = 4096
 // cheapest returns the victims that fill the gap with the least loss of work, and the nodes that it then has.
 // Those are nil if all are too few. It takes them by price, and leaves the line as it was.
 func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
+	if g.beginsTooSoon(victims) {
+		return nil, nil
+	}
 	s := selection{gap: g, tries: mostTries}
 	lacks := g.lacks()
 	filled := lacks == 0
@@ -100,6 +102,25 @@ func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
 	}
 	s.extend(nil, 0, 0)
 	return g.spareSome(s.best)
+}
+
+// beginsTooSoon reports whether too few of some victims could be gone by the gap's first instant.
+func (g gap) beginsTooSoon(victims []Victim) bool {
+	free := g.line.Free(g.from, g.from, nil)
+	for _, v := range victims {
+		for _, s := range v.Spans {
+			if s.From > g.from {
+				continue
+			}
+			for lot, n := range s.Take {
+				free[lot] += n
+			}
+			if plan.Enough(g.needs, free) {
+				return false
+			}
+		}
+	}
+	return !plan.Enough(g.needs, free)
 }
 
 // price is the loss for each node that is freed here.

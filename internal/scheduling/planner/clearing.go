@@ -125,7 +125,7 @@ func (p *Planner) clearHold(h *Hold, now int64) (wait time.Duration) {
 	if take != nil && claim.ClearBy == 0 {
 		swap(own.line, nil, p.unclearedSpans(h))
 		own.needs = exactly(take)
-		wait = own.patience(chosen, victims, now)
+		wait = p.patience(own, chosen, victims, now)
 	}
 	if news := chosen != nil || !claim.Cleared; take != nil && wait <= 0 && news {
 		p.clearing.evictor.Clear(h, take, chosen)
@@ -187,7 +187,7 @@ func (p *Planner) chooseVictims(h *Hold, own gap, victims []Victim) (chosen []Vi
 			last = max(last, v.goneAt())
 		}
 		own.needs = p.anyNodes(h, nil)
-		if own.from = own.soonest(toldIn(0, victims), last); own.from == plan.Never {
+		if own.from = own.soonest(p.stacked(toldIn(0, victims), nil), last); own.from == plan.Never {
 			return nil, nil
 		}
 		chosen, take = own.cheapest(victims)
@@ -216,12 +216,12 @@ func (g gap) withSpares(chosen []Victim, take []int32, victims []Victim) []Victi
 
 // patience returns how long the chosen may run on before the next look, or zero if they must be told now. The gap's
 // line has every hold, since others that have yet to be cleared may count on the same victims.
-func (g gap) patience(chosen, victims []Victim, now int64) time.Duration {
+func (l *layers) patience(g gap, chosen, victims []Victim, now int64) time.Duration {
 	for _, v := range chosen {
 		now = max(now, v.goneAt())
 	}
 	for wait := time.Duration(g.from-now) - tellingTime; wait >= clearingPause; wait /= 2 {
-		if g.soonest(toldIn(wait+tellingTime, victims), g.from) != plan.Never {
+		if g.soonest(l.stacked(toldIn(wait+tellingTime, victims), nil), g.from) != plan.Never {
 			return wait
 		}
 	}

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -175,4 +176,31 @@ func (l *layers) MayStay(take []int32, from, latest int64) int64 {
 		free := l.base.Free(from, from+int64(more)+1, nil)
 		return !slices.EqualFunc(take, free, func(taken, left int32) bool { return taken == 0 || taken <= left })
 	}))
+}
+
+// stacked returns a line on which only some spans are free, less some others. It goes in order of time, so each changes only the last step.
+func (l *layers) stacked(free, taken []Span) *plan.Timeline {
+	type edge struct {
+		at   int64
+		sign int32
+		take []int32
+	}
+	edges := make([]edge, 0, 2*(len(free)+len(taken)))
+	for i, spans := range [...][]Span{free, taken} {
+		for _, s := range spans {
+			if sign := int32(1 - 2*i); s.From < s.Until {
+				edges = append(edges, edge{s.From, sign, s.Take}, edge{s.Until, -sign, s.Take})
+			}
+		}
+	}
+	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
+	line := l.blankLine()
+	for _, e := range edges {
+		for lot, n := range e.take {
+			if n != 0 {
+				line.Add(int32(lot), e.at, plan.Never, e.sign*n)
+			}
+		}
+	}
+	return line
 }

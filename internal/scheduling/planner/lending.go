@@ -220,7 +220,5 @@ func (l *layers) less(spans, others []Span, now int64) []Span {
 	if others == nil {
 		return spans
 	}
-	line := l.blankLine()
-	swap(line, spans, others)
-	return clipToFree(line, l.everything(now))
+	return clipToFree(l.stacked(spans, others), l.everything(now))
 }

@@ -98,9 +98,8 @@ type evictable struct {
 
 func (p *Planner) evictable(now int64) evictable {
 	if p.memo.evictable == nil {
-		e := &evictable{p.uncovered(toldIn(tellingTime, p.listVictims(now)), p.reservations.list, now), p.blankLine()}
-		swap(e.line, e.spans, nil)
-		p.memo.evictable = e
+		spans := p.uncovered(toldIn(tellingTime, p.listVictims(now)), p.reservations.list, now)
+		p.memo.evictable = &evictable{spans, p.stacked(spans, nil)}
 	}
 	return *p.memo.evictable
 }
