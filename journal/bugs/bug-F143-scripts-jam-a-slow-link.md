@@ -11,6 +11,8 @@ A cluster begins with 512 KiB of scripts on their way. That grows to 8 MiB while
 
 **Not chosen.** One window for all agents would let a few dead ones hold up every other script.
 
-**Cost.** A script of 1 MB takes five more round trips, and one that meets a link as it fails is a second later. An ordinary job's script must still cross its link within the 4 s of a start.
+**Cost.** A script of 1 MB takes five more round trips, and one that meets a link as it fails is a second later.
+
+**Still open.** An ordinary job's script must cross within the 4 s of its start, and a new session sends it again even after that. At 3 Mbit/s behind relays, scripts of 1 MB still jammed the link. `TestAJobStartsThoughItsScriptTakesFiveSecondsToCross` is expected to fail.
 
 **Tests:** `TestAgentsKeepTheirSessionsWhileScriptsShareANarrowLink` and `TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime`.

@@ -1,12 +1,14 @@
 package child
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/planner"
 )
@@ -71,12 +73,16 @@ func (r *rig) holdTogether(parts []*wire.Part, start, clearBy int64) (placed int
 	return placed
 }
 
-func TestTheHoldsOfABatchShareOneCountOfTheTenants(t *testing.T) {
-	const reserved, tenants, others = 200, 256, 100
-	r := rigOf(t, crowdedSite)
+func (r *rig) reserveNodes(reserved int32) {
 	r.tell(&wire.ToChild{Body: &wire.ToChild_Reserve{Reserve: &wire.Reserve{Number: 1, Reservations: []*wire.Reserved{{
 		Name: "v", User: "u", Granted: true, Begins: []int64{at(0)}, Length: int64(time.Hour), Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: reserved}},
 	}}}}})
+}
+
+func TestTheHoldsOfABatchShareOneCountOfTheTenants(t *testing.T) {
+	const reserved, tenants, others = 200, 256, 100
+	r := rigOf(t, crowdedSite)
+	r.reserveNodes(reserved)
 	counted := r.takeCensus()
 	placed := r.holdTogether(r.crowd(tenants+others, func(i int, part *wire.Part) {
 		if i < tenants {
@@ -146,5 +152,29 @@ func TestALongBatchRefusesHoldsThatTheNextTakes(t *testing.T) {
 			t.Fatalf("batch %d placed %d of %d holds", batch, placed, len(parts))
 		}
 		parts = parts[placed:]
+	}
+}
+
+func TestABatchDoesNotCountAgainTheTenantsAndVictimsThatHaveNotChanged(t *testing.T) {
+	const batches = 20
+	for name, change := range map[string]func(int, *wire.Part){
+		"tenants": func(_ int, part *wire.Part) { part.Reservation = "v" },
+		"victims": func(_ int, part *wire.Part) { part.Evicts = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := rigOf(t, crowdedSite)
+			if name == "tenants" {
+				r.reserveNodes(batches)
+			}
+			counted := r.takeCensus()
+			for _, part := range r.crowd(batches, change) {
+				r.holdTogether([]*wire.Part{part}, at(1000), 0)
+			}
+			var err error
+			if counted.lists >= batches {
+				err = fmt.Errorf("all were listed %d times", counted.lists)
+			}
+			knownbug.Expect(t, "an array among tens of thousands of tenants or victims", err)
+		})
 	}
 }

@@ -1,6 +1,7 @@
 package child
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/coretest"
+	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/timers"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/fleet"
@@ -63,4 +65,17 @@ func TestNoMoreScriptsAreOnTheirWayThanTheLinkCarriesInTime(t *testing.T) {
 			t.Errorf("a wide link is given only %d bytes", d.limit())
 		}
 	}
+}
+
+func TestAJobStartsThoughItsScriptTakesFiveSecondsToCross(t *testing.T) {
+	r, s := newRig(t), spec("ann", 1, 100, 100)
+	s.Pieces[0].Script = &tuttiv1.Script{Text: strings.Repeat("#", jobspec.MaxScript)}
+	coretest.Call(r.Child, "admin", &tuttiv1.SubmitRequest{Spec: s})
+	r.host.Settle(r.Child)
+	order := r.host.Drain()[0].Message.GetToAgent().GetStart()
+	var err error
+	if open := time.Duration(order.GetWindow().GetCloses() - order.GetWindow().GetOpens()); order.GetTask().GetScript() != nil && open < 5*time.Second {
+		err = fmt.Errorf("the script goes in an order that is good for only %v", open)
+	}
+	knownbug.Expect(t, "a link that can hardly carry one script", err)
 }
