@@ -144,6 +144,7 @@ func TestALongBatchRefusesHoldsThatTheNextTakes(t *testing.T) {
 	r.agent.Connected(core.Peer{Group: 1})
 	r.Connected(parent)
 	r.settle()
+	r.reserveNodes(1)
 	env.tick = time.Millisecond
 	parts := r.crowd(200, func(int, *wire.Part) {})
 	for batch := 0; len(parts) > 0; batch++ {

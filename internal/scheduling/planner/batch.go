@@ -29,7 +29,7 @@ type roomKey struct {
 // A batch is long once it has taken leastSteps costly steps, and longBatch has passed since the first. A simulated one takes no time.
 const (
 	leastSteps = 4
-	longBatch  = 100 * time.Millisecond
+	longBatch  = 40 * time.Millisecond
 )
 
 type stride struct {

@@ -75,7 +75,7 @@ func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
 	if g.beginsTooSoon(victims) {
 		return nil, nil
 	}
-	s := selection{gap: g, tries: mostTries}
+	s := selection{gap: g}
 	lacks := g.lacks()
 	filled := lacks == 0
 	for ; !filled && len(victims) > 0; victims = victims[1:] {
@@ -100,6 +100,9 @@ func (g gap) cheapest(victims []Victim) (chosen []Victim, take []int32) {
 			s.victims = append(s.victims, victims[0])
 		}
 	}
+	// The search varies only the last few, which matter less among many.
+	const few = 16
+	s.tries = min(mostTries, len(s.best)+mostTries/(1+len(s.best)/few))
 	s.extend(nil, 0, 0)
 	return g.spareSome(s.best)
 }

@@ -206,7 +206,7 @@ func without(holds []*Hold, h *Hold) []*Hold {
 // refused only for nodes that are really taken. Lower holds that have those are displaced.
 // Or it is refused in a long batch, and the parent asks again.
 func (p *Planner) Choose(spec *wire.Part, h *Hold, start int64) *Claim {
-	if !spec.Booked && !p.MayStep() {
+	if costly := spec.Evicts || p.reservations.list != nil; costly && !spec.Booked && !p.MayStep() {
 		return nil
 	}
 	if !p.memo.laid && (h != nil || p.memo.rooms[roomKey{spec.Reservation, false}] == nil) {
