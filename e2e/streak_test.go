@@ -55,3 +55,21 @@ func TestANodeThatFailsOneUsersScriptsInARowIsTakenOut(t *testing.T) {
 	}
 	knownbug.Expect(t, "A node can fail one user's jobs in a row", wrong)
 }
+
+func TestScriptsThatFailEverywhereTakeNoNodeOut(t *testing.T) {
+	s := newSiteWithBadNode(t, 1, "unshare -m") // None is bad, but only root can run two users' scripts.
+	submit := func(user, exclude, script string) uint64 {
+		spec := s.spec(1, 3*time.Minute, script)
+		spec.User, spec.Pieces[0].Exclude, spec.Pieces[0].Script.Dir, spec.Pieces[0].Script.Output = user, exclude, "/", os.DevNull
+		return s.submit(spec).Id
+	}
+	submit("root", "ash[2-4]", "sleep 180")
+	s.finish(submit("root", "ash[3-4]", "false"), tuttiv1.State_STATE_FAILED)
+	s.finish(submit("nobody", "ash2", "false"), tuttiv1.State_STATE_FAILED)
+	for range 5 {
+		s.finish(submit("nobody", "ash[3-4]", "false"), tuttiv1.State_STATE_FAILED)
+	}
+	if drains := s.drainsOfAsh(); drains != nil {
+		t.Errorf("the drains are %q", drains)
+	}
+}

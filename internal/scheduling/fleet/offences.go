@@ -81,7 +81,7 @@ func (f *Fleet) takeOut(nodes []int32, reason string) {
 		if widespread || now.Sub(core.Time(record.At)) > sentence(record.Count)+goodConduct {
 			record.Count = 0
 		}
-		if !widespread && !isUsersLaunch(reason) {
+		if !widespread && !isUsersLaunch(reason) && reason != streakReason {
 			record.Count++
 		}
 		if record.At, record.Least = int64(now), 0; blind || reason == streakReason {
