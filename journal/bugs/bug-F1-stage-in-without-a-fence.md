@@ -10,6 +10,6 @@
 
 **Cost.** Such a job waits up to about 35 s. Stage-ins are frozen in a longer outage of their scheduler.
 
-**What failed.** The first version told a stage-in of its nodes' CPUs, so its watchdog took it for a script with other shares. It could not reach those, and so turned a timeout near the fence into a node's failure: a command that outlasted its limit was tried for ever. `TestNoPieceStartsUnlessItsPrepareCommandSucceeds` caught that. A command that an outage froze until its limit was also taken to have timed out, which failed its job. It is now tried again.
+**What failed.** The first version told a stage-in of its nodes' CPUs, so its watchdog took it for a script with other shares. It could not reach those, and so turned a timeout near the fence into a node's failure: a command that outlasted its limit was tried for ever. `TestNoPieceStartsUnlessItsPrepareCommandSucceeds` caught that. A command that an outage froze until its limit or its own timeout also failed its job. Any that fails after a freeze is now tried again.
 
 **Test.** `TestAStageInOnASilentMachineHasStoppedBeforeItsJobGoesOn`, `TestAStageInThatIsFrozenUntilItsLimitHasNotTimedOut`.

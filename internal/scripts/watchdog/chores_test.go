@@ -62,3 +62,14 @@ func TestThePrologOfAnAgentOfFormat6IsNotToldOfAgain(t *testing.T) {
 		t.Errorf("it is told as %q", words)
 	}
 }
+
+func TestAStageInThatFailsAfterAFreezeIsNotBlamed(t *testing.T) {
+	job := newRig(t, "true").order
+	job.Task.Script.Prepare, job.Task.PrepareLimit = "sleep 8; exit 1", int64(time.Minute)
+	chore := &wire.Chore{Kind: wire.Chore_KIND_STAGE, Job: job, Limit: job.Task.PrepareLimit, Fence: int64(Now().Add(6 * time.Second))}
+	fences := make(chan int64, 1)
+	time.AfterFunc(12*time.Second, func() { fences <- int64(Now().Add(time.Minute)) })
+	if trouble := new(Scripts).runStageIn(t.Context(), t.TempDir(), chore, stageOrder(chore, nil), fences); !jobspec.Lost(chore.End.Outcome) {
+		t.Errorf("it is blamed: %s", trouble)
+	}
+}

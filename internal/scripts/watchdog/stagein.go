@@ -90,7 +90,7 @@ func stageTrouble(chore *wire.Chore, end *wire.ShareState) string {
 	switch {
 	case end.Outcome == wire.Outcome_OUTCOME_COMPLETED:
 		return ""
-	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT && agent.FrozenFor(end, Now()) > 0:
+	case agent.FrozenFor(end, Now()) > 0: // That may be why it failed.
 		end.Outcome = wire.Outcome_OUTCOME_NODE_FAILURE
 		return "it was frozen for some of its time, for want of word from its scheduler"
 	case end.Outcome == wire.Outcome_OUTCOME_TIMEOUT:
