@@ -1,6 +1,6 @@
 # Order that cannot be kept
 
-Seven [known issues](../docs/known-issues.md#bugs) of order and appointments stay. For each, this says what any fix would have to give up, and how far it could still be narrowed. A model made the arguments.
+Seven [known issues](../README.md#known-issues) of order and appointments stay. For each, this says what any fix would have to give up, and how far it could still be narrowed. A model made the arguments.
 Their tests stay as expected failures.
 
 ## A promise that another layout would keep
