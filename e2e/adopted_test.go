@@ -38,7 +38,7 @@ func TestARestoredClusterAdoptsTheJobsThatBeganAfterItsBackup(t *testing.T) {
 	sh.run(0, "up")
 	s.finish(ends, tuttiv1.State_STATE_COMPLETED)
 	sh.run(0, "release", "--restored")
-	if job := s.await(runs, "its return", inState(tuttiv1.State_STATE_RUNNING)); job.Spec.Limit != 7200 || job.Attempt != 1 {
+	if job := s.await(runs, "its return", inState(tuttiv1.State_STATE_RUNNING)); job.Spec.Limit != 7200 || job.Attempt-job.FalseStarts != 1 {
 		t.Errorf("it came back as %v", job)
 	}
 	sh.run(0, "restart")
@@ -77,7 +77,7 @@ func TestARestoredClusterAdoptsTheJobsThatBeganAgainAfterItsBackup(t *testing.T)
 	}
 	job := s.finish(restarted, tuttiv1.State_STATE_COMPLETED)
 	used := 2 * (job.Ended - job.Summary.Start)
-	if s.wantCharge(job, used-4, used+2); job.Attempt != 1 || used < 6 {
+	if s.wantCharge(job, used-4, used+2); job.Attempt-job.FalseStarts != 1 || used < 6 {
 		t.Errorf("it ended as %v", job)
 	}
 }

@@ -16,6 +16,8 @@ A restored cluster left each later start as a stray: alive, unknown to its job, 
 An inventory tells each share's attempt, count of restarts, window and limit. The latest start of a job wins, and ends any earlier run with no fence, since no scheduler
 orders it while that may be running. A start that is not whole within the node timeout is killed, and the restore's fence counts from then.
 
+The first version left out the count of false starts, so an adopted job could show a restart that it never had. A run of the tests on busy cores showed that.
+
 ## What is not adopted
 
 - A start that was told to stop. Nothing says whether for a cancel or a restart, so its job stays held.

@@ -45,3 +45,17 @@ func TestAJobOfWhichOnlyAPartIsFoundAfterARestoreIsStoppedAndNotRunAgain(t *test
 	s.wantAllAt(340, tuttiv1.State_STATE_COMPLETED, all)
 	s.wantAllAt(340, tuttiv1.State_STATE_PENDING, id)
 }
+
+func TestAnAdoptedJobsFalseStartIsNoRestart(t *testing.T) {
+	s := machines(t)
+	s.restore("a", 5, 40, 45)
+	s.RunUntil(1)
+	id := s.submitTo(clusterA, &tuttiv1.JobSpec{Limit: 3600, Held: true, NoRequeue: true, Pieces: []*tuttiv1.Piece{{Cluster: "a", Nodes: 4}}})
+	s.RunUntil(10)
+	s.silence(trace.Isolate, "a1", 10)
+	ask[*tuttiv1.UpdateResponse](s, "a", &tuttiv1.UpdateRequest{Id: id, Held: new(false)})
+	s.wantAllAt(60, tuttiv1.State_STATE_RUNNING, id)
+	if job := ask[*tuttiv1.GetResponse](s, "a", &tuttiv1.GetRequest{Id: id}).Job; job.Attempt != 2 || job.FalseStarts != 1 {
+		t.Errorf("it came back as %v", job)
+	}
+}

@@ -3487,7 +3487,8 @@ type ShareState_Origin struct {
 	// Lead says that it was given the script.
 	Lead bool `protobuf:"varint,5,opt,name=lead,proto3" json:"lead,omitempty"`
 	// Recruit says that it joined a run that had started.
-	Recruit       bool `protobuf:"varint,6,opt,name=recruit,proto3" json:"recruit,omitempty"`
+	Recruit       bool   `protobuf:"varint,6,opt,name=recruit,proto3" json:"recruit,omitempty"`
+	FalseStarts   uint32 `protobuf:"varint,7,opt,name=false_starts,json=falseStarts,proto3" json:"false_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3562,6 +3563,13 @@ func (x *ShareState_Origin) GetRecruit() bool {
 		return x.Recruit
 	}
 	return false
+}
+
+func (x *ShareState_Origin) GetFalseStarts() uint32 {
+	if x != nil {
+		return x.FalseStarts
+	}
+	return 0
 }
 
 var File_tutti_wire_agent_proto protoreflect.FileDescriptor
@@ -3788,7 +3796,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\x8c\f\n" +
+	"unconfined\"\xaf\f\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3838,14 +3846,15 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x05limit\x18\x99\x02 \x01(\x03R\x05limit\x12 \n" +
 	"\vfixed_limit\x18\xb1\a \x01(\bR\n" +
 	"fixedLimit\x126\n" +
-	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xae\x01\n" +
+	"\x06origin\x18\xb2\a \x01(\v2\x1d.tutti.wire.ShareState.OriginR\x06origin\x1a\xd1\x01\n" +
 	"\x06Origin\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12\x1a\n" +
 	"\brestarts\x18\x02 \x01(\rR\brestarts\x12*\n" +
 	"\x06window\x18\x03 \x01(\v2\x12.tutti.wire.WindowR\x06window\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x12\n" +
 	"\x04lead\x18\x05 \x01(\bR\x04lead\x12\x18\n" +
-	"\arecruit\x18\x06 \x01(\bR\arecruit\"U\n" +
+	"\arecruit\x18\x06 \x01(\bR\arecruit\x12!\n" +
+	"\ffalse_starts\x18\a \x01(\rR\vfalseStarts\"U\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rPHASE_WAITING\x10\x01\x12\x11\n" +

@@ -129,7 +129,7 @@ func originOf(order *wire.StartShare) *wire.ShareState_Origin {
 	}
 	task := order.Task
 	return &wire.ShareState_Origin{
-		Attempt: order.Attempt, Restarts: task.GetRestarts(), Window: order.Window, Limit: task.GetLimit(),
+		Attempt: order.Attempt, FalseStarts: task.GetFalseStarts(), Restarts: task.GetRestarts(), Window: order.Window, Limit: task.GetLimit(),
 		Lead: task.GetScript() != nil, Recruit: task.GetRestarts() > 0 || order.Replaces != "",
 	}
 }

@@ -129,7 +129,7 @@ func (c *Child) adoptFind(j *job, find *fleet.Find) {
 		row.Spec.Limit = limit.Seconds()
 	}
 	row.Ticket, row.Until, row.Restored, row.Unseen = ticket, int64(start), true, find.Rank+1
-	row.Attempt, row.FalseStarts = find.ID.Attempt, min(row.FalseStarts, find.ID.Attempt-1)
+	row.Attempt, row.FalseStarts = find.ID.Attempt, min(find.FalseStarts, find.ID.Attempt-1)
 	c.note(j, "found on its nodes after a restore")
 	j = c.redescribe(j)
 	task, _ := c.taskOf(j)

@@ -20,6 +20,8 @@ func (r *Run) Rank() uint64 { return StartRank(r.ID.Attempt, r.row.ScriptRestart
 type Find struct {
 	ID   RunID
 	Rank uint64
+	// FalseStarts is its job's count as the attempt began.
+	FalseStarts uint32
 	// Since is when the first of it was heard of.
 	Since  core.Time
 	shares map[uint64]*foundShare
@@ -88,7 +90,7 @@ func (all *Finds) add(s *foundShare, now core.Time) {
 	find, rank := all.byJob[job], StartRank(origin.Attempt, origin.Restarts)
 	if find == nil || find.Rank < rank {
 		all.Drop(job)
-		find = &Find{ID: RunID{Job: job, Attempt: origin.Attempt}, Rank: rank, Since: now, shares: map[uint64]*foundShare{}}
+		find = &Find{ID: RunID{Job: job, Attempt: origin.Attempt}, Rank: rank, FalseStarts: origin.FalseStarts, Since: now, shares: map[uint64]*foundShare{}}
 		all.byJob[job] = find
 	}
 	if find.Rank == rank {
