@@ -3,7 +3,9 @@ package bridge
 import (
 	"cmp"
 	"hash/fnv"
+	"slices"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
 )
@@ -29,13 +31,40 @@ type admission struct {
 	seen, refused core.Time
 }
 
+// A hurdle is what a part is admitted by. The partitions are known at once, and the rest only with some probe.
+type hurdle uint8
+
+const (
+	byPartitions hurdle = iota
+	byAccounting
+)
+
+// vet says why Slurm would not start a part, and whether that fails it.
+func (l *line) vet(spec *wire.Part) (final bool, _ error) {
+	inLine := l.parts[spec.Job] != nil
+	if err := l.view.admitPieces(spec); err != nil {
+		return isRefusal(err) && l.admitted.refuse(spec, byPartitions), err
+	} else if inLine {
+		l.admitted.add(spec, byPartitions)
+	}
+	if err := cmp.Or(l.view.admit(spec), l.probeFailure(spec)); err != nil {
+		return isRefusal(err) && l.admitted.refuse(spec, byAccounting), err
+	}
+	// Another of its owner's probes may have shown its limits.
+	unchecked := func(piece *tuttiv1.Piece) bool { return l.view.limitsOf(spec, piece) == nil }
+	if inLine && (l.probeJob(spec) != nil || !slices.ContainsFunc(spec.Pieces, unchecked)) {
+		l.admitted.add(spec, byAccounting)
+	}
+	return false, nil
+}
+
 // admissionKey tells a workflow's choices apart. It leaves the time limit out, so that an owner can take back a change to that.
-func admissionKey(spec *wire.Part) core.Key {
+func admissionKey(spec *wire.Part, by hurdle) core.Key {
 	sum := fnv.New64a()
 	for _, p := range spec.Pieces {
 		sum.Write([]byte(digest(p.Nodes, p.Cpus, p.Gpus, p.GpuType, p.Memory, p.Storage, p.Features, p.Account, p.Partition, p.Qos)))
 	}
-	return core.NumberKey(tableAdmitted, spec.Job, sum.Sum64())
+	return core.NumberKey(tableAdmitted, spec.Job, sum.Sum64(), uint64(by))
 }
 
 func (all *admitted) load(key core.Key, job uint64) {
@@ -44,8 +73,8 @@ func (all *admitted) load(key core.Key, job uint64) {
 }
 
 // add notes that Slurm would run a part.
-func (all *admitted) add(spec *wire.Part) {
-	key := admissionKey(spec)
+func (all *admitted) add(spec *wire.Part, by hurdle) {
+	key := admissionKey(spec, by)
 	if all.byID[key] == nil {
 		all.load(key, spec.Job)
 		all.keep(all.byID[key], true)
@@ -62,8 +91,8 @@ func (all *admitted) keep(a *admission, saved bool) {
 }
 
 // refuse notes that it would not, and reports whether that fails the part.
-func (all *admitted) refuse(spec *wire.Part) bool {
-	a, now := all.byID[admissionKey(spec)], all.env.Now()
+func (all *admitted) refuse(spec *wire.Part, by hurdle) bool {
+	a, now := all.byID[admissionKey(spec, by)], all.env.Now()
 	if a == nil {
 		return true
 	}

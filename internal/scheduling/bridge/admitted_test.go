@@ -89,3 +89,21 @@ func TestAJobThatSlurmEndsBeforeItsOwnLimitWasNotSuspended(t *testing.T) {
 		f.wantEnd(want, "Slurm's timeout")
 	}
 }
+
+func TestAPartWithNoPlaceForItsProbeAlsoWaitsForItsPartition(t *testing.T) {
+	r := newRig(t)
+	quoteAll := func() {
+		for n := range uint64(maxProbes + 4) {
+			part := partOf(1000+1000*n, 1)
+			part.Limit *= int64(30 + n)
+			r.quote(part)
+			r.until(r.env.Time.Sub(zero).Seconds() + 1)
+			if q := last(r, (*wire.ToParent).GetQuote); q.Refused {
+				t.Fatalf("the quote is %v", q)
+			}
+		}
+	}
+	quoteAll()
+	r.slurm.state.MaxLimit = 10 * time.Minute
+	quoteAll()
+}

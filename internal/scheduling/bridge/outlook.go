@@ -70,15 +70,9 @@ func (l *line) lookFromLine(spec *wire.Part) outlook {
 	} else if why := l.obstacle(); why != "" {
 		return outlook{reason: why}
 	}
-	now, err := l.env.Now(), l.view.admit(spec)
-	if err == nil {
-		err = l.probeFailure(spec)
-	}
-	if err != nil {
-		return outlook{reason: err.Error(), refused: isRefusal(err) && l.admitted.refuse(spec)}
-	}
-	if l.parts[spec.Job] != nil && l.probeJob(spec) != nil {
-		l.admitted.add(spec)
+	now := l.env.Now()
+	if final, err := l.vet(spec); err != nil {
+		return outlook{reason: err.Error(), refused: final}
 	}
 	if err := l.book.withinLimitsNow(spec); err != nil {
 		return outlook{reason: err.Error()}

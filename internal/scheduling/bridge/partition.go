@@ -97,8 +97,8 @@ func (v *view) least(piece *tuttiv1.Piece) int32 {
 	return max(piece.Nodes, min(piece.MaxNodes, int32(v.partitionOf(piece).MinNodes)))
 }
 
-// admit says why Slurm would take a part and not start it. That is a Refusal if it never would.
-func (v *view) admit(spec *wire.Part) error {
+// admitPieces says why a part's partitions would not start it. That is a Refusal if they never would.
+func (v *view) admitPieces(spec *wire.Part) error {
 	if !v.covers(spec) {
 		return errors.New("Slurm has yet to describe its partition") //nolint:staticcheck // It is a name.
 	}
@@ -107,6 +107,11 @@ func (v *view) admit(spec *wire.Part) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// admit does the same for the accounting and the switches, once the partitions would.
+func (v *view) admit(spec *wire.Part) error {
 	if err := v.everWithinLimits(spec); err != nil {
 		return err
 	} else if v.layouts(spec) == nil {

@@ -40,7 +40,7 @@ func (g *guest) charge(report *wire.Report) {
 	switch {
 	case i >= 0:
 		row.Charges[i].NodeSeconds = used
-	case used == 0 && !failedToStage(report):
+	case used == 0 && !failedToStage(report) && !cameToItsEnd(report):
 		return
 	case report.Attempt > g.lastCharged():
 		row.Charges = append(row.Charges, &rows.Guest_Charge{Attempt: report.Attempt, NodeSeconds: used})

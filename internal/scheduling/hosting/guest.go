@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tutti/api/tuttiv1"
 	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
@@ -156,6 +157,17 @@ func (g *guest) evict() {
 		g.pass(&wire.ToChild{Body: &wire.ToChild_Release{Release: release}})
 	}
 	g.dequeue()
+	g.tellDismissal()
+}
+
+// tellIfParted has a home do without a guest that has completed, since it is about to lose the link for good.
+func (g *guest) tellIfParted() {
+	if g.partnership.GetState() == tuttiv1.Partner_STATE_ENDED && g.row.Dismissed == "" && !g.active() {
+		g.tellDismissal()
+	}
+}
+
+func (g *guest) tellDismissal() {
 	if g.state == open {
 		dismissal := &wire.News_Dismissal{Job: g.row.HomeJob, Reason: dismissedByHost}
 		g.env.Send(g.peer(), g.wrap(&wire.News{Body: &wire.News_Dismissal_{Dismissal: dismissal}}))

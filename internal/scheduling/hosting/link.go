@@ -179,6 +179,7 @@ func (l *link) takeStock(inventory *wire.Inventory) {
 		if g.row.Dismissed != "" {
 			g.evict()
 		}
+		g.tellIfParted()
 		g.closeIfOver()
 	}
 }

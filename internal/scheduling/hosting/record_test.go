@@ -162,8 +162,14 @@ func TestAPartingSparesAWorkflowWhoseGuestHasCompleted(t *testing.T) {
 				t.Errorf("the guest is %v, and its site %v", guest, p.host.partner())
 			}
 			part(p)
-			p.wait(20 * time.Second)
+			if p.wait(20 * time.Second); how == "the host ends it" {
+				p.garble = func(*wire.ToPartner) []*wire.ToPartner { return nil }
+				p.home.newLeader(siteFile)
+			}
 			p.home.want(id, running)
+			if jobs := p.home.call(p.home.parent, &tuttiv1.ListRequest{}).(*tuttiv1.ListResponse).Jobs; jobs[0].State != running {
+				t.Errorf("the listing has %v", jobs)
+			}
 			p.wait(time.Minute)
 			p.home.want(id, completed)
 		})
@@ -241,6 +247,7 @@ func TestAHeldGuestEndsThoughItsWorkflowWasCancelledInACut(t *testing.T) {
 func TestAGuestsVerdictIsThatOfWhatFailed(t *testing.T) {
 	for _, report := range []*wire.Report{
 		{Fatal: true, Reason: jobspec.StageFailed + " on petrel1", StageIns: []*wire.RunStatus{{Nodes: "petrel1", NodeSeconds: new(1.0)}}},
+		{Pieces: []*wire.RunStatus{{Ended: 1e9, Outcome: wire.Outcome_OUTCOME_FAILED}}},
 		{Pieces: []*wire.RunStatus{
 			{Started: 1, Ended: 1e9, Outcome: wire.Outcome_OUTCOME_FAILED, Released: true}, {Piece: 1, Started: 1, Ended: 1e9, Outcome: wire.Outcome_OUTCOME_FAILED},
 		}},

@@ -42,6 +42,7 @@ func (o *home) tendSome() {
 	for _, g := range r.left[:n] {
 		if o.byID[g.row.Id] == g {
 			g.tend()
+			g.tellIfParted()
 		}
 	}
 	if r.left = r.left[n:]; len(r.left) > 0 {

@@ -2,6 +2,7 @@ package parent
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect/v2"
@@ -180,6 +181,9 @@ func (p *Parent) listed(request *tuttiv1.ListRequest, ids []uint64) (live map[ui
 
 // needed reports whether any of the workflows has a part on l.
 func (l *link) needed(workflows map[uint64]*workflow) bool {
+	if l.remote() {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(workflows)), func(id uint64) bool { return l.parts[id] != nil && l.parts[id].needsLink() })
+	}
 	if len(l.parts) < len(workflows) {
 		return meet(l.parts, workflows)
 	}

@@ -47,6 +47,15 @@ func (p served) CancelOn(group int, job uint64, reason string) {
 	}
 }
 
+// recallAllParted is for a new leader.
+func (w *workflow) recallAllParted() {
+	if len(w.row.Parted) > 0 {
+		for _, pt := range w.parts {
+			w.recallParted(pt)
+		}
+	}
+}
+
 // partedLink returns one of w's links whose parting has yet to deal with it, or nil.
 func (w *workflow) partedLink() *link {
 	for _, pt := range w.ways() {
@@ -150,8 +159,8 @@ func (w *workflow) keepCompleted(pt *part) bool {
 
 // recallParted gives a part the report that keepCompleted has saved, if it has.
 func (w *workflow) recallParted(pt *part) {
-	if runs := slices.DeleteFunc(slices.Clone(w.row.Parted), func(run *wire.RunStatus) bool { return !pt.has(run) }); len(runs) > 0 && !pt.ended() {
-		pt.report = &wire.Report{Phase: wire.Phase_PHASE_ENDED, Pieces: runs}
+	if runs := slices.DeleteFunc(slices.Clone(w.row.Parted), func(run *wire.RunStatus) bool { return !pt.has(run) }); len(runs) > 0 && pt.needsLink() {
+		pt.forgone, pt.report = true, &wire.Report{Phase: wire.Phase_PHASE_ENDED, Pieces: runs}
 	}
 }
 

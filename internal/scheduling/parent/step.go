@@ -95,6 +95,7 @@ func (p *Parent) pressing(w *workflow) bool {
 }
 
 func (p *Parent) step(w *workflow) {
+	w.recallAllParted()
 	for l := w.partedLink(); l != nil && p.live[w.id] == w; l = w.partedLink() {
 		if p.doWithout(w, l, l.parting.reason); p.live[w.id] != w {
 			return

@@ -18,7 +18,10 @@ import (
 // earliness is how long a connection waits for the script to listen. Its caller, which was let in at once, will not try again by itself.
 const earliness = 10 * time.Minute
 
-// A caller is gone once its machine has answered rollCalls in a row, with rollCallPause between them.
+// nobody is the caller in a roll call.
+const nobody = -1
+
+// A far end is gone once its machine has answered rollCalls in a row, with rollCallPause between them.
 const (
 	rollCalls     = 6
 	rollCallPause = 5 * time.Second
@@ -39,9 +42,11 @@ func Answer(e *End, visit *wire.Visit, boards Boards) {
 		defer e.dismiss(visit)
 		if conn, err := tether.Lasting(ctx, ways, ways); err == nil {
 			_, _ = conn.Write([]byte{1}) // The session fails too.
-			go e.awaitDeparture(ctx, visit, conn)
+			go e.awaitDeparture(ctx, visit.Hail.From, conn, func() { e.dismiss(visit) })
 			e.serve(e.newSession(conn, func() { e.dismiss(visit) }, false))
 		}
+	case e == nil && visit.Hail.Again && visit.Hail.From != nobody:
+		// The end of a script that is forgotten may still be delivering, and any answer would close its tunnel.
 	case !known:
 		if conn, err := tether.Abroad(context.Background(), ways); err == nil {
 			conn.Close()
@@ -68,15 +73,15 @@ func (e *End) admit(visit *wire.Visit) (_ context.Context, known bool) {
 	return ctx, false
 }
 
-// awaitDeparture ends a tunnel whose caller has lost it, as by a restart. That looks like an outage, until the caller's
+// awaitDeparture ends a tunnel whose far end is gone. That looks like an outage, until the far piece's
 // machine has come to many meetings of its own, and to none of the tunnel's.
-func (e *End) awaitDeparture(ctx context.Context, visit *wire.Visit, conn *tether.Conn) {
+func (e *End) awaitDeparture(ctx context.Context, far int32, conn *tether.Conn, cut func()) {
 	var first time.Time
 	for answers := 0; sleep(ctx, rollCallPause); {
 		if conn.Apart() == 0 {
 			continue
 		}
-		answer, err := tether.Abroad(ctx, e.hail(visit.Hail.From, rand.Text(), true))
+		answer, err := tether.Abroad(ctx, e.hail(nobody, far, rand.Text(), true))
 		if err != nil {
 			answers = 0
 			continue
@@ -85,7 +90,7 @@ func (e *End) awaitDeparture(ctx context.Context, visit *wire.Visit, conn *tethe
 			answers, first = 0, time.Now()
 		}
 		if answers++; answers == rollCalls {
-			e.dismiss(visit)
+			cut()
 		}
 	}
 }

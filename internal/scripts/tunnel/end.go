@@ -118,8 +118,8 @@ func (e *End) giveUpIfAlone() {
 }
 
 // hail returns the ways to a board, at which the job's home will ask a far piece's machine to meet.
-func (e *End) hail(to int32, token string, again bool) []tether.Dialer {
-	hail := &wire.Hail{Job: e.job, Word: e.word, From: e.piece, To: to, Again: again}
+func (e *End) hail(from, to int32, token string, again bool) []tether.Dialer {
+	hail := &wire.Hail{Job: e.job, Word: e.word, From: from, To: to, Again: again}
 	return e.boards(&wire.Passage{Token: token, Abroad: true, Partner: e.partner, Hail: hail})
 }
 

@@ -80,9 +80,10 @@ func (m *mouth) open() (*session, error) {
 func (m *mouth) meet() (*session, error) {
 	token := rand.Text()
 	ctx, cut := context.WithCancel(m.life)
-	conn, err := tether.Lasting(ctx, m.hail(m.to, token, false), m.hail(m.to, token, true))
+	conn, err := tether.Lasting(ctx, m.hail(m.piece, m.to, token, false), m.hail(m.piece, m.to, token, true))
 	if err == nil {
 		if _, refused := io.ReadFull(conn, make([]byte, 1)); refused == nil {
+			go m.awaitDeparture(ctx, m.to, conn, cut)
 			return m.newSession(conn, cut, true), nil
 		}
 		conn.Close()
