@@ -77,24 +77,13 @@ func (r *preparer) begin(p *preparation, task *wire.Task, take []int32) {
 		r.planner.CountNodes(p.owner, p.want)
 	}
 	if take != nil {
-		r.fleet.Enlist(p.berth, r.withoutSpareSlices(take, p.want), task.Exclude)
+		r.fleet.Enlist(p.berth, take, task.Exclude)
 	}
 	r.count(p)
 	r.stir(p)
 	if p.want > 0 && len(r.cluster.Classes) > 1 {
 		r.after(&timers.Timer{}, 0, func() { r.scout(p, task) }) // The rest of this pass's starts go first.
 	}
-}
-
-// withoutSpareSlices leaves those to fill, which names them once the job's own machines are known.
-func (r *preparer) withoutSpareSlices(take []int32, want int32) []int32 {
-	take = slices.Clone(take)
-	for lot := len(take) - 1; lot >= 0 && want > 0; lot-- {
-		if r.cluster.Classes[r.calendar.marks[lot].class].Slices > 0 {
-			take[lot] -= min(take[lot], max(0, planner.Total(take)-want))
-		}
-	}
-	return take
 }
 
 // handOver follows the run's taking its nodes. The rest are its spares.
