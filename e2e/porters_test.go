@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
 	"slices"
 	"strings"
@@ -84,7 +85,14 @@ func TestATunnelsConnectionsOutliveBothAgents(t *testing.T) {
 	home.await(s.id, "the start", inState(tuttiv1.State_STATE_RUNNING))
 	there := s.greet(0, 1)
 	for _, f := range []*facility{home, coast} {
-		check(t, f.kill(ash, "cluster")())
+		restart := f.kill(ash, "cluster")
+		for _, p := range must(f.Folder.Processes())(t) {
+			if p.IsAgent() && f == home { // Those come back with new credentials.
+				f.run(0, "credential", "--process", p.Name(), "--out", p.Credential()+".new")
+				check(t, os.Rename(p.Credential()+".new", p.Credential()))
+			}
+		}
+		check(t, restart())
 		check(t, isEchoed(there, 1<<20))
 	}
 	back := s.greet(1, 0)

@@ -28,7 +28,7 @@ func (d *daemon) runAgent(ctx context.Context) error {
 		return err
 	}
 	defer scripts.Close()
-	if scripts.Host.PorterEnv, err = d.porterEnv(); err != nil {
+	if scripts.Host.PorterEnv, err = d.publishRoute(); err != nil {
 		return err
 	}
 	scripts.UseBoards(d.boards)

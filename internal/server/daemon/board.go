@@ -145,8 +145,13 @@ func (d *daemon) boards(passage *wire.Passage) []tether.Dialer {
 
 // waysTo begins with any replica, so that they share the load.
 func (d *daemon) waysTo(group int, passage *wire.Passage) []tether.Dialer {
-	config, addresses := d.credential.ClientTLS(group), d.credential.Schedulers[group].Addresses
-	config.NextProtos = []string{tether.Protocol}
+	addresses := d.credential.Schedulers[group].Addresses
 	first := rand.IntN(len(addresses))
-	return tether.Dialers(slices.Concat(addresses[first:], addresses[:first]), config, passage)
+	return waysAt(slices.Concat(addresses[first:], addresses[:first]), d.credential, group, passage)
+}
+
+func waysAt(addresses []string, credential *pki.Credential, group int, passage *wire.Passage) []tether.Dialer {
+	config := credential.ClientTLS(group)
+	config.NextProtos = []string{tether.Protocol}
+	return tether.Dialers(addresses, config, passage)
 }

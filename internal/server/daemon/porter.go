@@ -1,55 +1,83 @@
 package daemon
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"time"
 
-	"tutti/internal/contract/core"
 	"tutti/internal/contract/pki"
+	"tutti/internal/contract/tether"
+	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/watchdog"
 	"tutti/internal/upkeep/folder"
 )
 
-// routeName is the variable in which a porter finds its route.
-const routeName = "TUTTI_ROUTE"
+// A porter finds the route of the agent that started it in the variable routeName, and the latest agent's in routeFile.
+const routeName, routeFile = "TUTTI_ROUTE", "route.json"
 
 // A route is what a porter needs in order to call boards in its agent's name.
 type route struct {
 	Folder    folder.Folder
 	Home      folder.Process
-	Addr      core.Addr
-	Directory pki.Directory
+	Group     int
+	Addresses []string
 }
 
-func (d *daemon) porterEnv() ([]string, error) {
+// publishRoute tells the porters that are running, and returns the environment for new ones.
+func (d *daemon) publishRoute() ([]string, error) {
 	site, noSite := filepath.Abs(string(d.Folder))
 	home, noHome := filepath.Abs(string(d.home))
-	own := pki.Directory{Schedulers: make([]pki.Scheduler, d.Addr.Group+1)}
-	own.Schedulers[d.Addr.Group] = d.credential.Schedulers[d.Addr.Group]
-	text, err := json.Marshal(route{folder.Folder(site), folder.Process(home), d.Addr, own})
+	text, err := json.Marshal(route{folder.Folder(site), folder.Process(home), d.Addr.Group, d.credential.Schedulers[d.Addr.Group].Addresses})
+	if err := os.WriteFile(filepath.Join(home, routeFile), text, 0o600); err != nil {
+		d.log.Warn("visits and tunnels that are open keep the replicas' addresses that they have", "cause", err)
+	}
 	return []string{routeName + "=" + string(text)}, errors.Join(noSite, noHome, err)
 }
 
+// boards looks everything up at each call, since a later agent may have another credential, or other replicas.
+func (r route) boards(passage *wire.Passage) (ways []tether.Dialer) {
+	for i := range r.Addresses {
+		ways = append(ways, func(ctx context.Context) (net.Conn, error) {
+			credential, err := pki.Load(r.Home.Credential())
+			if err == nil {
+				err = r.Home.ReadRevoked(r.Folder, credential.Revoked)
+			}
+			if err != nil {
+				return nil, err
+			}
+			return waysAt([]string{r.address(i)}, credential, r.Group, passage)[0](ctx)
+		})
+	}
+	return ways
+}
+
+// address returns the one that now stands for the route's i-th. If their number has changed, that is any.
+func (r route) address(i int) string {
+	var latest route
+	text, _ := os.ReadFile(filepath.Join(string(r.Home), routeFile)) // A full disk may have none.
+	switch {
+	case json.Unmarshal(text, &latest) != nil || len(latest.Addresses) == 0:
+		return r.Addresses[i]
+	case len(latest.Addresses) != len(r.Addresses):
+		i = rand.IntN(len(latest.Addresses))
+	}
+	return latest.Addresses[i]
+}
+
 // RunPorter is the whole of a porter's process. It ends early if its agent's folder is removed.
-func RunPorter() (err error) {
+func RunPorter() error {
 	var r route
 	if err := json.Unmarshal([]byte(os.Getenv(routeName)), &r); err != nil {
 		return errors.New("only an agent starts a porter")
 	}
-	d := &daemon{Config: Config{Addr: r.Addr}}
-	if d.credential, err = pki.Load(r.Home.Credential()); err != nil {
-		return err
-	}
-	d.credential.Directory = r.Directory
-	if err := r.Home.ReadRevoked(r.Folder, d.credential.Revoked); err != nil {
-		return err
-	}
 	done := make(chan error, 1)
-	go func() { done <- watchdog.Carry(d.boards) }()
+	go func() { done <- watchdog.Carry(r.boards) }()
 	for ticks := time.Tick(time.Second); ; {
 		select {
 		case err := <-done:
@@ -59,6 +87,5 @@ func RunPorter() (err error) {
 		if _, err := os.Stat(string(r.Home)); errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		_ = r.Home.ReadRevoked(r.Folder, d.credential.Revoked) // What was read before still holds.
 	}
 }
