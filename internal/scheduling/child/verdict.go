@@ -99,7 +99,7 @@ func (c host) MayYetComplete(id uint64) uint32 {
 	j := c.jobs.get(id)
 	for attempt := j.row.Attempt - 1; attempt > 0 && j.row.Attempt-attempt <= j.row.FalseStarts+1; attempt-- {
 		run := c.fleet.Run(fleet.RunID{Job: id, Attempt: attempt})
-		if run != nil && j.attempt(&rows.ChildLateEnd{Attempt: attempt, FalseStarts: run.FalseStarts(), Run: run.Status}).MayYetComplete() {
+		if run != nil && j.attempt(&rows.ChildLateEnd{Attempt: attempt, FalseStarts: run.FalseStarts(), Run: run.Status}).MayYetComplete(j.row.HasScript || c.lobby.Task(j.spec, j.row.Ticket, 0).Script != nil) {
 			return attempt
 		}
 	}

@@ -74,10 +74,11 @@ func Matters(noRequeue bool, a Attempt) bool {
 }
 
 // MayYetComplete reports whether word of a lost attempt's silent machines could complete its job.
-func (a Attempt) MayYetComplete() bool {
+// Work that is no script is done by all of its nodes, and was stopped on any that were in touch.
+func (a Attempt) MayYetComplete(scripted bool) bool {
 	silent := func(run *wire.RunStatus) bool { return run.GetBasis() == wire.Basis_BASIS_SILENCE && run.Unheard != "" }
 	fellShort := func(run *wire.RunStatus) bool {
-		return !ExitedWithZero(run) && (!silent(run) || run.ScriptEnded != 0 || !MayHaveRun(run))
+		return !ExitedWithZero(run) && (!silent(run) || run.ScriptEnded != 0 || !MayHaveRun(run) || !scripted && run.Unheard != run.Nodes)
 	}
 	return !a.Followed && !a.Waived && !a.Recalled && WishOf(a.Runs...) == wire.Wish_WISH_UNSPECIFIED &&
 		slices.ContainsFunc(a.Runs, silent) && !slices.ContainsFunc(a.results(), fellShort)

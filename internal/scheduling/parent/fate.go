@@ -117,7 +117,7 @@ func (p host) Settle(id uint64, state tuttiv1.State, reason string) {
 // MayYetComplete implements lobby.Host.
 func (p host) MayYetComplete(id uint64) uint32 {
 	for _, loss := range slices.Backward(p.losses[id]) {
-		if p.running.attemptOf(p.live[id], loss).MayYetComplete() {
+		if w := p.live[id]; p.running.attemptOf(w, loss).MayYetComplete(p.running.scriptsOf(w, loss.Runs) != nil) {
 			return loss.Attempt
 		}
 	}
