@@ -26,7 +26,7 @@ func TestScancelTakesTheOnlyPieceOfAJobForTheJob(t *testing.T) {
 
 func TestSrunOutsideAJobHeedsItsVariables(t *testing.T) {
 	run := newSite(t).slurmShell()
-	for setting, want := range map[string]int{"SLURM_NTASKS=3": 3, "SLURM_NNODES=2": 2, "SLURM_DEPENDENCY=afterok:$(sbatch --parsable -p ash --wrap false)": 0} {
+	for setting, want := range map[string]int{"SLURM_NTASKS=3": 3, "SLURM_NNODES=2": 2, "SLURM_NNODES=2 SLURM_NTASKS=1": 1, "SLURM_DEPENDENCY=afterok:$(sbatch --parsable -p ash --wrap false)": 0} {
 		if out, _ := run(setting + " srun -p ash -t 1 echo ran"); strings.Count(out, "ran") != want {
 			t.Errorf("with %s, it said %q", setting, out)
 		}

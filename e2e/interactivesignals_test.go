@@ -76,3 +76,18 @@ func TestACancelledShellLetsItsProgramSaveAndGoesNoFurther(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelledShellRunsItsTrapAndNoOtherCommand(t *testing.T) {
+	s := newSite(t)
+	for i, program := range []string{"trap : TERM; echo $SLURM_JOB_ID > id%d; while :; do sleep 1; done", "echo $SLURM_JOB_ID > id%d; exec sleep 100"} {
+		shell := s.atLogin(strings.Fields("srun -p ash -t 5 --pty bash --norc")...)
+		typed := must(shell.StdinPipe())(t)
+		check(t, shell.Start())
+		must(fmt.Fprintf(typed, "trap 'echo > saved%d' EXIT\nsh -c '"+program+"'; echo > further\n", i, i))(t)
+		s.says(0, "scancel", s.read(fmt.Sprint("id", i)))
+		_ = shell.Wait()
+		if got, _ := s.slurmShell()(fmt.Sprintf("echo saved%d* further*", i)); got != fmt.Sprintf("saved%d further*\n", i) {
+			t.Errorf("%s left %s", program, got)
+		}
+	}
+}

@@ -11,3 +11,5 @@
 **Test.** `TestAnInteractiveCommandHasItsJobsGrace`.
 
 **What a tester then found.** 5a2930ca only put off the hangup, so a cancelled shell went on to its next command, which was an `rm` (T4-2). It also took all that ignores SIGTSTP for a shell, as a program in `$(...)` does (T4-7). `TestACancelledShellLetsItsProgramSaveAndGoesNoFurther` shows both.
+
+**And a second tester.** The halt raced with the program's SIGTERM, and lost 14 times in 20 (T8-1). It is now part of the same walk, which takes parents first. A halted shell also waited without bound, and so was killed before its `EXIT` trap (T8-3). It is hung up 1 s before the grace ends. `TestACancelledShellRunsItsTrapAndNoOtherCommand` has both.

@@ -9,3 +9,5 @@
 **Fix.** It reads the others as options.
 
 **Test.** `TestSrunOutsideAJobHeedsItsVariables`.
+
+**What a tester then found.** With fewer tasks than nodes, the job was made smaller and its step was not (T8-2). Only the job is now given `--nodes`.

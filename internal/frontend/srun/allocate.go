@@ -18,7 +18,7 @@ import (
 
 // Outside a job, an option goes to the job that srun makes if sbatch has it, and also to the step in that job. These are the exceptions.
 var (
-	onlyForJob  = strings.Fields("clusters begin dependency hold constraint exclude immediate test-only time cpus-per-task mem mem-per-cpu mem-per-gpu cpus-per-gpu pty deadline urgent")
+	onlyForJob  = strings.Fields("clusters nodes begin dependency hold constraint exclude immediate test-only time cpus-per-task mem mem-per-cpu mem-per-gpu cpus-per-gpu pty deadline urgent")
 	onlyForStep = strings.Fields("output error input open-mode export wait verbose propagate jobid cpu-freq hint mem-bind no-kill oversubscribe")
 )
 

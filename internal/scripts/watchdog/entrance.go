@@ -13,6 +13,7 @@ import (
 	"tutti/api/tuttiv1"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scheduling/jobspec"
 	"tutti/internal/scripts/jobenv"
 	"tutti/internal/scripts/step"
 )
@@ -69,7 +70,7 @@ func superviseVisit(spec *rows.WatchdogSpec) error {
 	if task.Script.Login {
 		task.Script.Env = append(loginEnvironment(spec, owner), task.Script.Env...)
 	}
-	return tend(func(launch *wire.Launch) {
+	return tend(jobspec.Grace(task, wire.Outcome_OUTCOME_CANCELLED, true), func(launch *wire.Launch) {
 		dirs := []string{string(launch.Dir), task.Script.Dir, owner.HomeDir, "/"}
 		dir := dirs[max(0, slices.IndexFunc(dirs, func(dir string) bool { return unix.Access(dir, unix.X_OK) == nil }))]
 		env, given := environment(spec, owner, dir), step.Words(launch.Env)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"runtime"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/pmix"
@@ -39,7 +40,7 @@ func Main(args []string) error {
 	}
 	switch args[0] {
 	case step.SupervisorWord:
-		return tend(func(*wire.Launch) {})
+		return tend(core.KillGrace, func(*wire.Launch) {})
 	case readerWord:
 		return readFiles()
 	case clerkWord:

@@ -32,6 +32,8 @@ type supervisor struct {
 	wireUp   wireUp
 	// terminal is nil unless the task has one.
 	terminal *os.File
+	// grace is the job's, within which a terminal must be hung up.
+	grace time.Duration
 }
 
 type exit struct {
@@ -40,11 +42,11 @@ type exit struct {
 }
 
 // tend runs the step that standard input describes, and reports on standard output. Complete fills in what the caller could not know.
-func tend(complete func(*wire.Launch)) error {
+func tend(grace time.Duration, complete func(*wire.Launch)) error {
 	terminated, wasTold := notifyShutdown(syscall.SIGTERM)
 	// Catching SIGPIPE outlives the caller, and unlike ignoring it is not inherited.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	s := &supervisor{link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
+	s := &supervisor{grace: grace, link: step.NewLink(os.Stdin, os.Stdout), ranks: map[int]int32{}, wireUp: noWireUp{}}
 	first := &wire.ToTasks{}
 	if s.link.Receive(first) != nil || len(first.GetLaunch().GetTasks()) == 0 {
 		return nil //nolint:nilerr // The caller is gone, or could not reach all of its nodes.
@@ -95,14 +97,14 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 	exits := make(chan exit)
 	go reapAll(exits)
 	var kill, tidy, idle <-chan time.Time
-	spared := false
+	spared, stopped := false, time.Time{}
 	// Many programs give up their own cleaning at a second SIGTERM, so there is one.
 	stop := func(signalled bool) {
 		if kill == nil {
 			kill = time.After(core.KillGrace)
 			if s.terminal != nil {
 				haltShells()
-				idle = time.Tick(idlePoll)
+				idle, stopped = time.Tick(idlePoll), time.Now()
 			}
 			if !signalled {
 				s.tree.signal(syscall.SIGTERM)
@@ -134,7 +136,7 @@ func (s *supervisor) watch(orders <-chan *wire.ToTasks, terminated <-chan os.Sig
 		case <-terminated:
 			stop(true)
 		case <-idle:
-			if s.hangUp() {
+			if s.hangUp(time.Since(stopped)) {
 				idle = nil
 			}
 		case <-tidy:

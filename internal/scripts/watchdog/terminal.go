@@ -9,7 +9,9 @@ import (
 
 	"github.com/creack/pty"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/wire"
+	"tutti/internal/scripts/step"
 )
 
 // endOfInput is what a terminal takes for that.
@@ -53,20 +55,37 @@ func (s *supervisor) resize(size *wire.Terminal) {
 // idlePoll is how often a terminal that is being stopped is looked at.
 const idlePoll = 100 * time.Millisecond
 
-// haltShells keeps a terminal's shells, which ignore SIGTERM, from going on to their next commands. They are known by their job control.
-func haltShells() {
-	for _, p := range glimpse() {
-		if isShell(p) {
-			p.signal(syscall.SIGSTOP)
-		}
+// hangUpLead is how long before its kill a shell is hung up at the latest, for its traps and its history.
+const hangUpLead = time.Second
+
+// haltShell keeps a visitor's shell, which ignores SIGTERM, from going on to its next command.
+func haltShell(p stat) {
+	if !isShell(p) {
+		return
+	}
+	if leader, err := statOf(p.session); err == nil && roleOf(leader.parent) == visitRole {
+		p.signal(syscall.SIGSTOP)
 	}
 }
 
+// haltShells is for a SIGTERM that has come from elsewhere.
+func haltShells() {
+	for _, p := range glimpse() {
+		haltShell(p)
+	}
+}
+
+// isShell knows one by its job control.
 func isShell(p stat) bool { return p.group == p.pid && inSignalSet(p.pid, "SigIgn", syscall.SIGTSTP) }
 
-// hangUp ends those shells, and reports whether it has. It waits for any program that may be saving its work, which SIGHUP would kill.
-func (s *supervisor) hangUp() bool {
-	if slices.ContainsFunc(glimpse(), func(p stat) bool { return !p.dead() && !isShell(p) && !inSignalSet(p.pid, "SigIgn", syscall.SIGTERM) }) {
+func mayBeSaving(p stat) bool {
+	return !p.dead() && p.state != "T" && !isShell(p) && !inSignalSet(p.pid, "SigIgn", syscall.SIGTERM)
+}
+
+// hangUp ends those shells, and reports whether it has. It first waits for any program that may be saving its work, which SIGHUP would kill.
+func (s *supervisor) hangUp(waited time.Duration) bool {
+	late := waited >= s.grace-hangUpLead || waited >= core.KillGrace-hangUpLead && !step.InGrace()
+	if !late && slices.ContainsFunc(glimpse(), mayBeSaving) {
 		return false
 	}
 	s.tree.signal(syscall.SIGHUP)

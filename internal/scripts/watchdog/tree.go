@@ -63,6 +63,9 @@ func (s stat) signal(sig syscall.Signal) {
 // that is being made may be missed.
 func (*tree) signal(sig syscall.Signal, spared ...string) {
 	inSight(descendants, func(p stat) {
+		if sig == syscall.SIGTERM {
+			haltShell(p)
+		}
 		if !slices.ContainsFunc(spared, p.isNamed) {
 			p.signal(sig)
 		}
