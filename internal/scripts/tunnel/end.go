@@ -52,7 +52,7 @@ type End struct {
 	mu sync.Mutex
 	// visitors has the latest tunnel from each far piece.
 	visitors map[int32]visitor
-	sessions map[*session]*tether.Conn
+	sessions map[*session]*line
 }
 
 // NewEnd returns one that has no ports yet.
@@ -62,7 +62,7 @@ func NewEnd(order *wire.StartShare, boards Boards) *End {
 		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous,
 		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
 		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth),
-		visitors: map[int32]visitor{}, sessions: map[*session]*tether.Conn{},
+		visitors: map[int32]visitor{}, sessions: map[*session]*line{},
 	}
 	if e.job == 0 {
 		e.job = order.Job
@@ -94,9 +94,9 @@ func (e *End) Close() {
 	}
 	var answered sync.WaitGroup
 	e.mu.Lock()
-	for s := range e.sessions {
+	for s, l := range e.sessions {
 		answered.Go(func() {
-			_, _ = s.Ping() // It is answered after all that went before it, or the session is over.
+			flush(s.Ping, &l.payloads)
 			s.Close()
 		})
 	}

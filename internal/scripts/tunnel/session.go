@@ -35,10 +35,11 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	if calling {
 		begin, config.MaxIncomingStreams = yamux.Client, 0 // Nobody would read them.
 	}
-	s, _ := begin(line{conn}, config, func() (yamux.MemoryManager, error) { return &growth{budget: e.memory}, nil }) // The configuration is sound.
+	l := &line{Conn: conn}
+	s, _ := begin(l, config, func() (yamux.MemoryManager, error) { return &growth{budget: e.memory}, nil }) // The configuration is sound.
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.sessions[s] = conn
+	e.sessions[s] = l
 	go func() {
 		<-s.CloseChan()
 		cut()
@@ -50,13 +51,40 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 }
 
 // A line is a tether as a net.Conn, with no addresses and no deadlines.
-type line struct{ *tether.Conn }
+type line struct {
+	*tether.Conn
+	// payloads counts the writes that were more than a frame's header.
+	payloads atomic.Uint64
+}
 
-func (line) LocalAddr() net.Addr              { return nil }
-func (line) RemoteAddr() net.Addr             { return nil }
-func (line) SetDeadline(time.Time) error      { return nil }
-func (line) SetReadDeadline(time.Time) error  { return nil }
-func (line) SetWriteDeadline(time.Time) error { return nil }
+func (l *line) Write(frame []byte) (int, error) {
+	const headerSize = 12
+	if len(frame) > headerSize {
+		l.payloads.Add(1)
+	}
+	return l.Conn.Write(frame)
+}
+
+// flush returns once the far end has all that a session was given, or that is over. A ping passes the frames that yamux
+// has queued, so its answer proves that only if no more of them follow it.
+func flush(ping func() (time.Duration, error), payloads *atomic.Uint64) {
+	const quietRounds = 3
+	for quiet := 0; quiet < quietRounds; {
+		before := payloads.Load()
+		if _, err := ping(); err != nil {
+			return
+		}
+		if quiet++; payloads.Load() != before {
+			quiet = 0
+		}
+	}
+}
+
+func (*line) LocalAddr() net.Addr              { return nil }
+func (*line) RemoteAddr() net.Addr             { return nil }
+func (*line) SetDeadline(time.Time) error      { return nil }
+func (*line) SetReadDeadline(time.Time) error  { return nil }
+func (*line) SetWriteDeadline(time.Time) error { return nil }
 
 // A growth is what one stream's window has gained.
 type growth struct {
