@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"time"
 
 	"tutti/api/tuttiv1"
 	"tutti/client"
@@ -37,8 +39,20 @@ func variablesOf(node string) []string {
 	return []string{"TUTTI_NODE=" + node, "SLURMD_NODENAME=" + node}
 }
 
-// fetchModel asks the script's node what a command on another is to inherit.
+// fetchModel asks the script's node what a command on another is to inherit. Each asking is one of that machine's visits, so many at once take turns.
 func fetchModel(ctx context.Context, c *client.Client, id uint64, piece int, node string) (step.Model, error) {
+	if job, err := c.Peek(ctx, id); err == nil && piece < len(job.Runs) && slices.Index(jobenv.NodeNames(job.Runs[piece].Nodes), node) == 0 {
+		return step.Model{}, nil
+	}
+	for began := time.Now(); ; time.Sleep(noticeAfter) {
+		model, err := askForModel(ctx, c, id, piece, node)
+		if err == nil || !strings.Contains(err.Error(), "visits to that machine already") || time.Since(began) > callPatience {
+			return model, err
+		}
+	}
+}
+
+func askForModel(ctx context.Context, c *client.Client, id uint64, piece int, node string) (step.Model, error) {
 	conn, _, err := c.Visit(ctx, &tuttiv1.VisitRequest{Id: id, Piece: int32(piece)})
 	if err != nil {
 		return step.Model{}, err
