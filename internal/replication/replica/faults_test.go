@@ -26,8 +26,14 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestASeedRepeatsExactly(t *testing.T) {
+	play := func(seed uint64) uint64 {
+		c := chaosOf(t, seed)
+		// The store compacts in real time, and so would meet a broken disk at a moment that no seed decides. Every commit writes its log.
+		c.breaks = ".log"
+		return c.play()
+	}
 	for seed := range uint64(4) {
-		if first, second := runFaults(t, seed), runFaults(t, seed); first != second {
+		if first, second := play(seed), play(seed); first != second {
 			t.Errorf("seed %d sent different messages on its second run", seed)
 		}
 	}
@@ -43,8 +49,10 @@ type chaos struct {
 }
 
 // runFaults returns a digest of the run.
-func runFaults(t *testing.T, seed uint64) uint64 {
-	return newChaos(newGroup(t, seed, []int{3, 3, 3, 5, 3, 3, 5, 1}[seed%8])).play()
+func runFaults(t *testing.T, seed uint64) { chaosOf(t, seed).play() }
+
+func chaosOf(t *testing.T, seed uint64) *chaos {
+	return newChaos(newGroup(t, seed, []int{3, 3, 3, 5, 3, 3, 5, 1}[seed%8]))
 }
 
 func newChaos(g *group) *chaos { return &chaos{group: g, backups: map[*machine]*vfs.MemFS{}} }
