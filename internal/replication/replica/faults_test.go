@@ -48,7 +48,6 @@ type chaos struct {
 	spoiled *machine
 }
 
-// runFaults returns a digest of the run.
 func runFaults(t *testing.T, seed uint64) { chaosOf(t, seed).play() }
 
 func chaosOf(t *testing.T, seed uint64) *chaos {
