@@ -35,12 +35,7 @@ func TestARestoredParentChargesAGraceThatEndedAfterItsBackup(t *testing.T) {
 }
 
 func TestARebuiltWorkflowKeepsWaitingIfItAskedTo(t *testing.T) {
-	t.Parallel()
-	for timing := range uint64(8) {
-		r := newRun(27373441486101421)
-		r.timing = timing
-		if err := r.result(nil).Err; err != nil {
-			t.Fatal(err)
-		}
+	if err := failureOf(t, 27373441486101421, ""); err != nil {
+		t.Fatal(err)
 	}
 }

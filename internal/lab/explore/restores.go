@@ -210,7 +210,7 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 	job := jobs[submit.ID]
 	var completed []uint32
 	least, most := staged(played, submit)
-	var outlasted, cutShort bool
+	var outlasted, forgotten, cutShort bool
 	pieces := map[[2]int]bool{}
 	for _, run := range played.Runs {
 		if run.ID != submit.ID {
@@ -221,13 +221,14 @@ func (s *setback) judge(played *record.Record, submit record.Submit, jobs map[st
 		used := float64(len(expand(run.Nodes))) * (*run.End - run.Start)
 		smallest, largest := portions(played, run, submit)
 		least, most, outlasted = least+used*smallest, most+used*largest, outlasted || *run.End > s.lost && run.Start < s.releasedAt && played.Site.FacilityOf(run.Cluster) == submit.Home
+		forgotten = forgotten || s.taken-core.StartWindow.Seconds() <= *run.End && *run.End <= s.lost
 		if key := [2]int{int(run.Attempt), *run.Piece}; didItsPart(played, submit, run) && !pieces[key] {
 			pieces[key], completed = true, append(completed, run.Attempt)
 			cutShort = cutShort || wasLastWork(played, submit, run)
 		}
 	}
 	completions, requeues := wholeAttempts(completed, len(submit.Pieces)), int(requeuesOf(played, submit.ID))
-	if s.released[submit.ID] != "" && !outlasted {
+	if s.released[submit.ID] != "" && forgotten && !outlasted {
 		requeues++ // Nothing could know of its first run's end.
 	}
 	// A run that outlasts the parent's loss is known to its cluster. A partner's word alone makes no workflow.

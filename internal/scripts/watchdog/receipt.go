@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scheduling/agent"
@@ -59,9 +60,27 @@ func (w *watchdog) leaveReceipt() error {
 	if err = cmp.Or(inputErr, err); err != nil {
 		return err
 	}
+	if err := syscall.Flock(int(input.Fd()), syscall.LOCK_EX); err != nil { // The clerk keeps it.
+		return err
+	}
+	if stop := (&wire.ShareState{}); w.folder.read(stoppedFile, stop) == nil && stop.Downed {
+		return nil // The site has been stopped, and its agent will tell of the end.
+	}
 	clerk := newClerk(leaveWord, input)
 	clerk.ExtraFiles = []*os.File{record}
 	return clerk.Start()
+}
+
+// awaitClerk waits for one who is leaving a receipt.
+func (f folder) awaitClerk(until core.Time) {
+	input, err := os.Open(f.path(receiptFile))
+	if err != nil {
+		return
+	}
+	defer input.Close()
+	for syscall.Flock(int(input.Fd()), syscall.LOCK_EX|syscall.LOCK_NB) != nil && Now() < until {
+		time.Sleep(killRetry)
+	}
 }
 
 // FindReceipt looks for one in the background, and calls found if it is there.

@@ -127,8 +127,10 @@ func stopAll(dir string, spared []string, note *wire.ShareState) error {
 		return slices.Contains(spared, filepath.Base(string(s.handles[order.Share].folder)))
 	})
 	for _, order := range left {
-		if w := s.handles[order.Share]; w.read().State.Phase != wire.ShareState_PHASE_ENDED {
+		w := s.handles[order.Share]
+		if state := w.read().State; state.Phase != wire.ShareState_PHASE_ENDED || state.Outcome == wire.Outcome_OUTCOME_COMPLETED {
 			_ = w.folder.write(stoppedFile, note, true) // Without it, the job uses up a try.
+			defer w.folder.awaitClerk(Now().Add(core.KillGrace))
 		}
 		s.Kill(&wire.KillShare{Share: order.Share, Outcome: wire.Outcome_OUTCOME_NODE_FAILURE})
 	}
