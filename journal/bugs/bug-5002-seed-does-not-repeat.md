@@ -6,6 +6,6 @@
 
 **Cause.** The seed broke a disk just after its replica had restarted. The store was then still compacting, in real time, so the replica failed at once or at its next commit. The fixes for slow disks had only moved the seed onto that pair of faults. I first suspected a map's order in them. A trace of every random draw hid the failure, since it gave the compaction time.
 
-**Fix.** For this test a broken disk fails only the log, which every commit writes. The tests of safety still break every file.
+**Fix.** The fault waits until the store has stopped compacting, and 384 runs on crowded cores then passed. My first fix, 1756765d, broke only the log in this test. A second reader rightly called that a weaker workload.
 
 **Test.** The same.

@@ -26,14 +26,8 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestASeedRepeatsExactly(t *testing.T) {
-	play := func(seed uint64) uint64 {
-		c := chaosOf(t, seed)
-		// The store compacts in real time, and so would meet a broken disk at a moment that no seed decides. Every commit writes its log.
-		c.breaks = ".log"
-		return c.play()
-	}
 	for seed := range uint64(4) {
-		if first, second := play(seed), play(seed); first != second {
+		if first, second := runFaults(t, seed), runFaults(t, seed); first != second {
 			t.Errorf("seed %d sent different messages on its second run", seed)
 		}
 	}
@@ -48,10 +42,9 @@ type chaos struct {
 	spoiled *machine
 }
 
-func runFaults(t *testing.T, seed uint64) { chaosOf(t, seed).play() }
-
-func chaosOf(t *testing.T, seed uint64) *chaos {
-	return newChaos(newGroup(t, seed, []int{3, 3, 3, 5, 3, 3, 5, 1}[seed%8]))
+// runFaults returns a digest of the run.
+func runFaults(t *testing.T, seed uint64) uint64 {
+	return newChaos(newGroup(t, seed, []int{3, 3, 3, 5, 3, 3, 5, 1}[seed%8])).play()
 }
 
 func newChaos(g *group) *chaos { return &chaos{group: g, backups: map[*machine]*vfs.MemFS{}} }
@@ -157,6 +150,10 @@ func (c *chaos) fault() {
 		m.diskDelay = c.upTo(time.Second)
 		length, undo = length+time.Second, func() { m.diskDelay = time.Millisecond }
 	case "broken disk":
+		// A compaction would meet the fault at a moment that no seed decides.
+		for m.process != nil && !m.broken.Load() && m.replica.Compacting() {
+			time.Sleep(time.Millisecond)
+		}
 		m.broken.Store(true)
 		undo = func() {
 			if m.broken.Swap(false) {

@@ -62,8 +62,6 @@ type group struct {
 	log      strings.Builder
 	// trace digests every envelope and when it was sent.
 	trace hash.Hash64
-	// breaks ends the names of the files that a broken disk cannot write.
-	breaks string
 
 	logBytes      uint64
 	delay, jitter time.Duration
@@ -228,7 +226,7 @@ func (g *group) isolate(m *machine) {
 
 func (m *machine) config() replica.Config {
 	fs := errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if m.broken.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && strings.HasSuffix(op.Path, m.group.breaks) {
+		if m.broken.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			return syscall.ENOSPC
 		}
 		return nil

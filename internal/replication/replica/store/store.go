@@ -170,6 +170,12 @@ func logApart(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	return pebble.SpanPolicy{}, end, nil
 }
 
+// Compacting reports whether the store is rewriting tables in the background.
+func (s *Store) Compacting() bool {
+	m := s.db.Metrics()
+	return m.Compact.NumInProgress+m.Flush.NumInProgress > 0
+}
+
 // Empty reports whether the replica has no log at all, as after a lost disk.
 func (s *Store) Empty() bool { return s.state.Last.GetIndex() == 0 }
 
