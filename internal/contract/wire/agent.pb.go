@@ -3052,8 +3052,10 @@ type ShareState struct {
 	Exit *End `protobuf:"bytes,98,opt,name=exit,proto3" json:"exit,omitempty"`
 	// Inferred says that no watchdog recorded this end: the agent found none, and nothing of the script, on its own machine.
 	Inferred bool `protobuf:"varint,99,opt,name=inferred,proto3" json:"inferred,omitempty"`
-	// Unreached says that some other node of its script gave no word at all as that exited, not even a refusal.
+	// Unreached says that some other node of its script gave it or a third no word at all as that exited, not even a refusal.
 	Unreached bool `protobuf:"varint,100,opt,name=unreached,proto3" json:"unreached,omitempty"`
+	// CutFrom lists the other pieces whose machines it could reach as its script started, and not as that failed.
+	CutFrom []int32 `protobuf:"varint,1100,rep,packed,name=cut_from,json=cutFrom,proto3" json:"cut_from,omitempty"`
 	// Downed says that it was stopped by `tutti down`, and not by its machine's service manager.
 	Downed bool `protobuf:"varint,101,opt,name=downed,proto3" json:"downed,omitempty"`
 	// Shed lists the simulated nodes that failed while the rest of it ran on.
@@ -3337,6 +3339,13 @@ func (x *ShareState) GetUnreached() bool {
 		return x.Unreached
 	}
 	return false
+}
+
+func (x *ShareState) GetCutFrom() []int32 {
+	if x != nil {
+		return x.CutFrom
+	}
+	return nil
 }
 
 func (x *ShareState) GetDowned() bool {
@@ -3796,7 +3805,7 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\tno_cgroup\x18\x05 \x01(\bR\bnoCgroup\x12\x1f\n" +
 	"\n" +
 	"unconfined\x18\xba\x04 \x01(\tR\n" +
-	"unconfined\"\xaf\f\n" +
+	"unconfined\"\xcb\f\n" +
 	"\n" +
 	"ShareState\x12\x14\n" +
 	"\x05share\x18\x01 \x01(\x06R\x05share\x122\n" +
@@ -3833,7 +3842,8 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\thad_tasks\x18a \x01(\bR\bhadTasks\x12#\n" +
 	"\x04exit\x18b \x01(\v2\x0f.tutti.wire.EndR\x04exit\x12\x1a\n" +
 	"\binferred\x18c \x01(\bR\binferred\x12\x1c\n" +
-	"\tunreached\x18d \x01(\bR\tunreached\x12\x16\n" +
+	"\tunreached\x18d \x01(\bR\tunreached\x12\x1a\n" +
+	"\bcut_from\x18\xcc\b \x03(\x05R\acutFrom\x12\x16\n" +
 	"\x06downed\x18e \x01(\bR\x06downed\x12%\n" +
 	"\x04shed\x18\xdc\x01 \x03(\v2\x10.tutti.wire.ShedR\x04shed\x12\x15\n" +
 	"\x05begun\x18\xc8\x01 \x01(\bR\x05begun\x12\x15\n" +

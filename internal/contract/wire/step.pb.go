@@ -68,7 +68,7 @@ func (x WireUp_Protocol) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use WireUp_Protocol.Descriptor instead.
 func (WireUp_Protocol) EnumDescriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15, 0}
 }
 
 // Errand is the first message to an endpoint. Unless it is for tasks, a Reception
@@ -80,6 +80,7 @@ type Errand struct {
 	//	*Errand_Tasks
 	//	*Errand_Allocator
 	//	*Errand_Onward
+	//	*Errand_Probe
 	Body          isErrand_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -149,6 +150,15 @@ func (x *Errand) GetOnward() *Endpoint {
 	return nil
 }
 
+func (x *Errand) GetProbe() *Probe {
+	if x != nil {
+		if x, ok := x.Body.(*Errand_Probe); ok {
+			return x.Probe
+		}
+	}
+	return nil
+}
+
 type isErrand_Body interface {
 	isErrand_Body()
 }
@@ -168,11 +178,62 @@ type Errand_Onward struct {
 	Onward *Endpoint `protobuf:"bytes,3,opt,name=onward,proto3,oneof"`
 }
 
+type Errand_Probe struct {
+	Probe *Probe `protobuf:"bytes,4,opt,name=probe,proto3,oneof"`
+}
+
 func (*Errand_Tasks) isErrand_Body() {}
 
 func (*Errand_Allocator) isErrand_Body() {}
 
 func (*Errand_Onward) isErrand_Body() {}
+
+func (*Errand_Probe) isErrand_Body() {}
+
+// A Probe asks a node whether it is cut off from any of some others.
+type Probe struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Probe) Reset() {
+	*x = Probe{}
+	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Probe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Probe) ProtoMessage() {}
+
+func (x *Probe) ProtoReflect() protoreflect.Message {
+	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Probe.ProtoReflect.Descriptor instead.
+func (*Probe) Descriptor() ([]byte, []int) {
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Probe) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
 
 // Reception answers an errand.
 type Reception struct {
@@ -180,14 +241,16 @@ type Reception struct {
 	// Trouble says why the connection leads nowhere.
 	Trouble string `protobuf:"bytes,1,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Env is what a script would be told in this piece, as a list of a Launch.
-	Env           []byte `protobuf:"bytes,2,opt,name=env,proto3" json:"env,omitempty"`
+	Env []byte `protobuf:"bytes,2,opt,name=env,proto3" json:"env,omitempty"`
+	// CutOff answers a Probe.
+	CutOff        bool `protobuf:"varint,3,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reception) Reset() {
 	*x = Reception{}
-	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	mi := &file_tutti_wire_step_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +262,7 @@ func (x *Reception) String() string {
 func (*Reception) ProtoMessage() {}
 
 func (x *Reception) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[1]
+	mi := &file_tutti_wire_step_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +275,7 @@ func (x *Reception) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reception.ProtoReflect.Descriptor instead.
 func (*Reception) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{1}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Reception) GetTrouble() string {
@@ -227,6 +290,13 @@ func (x *Reception) GetEnv() []byte {
 		return x.Env
 	}
 	return nil
+}
+
+func (x *Reception) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 // Layout is what a watchdog tells a process of its script that connects.
@@ -251,7 +321,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_tutti_wire_step_proto_msgTypes[2]
+	mi := &file_tutti_wire_step_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -263,7 +333,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[2]
+	mi := &file_tutti_wire_step_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -276,7 +346,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{2}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Layout) GetRefusal() string {
@@ -350,7 +420,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tutti_wire_step_proto_msgTypes[3]
+	mi := &file_tutti_wire_step_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +432,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[3]
+	mi := &file_tutti_wire_step_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +445,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{3}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetCpus() []int32 {
@@ -440,7 +510,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +522,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[4]
+	mi := &file_tutti_wire_step_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +535,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{4}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Timing) GetAge() int64 {
@@ -500,7 +570,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +582,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[5]
+	mi := &file_tutti_wire_step_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +595,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{5}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Grant) GetStep() int32 {
@@ -572,7 +642,7 @@ type Loss struct {
 
 func (x *Loss) Reset() {
 	*x = Loss{}
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +654,7 @@ func (x *Loss) String() string {
 func (*Loss) ProtoMessage() {}
 
 func (x *Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[6]
+	mi := &file_tutti_wire_step_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +667,7 @@ func (x *Loss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Loss.ProtoReflect.Descriptor instead.
 func (*Loss) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{6}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7}
 }
 
 // Devices is what a supervisor asks of its own watchdog, which answers with an empty one
@@ -611,7 +681,7 @@ type Devices struct {
 
 func (x *Devices) Reset() {
 	*x = Devices{}
-	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +693,7 @@ func (x *Devices) String() string {
 func (*Devices) ProtoMessage() {}
 
 func (x *Devices) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[7]
+	mi := &file_tutti_wire_step_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +706,7 @@ func (x *Devices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Devices.ProtoReflect.Descriptor instead.
 func (*Devices) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Devices) GetGpus() []*Devices_Gpu {
@@ -665,7 +735,7 @@ type ToTasks struct {
 
 func (x *ToTasks) Reset() {
 	*x = ToTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +747,7 @@ func (x *ToTasks) String() string {
 func (*ToTasks) ProtoMessage() {}
 
 func (x *ToTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[8]
+	mi := &file_tutti_wire_step_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +760,7 @@ func (x *ToTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ToTasks.ProtoReflect.Descriptor instead.
 func (*ToTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ToTasks) GetBody() isToTasks_Body {
@@ -807,7 +877,7 @@ type Terminal struct {
 
 func (x *Terminal) Reset() {
 	*x = Terminal{}
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +889,7 @@ func (x *Terminal) String() string {
 func (*Terminal) ProtoMessage() {}
 
 func (x *Terminal) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[9]
+	mi := &file_tutti_wire_step_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +902,7 @@ func (x *Terminal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Terminal.ProtoReflect.Descriptor instead.
 func (*Terminal) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{9}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Terminal) GetRows() int32 {
@@ -879,7 +949,7 @@ type Launch struct {
 
 func (x *Launch) Reset() {
 	*x = Launch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +961,7 @@ func (x *Launch) String() string {
 func (*Launch) ProtoMessage() {}
 
 func (x *Launch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[10]
+	mi := &file_tutti_wire_step_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +974,7 @@ func (x *Launch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch.ProtoReflect.Descriptor instead.
 func (*Launch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Launch) GetTasks() []*Launch_Member {
@@ -1014,7 +1084,7 @@ type World struct {
 
 func (x *World) Reset() {
 	*x = World{}
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1096,7 @@ func (x *World) String() string {
 func (*World) ProtoMessage() {}
 
 func (x *World) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[11]
+	mi := &file_tutti_wire_step_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1109,7 @@ func (x *World) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use World.ProtoReflect.Descriptor instead.
 func (*World) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *World) GetKey() string {
@@ -1084,7 +1154,7 @@ type Joining struct {
 
 func (x *Joining) Reset() {
 	*x = Joining{}
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1166,7 @@ func (x *Joining) String() string {
 func (*Joining) ProtoMessage() {}
 
 func (x *Joining) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[12]
+	mi := &file_tutti_wire_step_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1179,7 @@ func (x *Joining) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joining.ProtoReflect.Descriptor instead.
 func (*Joining) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{12}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Joining) GetPiece() int32 {
@@ -1152,7 +1222,7 @@ type Joined struct {
 
 func (x *Joined) Reset() {
 	*x = Joined{}
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1234,7 @@ func (x *Joined) String() string {
 func (*Joined) ProtoMessage() {}
 
 func (x *Joined) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[13]
+	mi := &file_tutti_wire_step_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1247,7 @@ func (x *Joined) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joined.ProtoReflect.Descriptor instead.
 func (*Joined) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{13}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Joined) GetPieces() []*Joining {
@@ -1215,7 +1285,7 @@ type WireUp struct {
 
 func (x *WireUp) Reset() {
 	*x = WireUp{}
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1297,7 @@ func (x *WireUp) String() string {
 func (*WireUp) ProtoMessage() {}
 
 func (x *WireUp) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[14]
+	mi := &file_tutti_wire_step_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1310,7 @@ func (x *WireUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp.ProtoReflect.Descriptor instead.
 func (*WireUp) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WireUp) GetRank() int32 {
@@ -1367,7 +1437,7 @@ type PmixOrder struct {
 
 func (x *PmixOrder) Reset() {
 	*x = PmixOrder{}
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1449,7 @@ func (x *PmixOrder) String() string {
 func (*PmixOrder) ProtoMessage() {}
 
 func (x *PmixOrder) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[15]
+	mi := &file_tutti_wire_step_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1462,7 @@ func (x *PmixOrder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixOrder.ProtoReflect.Descriptor instead.
 func (*PmixOrder) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PmixOrder) GetWorld() *World {
@@ -1438,7 +1508,7 @@ type PmixReady struct {
 
 func (x *PmixReady) Reset() {
 	*x = PmixReady{}
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1520,7 @@ func (x *PmixReady) String() string {
 func (*PmixReady) ProtoMessage() {}
 
 func (x *PmixReady) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[16]
+	mi := &file_tutti_wire_step_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1533,7 @@ func (x *PmixReady) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PmixReady.ProtoReflect.Descriptor instead.
 func (*PmixReady) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{16}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PmixReady) GetTrouble() string {
@@ -1515,7 +1585,7 @@ type FromTasks struct {
 
 func (x *FromTasks) Reset() {
 	*x = FromTasks{}
-	mi := &file_tutti_wire_step_proto_msgTypes[17]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1597,7 @@ func (x *FromTasks) String() string {
 func (*FromTasks) ProtoMessage() {}
 
 func (x *FromTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[17]
+	mi := &file_tutti_wire_step_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1610,7 @@ func (x *FromTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FromTasks.ProtoReflect.Descriptor instead.
 func (*FromTasks) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{17}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FromTasks) GetRank() int32 {
@@ -1696,7 +1766,7 @@ type Devices_Gpu struct {
 
 func (x *Devices_Gpu) Reset() {
 	*x = Devices_Gpu{}
-	mi := &file_tutti_wire_step_proto_msgTypes[18]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1708,7 +1778,7 @@ func (x *Devices_Gpu) String() string {
 func (*Devices_Gpu) ProtoMessage() {}
 
 func (x *Devices_Gpu) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[18]
+	mi := &file_tutti_wire_step_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1721,7 +1791,7 @@ func (x *Devices_Gpu) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Devices_Gpu.ProtoReflect.Descriptor instead.
 func (*Devices_Gpu) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{7, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Devices_Gpu) GetNode() int32 {
@@ -1750,7 +1820,7 @@ type Launch_Member struct {
 
 func (x *Launch_Member) Reset() {
 	*x = Launch_Member{}
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1832,7 @@ func (x *Launch_Member) String() string {
 func (*Launch_Member) ProtoMessage() {}
 
 func (x *Launch_Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[19]
+	mi := &file_tutti_wire_step_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1845,7 @@ func (x *Launch_Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Launch_Member.ProtoReflect.Descriptor instead.
 func (*Launch_Member) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{10, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Launch_Member) GetRank() int32 {
@@ -1810,7 +1880,7 @@ type WireUp_Abort struct {
 
 func (x *WireUp_Abort) Reset() {
 	*x = WireUp_Abort{}
-	mi := &file_tutti_wire_step_proto_msgTypes[21]
+	mi := &file_tutti_wire_step_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1892,7 @@ func (x *WireUp_Abort) String() string {
 func (*WireUp_Abort) ProtoMessage() {}
 
 func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[21]
+	mi := &file_tutti_wire_step_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1905,7 @@ func (x *WireUp_Abort) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Abort.ProtoReflect.Descriptor instead.
 func (*WireUp_Abort) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 0}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15, 0}
 }
 
 func (x *WireUp_Abort) GetCode() int32 {
@@ -1867,7 +1937,7 @@ type WireUp_Barrier struct {
 
 func (x *WireUp_Barrier) Reset() {
 	*x = WireUp_Barrier{}
-	mi := &file_tutti_wire_step_proto_msgTypes[22]
+	mi := &file_tutti_wire_step_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1949,7 @@ func (x *WireUp_Barrier) String() string {
 func (*WireUp_Barrier) ProtoMessage() {}
 
 func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[22]
+	mi := &file_tutti_wire_step_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +1962,7 @@ func (x *WireUp_Barrier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Barrier.ProtoReflect.Descriptor instead.
 func (*WireUp_Barrier) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 1}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15, 1}
 }
 
 func (x *WireUp_Barrier) GetRanks() []int32 {
@@ -1929,7 +1999,7 @@ type WireUp_Fetch struct {
 
 func (x *WireUp_Fetch) Reset() {
 	*x = WireUp_Fetch{}
-	mi := &file_tutti_wire_step_proto_msgTypes[23]
+	mi := &file_tutti_wire_step_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2011,7 @@ func (x *WireUp_Fetch) String() string {
 func (*WireUp_Fetch) ProtoMessage() {}
 
 func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
-	mi := &file_tutti_wire_step_proto_msgTypes[23]
+	mi := &file_tutti_wire_step_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2024,7 @@ func (x *WireUp_Fetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WireUp_Fetch.ProtoReflect.Descriptor instead.
 func (*WireUp_Fetch) Descriptor() ([]byte, []int) {
-	return file_tutti_wire_step_proto_rawDescGZIP(), []int{14, 2}
+	return file_tutti_wire_step_proto_rawDescGZIP(), []int{15, 2}
 }
 
 func (x *WireUp_Fetch) GetOwner() int32 {
@@ -1990,15 +2060,19 @@ var File_tutti_wire_step_proto protoreflect.FileDescriptor
 const file_tutti_wire_step_proto_rawDesc = "" +
 	"\n" +
 	"\x15tutti/wire/step.proto\x12\n" +
-	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"x\n" +
+	"tutti.wire\x1a\x16tutti/wire/agent.proto\x1a\x16tutti/wire/place.proto\x1a\x14tutti/wire/run.proto\"\xa3\x01\n" +
 	"\x06Errand\x12\x16\n" +
 	"\x05tasks\x18\x01 \x01(\x05H\x00R\x05tasks\x12\x1e\n" +
 	"\tallocator\x18\x02 \x01(\bH\x00R\tallocator\x12.\n" +
-	"\x06onward\x18\x03 \x01(\v2\x14.tutti.wire.EndpointH\x00R\x06onwardB\x06\n" +
-	"\x04body\"7\n" +
+	"\x06onward\x18\x03 \x01(\v2\x14.tutti.wire.EndpointH\x00R\x06onward\x12)\n" +
+	"\x05probe\x18\x04 \x01(\v2\x11.tutti.wire.ProbeH\x00R\x05probeB\x06\n" +
+	"\x04body\"%\n" +
+	"\x05Probe\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"P\n" +
 	"\tReception\x12\x18\n" +
 	"\atrouble\x18\x01 \x01(\tR\atrouble\x12\x10\n" +
-	"\x03env\x18\x02 \x01(\fR\x03env\"\x88\x02\n" +
+	"\x03env\x18\x02 \x01(\fR\x03env\x12\x17\n" +
+	"\acut_off\x18\x03 \x01(\bR\x06cutOff\"\x88\x02\n" +
 	"\x06Layout\x12\x18\n" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12,\n" +
 	"\x05order\x18\x02 \x01(\v2\x16.tutti.wire.StartShareR\x05order\x12*\n" +
@@ -2143,70 +2217,72 @@ func file_tutti_wire_step_proto_rawDescGZIP() []byte {
 }
 
 var file_tutti_wire_step_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_tutti_wire_step_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_tutti_wire_step_proto_goTypes = []any{
 	(WireUp_Protocol)(0),   // 0: tutti.wire.WireUp.Protocol
 	(*Errand)(nil),         // 1: tutti.wire.Errand
-	(*Reception)(nil),      // 2: tutti.wire.Reception
-	(*Layout)(nil),         // 3: tutti.wire.Layout
-	(*Claim)(nil),          // 4: tutti.wire.Claim
-	(*Timing)(nil),         // 5: tutti.wire.Timing
-	(*Grant)(nil),          // 6: tutti.wire.Grant
-	(*Loss)(nil),           // 7: tutti.wire.Loss
-	(*Devices)(nil),        // 8: tutti.wire.Devices
-	(*ToTasks)(nil),        // 9: tutti.wire.ToTasks
-	(*Terminal)(nil),       // 10: tutti.wire.Terminal
-	(*Launch)(nil),         // 11: tutti.wire.Launch
-	(*World)(nil),          // 12: tutti.wire.World
-	(*Joining)(nil),        // 13: tutti.wire.Joining
-	(*Joined)(nil),         // 14: tutti.wire.Joined
-	(*WireUp)(nil),         // 15: tutti.wire.WireUp
-	(*PmixOrder)(nil),      // 16: tutti.wire.PmixOrder
-	(*PmixReady)(nil),      // 17: tutti.wire.PmixReady
-	(*FromTasks)(nil),      // 18: tutti.wire.FromTasks
-	(*Devices_Gpu)(nil),    // 19: tutti.wire.Devices.Gpu
-	(*Launch_Member)(nil),  // 20: tutti.wire.Launch.Member
-	nil,                    // 21: tutti.wire.Launch.LimitsEntry
-	(*WireUp_Abort)(nil),   // 22: tutti.wire.WireUp.Abort
-	(*WireUp_Barrier)(nil), // 23: tutti.wire.WireUp.Barrier
-	(*WireUp_Fetch)(nil),   // 24: tutti.wire.WireUp.Fetch
-	(*Endpoint)(nil),       // 25: tutti.wire.Endpoint
-	(*StartShare)(nil),     // 26: tutti.wire.StartShare
-	(*Roster)(nil),         // 27: tutti.wire.Roster
-	(*Place)(nil),          // 28: tutti.wire.Place
-	(Wish)(0),              // 29: tutti.wire.Wish
+	(*Probe)(nil),          // 2: tutti.wire.Probe
+	(*Reception)(nil),      // 3: tutti.wire.Reception
+	(*Layout)(nil),         // 4: tutti.wire.Layout
+	(*Claim)(nil),          // 5: tutti.wire.Claim
+	(*Timing)(nil),         // 6: tutti.wire.Timing
+	(*Grant)(nil),          // 7: tutti.wire.Grant
+	(*Loss)(nil),           // 8: tutti.wire.Loss
+	(*Devices)(nil),        // 9: tutti.wire.Devices
+	(*ToTasks)(nil),        // 10: tutti.wire.ToTasks
+	(*Terminal)(nil),       // 11: tutti.wire.Terminal
+	(*Launch)(nil),         // 12: tutti.wire.Launch
+	(*World)(nil),          // 13: tutti.wire.World
+	(*Joining)(nil),        // 14: tutti.wire.Joining
+	(*Joined)(nil),         // 15: tutti.wire.Joined
+	(*WireUp)(nil),         // 16: tutti.wire.WireUp
+	(*PmixOrder)(nil),      // 17: tutti.wire.PmixOrder
+	(*PmixReady)(nil),      // 18: tutti.wire.PmixReady
+	(*FromTasks)(nil),      // 19: tutti.wire.FromTasks
+	(*Devices_Gpu)(nil),    // 20: tutti.wire.Devices.Gpu
+	(*Launch_Member)(nil),  // 21: tutti.wire.Launch.Member
+	nil,                    // 22: tutti.wire.Launch.LimitsEntry
+	(*WireUp_Abort)(nil),   // 23: tutti.wire.WireUp.Abort
+	(*WireUp_Barrier)(nil), // 24: tutti.wire.WireUp.Barrier
+	(*WireUp_Fetch)(nil),   // 25: tutti.wire.WireUp.Fetch
+	(*Endpoint)(nil),       // 26: tutti.wire.Endpoint
+	(*StartShare)(nil),     // 27: tutti.wire.StartShare
+	(*Roster)(nil),         // 28: tutti.wire.Roster
+	(*Place)(nil),          // 29: tutti.wire.Place
+	(Wish)(0),              // 30: tutti.wire.Wish
 }
 var file_tutti_wire_step_proto_depIdxs = []int32{
-	25, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
-	26, // 1: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
-	27, // 2: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
-	28, // 3: tutti.wire.Layout.places:type_name -> tutti.wire.Place
-	29, // 4: tutti.wire.Layout.wish:type_name -> tutti.wire.Wish
-	5,  // 5: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
-	5,  // 6: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
-	19, // 7: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
-	11, // 8: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	15, // 9: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	10, // 10: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
-	20, // 11: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	21, // 12: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	12, // 13: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	8,  // 14: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
-	10, // 15: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
-	13, // 16: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
-	0,  // 17: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	22, // 18: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	23, // 19: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	24, // 20: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	24, // 21: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	12, // 22: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	15, // 23: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	29, // 24: tutti.wire.FromTasks.wish:type_name -> tutti.wire.Wish
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	26, // 0: tutti.wire.Errand.onward:type_name -> tutti.wire.Endpoint
+	2,  // 1: tutti.wire.Errand.probe:type_name -> tutti.wire.Probe
+	27, // 2: tutti.wire.Layout.order:type_name -> tutti.wire.StartShare
+	28, // 3: tutti.wire.Layout.roster:type_name -> tutti.wire.Roster
+	29, // 4: tutti.wire.Layout.places:type_name -> tutti.wire.Place
+	30, // 5: tutti.wire.Layout.wish:type_name -> tutti.wire.Wish
+	6,  // 6: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
+	6,  // 7: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
+	20, // 8: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
+	12, // 9: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	16, // 10: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	11, // 11: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
+	21, // 12: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	22, // 13: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	13, // 14: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	9,  // 15: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	11, // 16: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
+	14, // 17: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
+	0,  // 18: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	23, // 19: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	24, // 20: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	25, // 21: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	25, // 22: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	13, // 23: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	16, // 24: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	30, // 25: tutti.wire.FromTasks.wish:type_name -> tutti.wire.Wish
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -2221,8 +2297,9 @@ func file_tutti_wire_step_proto_init() {
 		(*Errand_Tasks)(nil),
 		(*Errand_Allocator)(nil),
 		(*Errand_Onward)(nil),
+		(*Errand_Probe)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[8].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[9].OneofWrappers = []any{
 		(*ToTasks_Launch)(nil),
 		(*ToTasks_Input)(nil),
 		(*ToTasks_Signal)(nil),
@@ -2230,7 +2307,7 @@ func file_tutti_wire_step_proto_init() {
 		(*ToTasks_WireUp)(nil),
 		(*ToTasks_Resize)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[14].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[15].OneofWrappers = []any{
 		(*WireUp_Joined)(nil),
 		(*WireUp_Left)(nil),
 		(*WireUp_Abort_)(nil),
@@ -2238,7 +2315,7 @@ func file_tutti_wire_step_proto_init() {
 		(*WireUp_Fetch_)(nil),
 		(*WireUp_Answer)(nil),
 	}
-	file_tutti_wire_step_proto_msgTypes[17].OneofWrappers = []any{
+	file_tutti_wire_step_proto_msgTypes[18].OneofWrappers = []any{
 		(*FromTasks_Output)(nil),
 		(*FromTasks_Error)(nil),
 		(*FromTasks_ExitCode)(nil),
@@ -2254,7 +2331,7 @@ func file_tutti_wire_step_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tutti_wire_step_proto_rawDesc), len(file_tutti_wire_step_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
