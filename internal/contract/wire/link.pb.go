@@ -4272,12 +4272,15 @@ type Reserved struct {
 	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	Account string                 `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
 	Pieces  []*tuttiv1.Piece       `protobuf:"bytes,4,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	// Begins has the next slots. Any others begin at beyond or later, unless that is zero.
+	// Begins has the next slots, and later has some that follow. Any others begin at beyond or later, unless that is zero.
 	Begins []int64 `protobuf:"varint,5,rep,packed,name=begins,proto3" json:"begins,omitempty"`
 	Length int64   `protobuf:"varint,6,opt,name=length,proto3" json:"length,omitempty"`
 	Beyond int64   `protobuf:"varint,7,opt,name=beyond,proto3" json:"beyond,omitempty"`
 	// Until it is granted, it takes nothing unless its first slot can be had in full.
-	Granted       bool `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
+	Granted bool    `protobuf:"varint,8,opt,name=granted,proto3" json:"granted,omitempty"`
+	Later   []int64 `protobuf:"varint,9,rep,packed,name=later,proto3" json:"later,omitempty"`
+	// The last slot ends then, unless this is zero.
+	End           int64 `protobuf:"varint,10,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4366,6 +4369,20 @@ func (x *Reserved) GetGranted() bool {
 		return x.Granted
 	}
 	return false
+}
+
+func (x *Reserved) GetLater() []int64 {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *Reserved) GetEnd() int64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
 }
 
 // Lacks lists the slots that a cluster cannot fill. It is sent when that changes, once what it has taken is saved.
@@ -5148,7 +5165,7 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\arefusal\x18\x04 \x01(\tR\arefusal\"[\n" +
 	"\aReserve\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x128\n" +
-	"\freservations\x18\x02 \x03(\v2\x14.tutti.wire.ReservedR\freservations\"\xd7\x01\n" +
+	"\freservations\x18\x02 \x03(\v2\x14.tutti.wire.ReservedR\freservations\"\xff\x01\n" +
 	"\bReserved\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12\x18\n" +
@@ -5157,7 +5174,10 @@ const file_tutti_wire_link_proto_rawDesc = "" +
 	"\x06begins\x18\x05 \x03(\x03R\x06begins\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x03R\x06length\x12\x16\n" +
 	"\x06beyond\x18\a \x01(\x03R\x06beyond\x12\x18\n" +
-	"\agranted\x18\b \x01(\bR\agranted\"\xa7\x01\n" +
+	"\agranted\x18\b \x01(\bR\agranted\x12\x14\n" +
+	"\x05later\x18\t \x03(\x03R\x05later\x12\x10\n" +
+	"\x03end\x18\n" +
+	" \x01(\x03R\x03end\"\xa7\x01\n" +
 	"\x05Lacks\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12,\n" +
 	"\x05lacks\x18\x02 \x03(\v2\x16.tutti.wire.Lacks.LackR\x05lacks\x1aX\n" +
