@@ -9,11 +9,15 @@
 **Fix.** The roll call at a script's exit notes whether a connection to some node got no answer at all. A kernel takes or refuses one at once, however busy or stopped its processes are, so that is a cut. A failure then has two readings, so the job is held, unless the node turns out to be lost.
 This needs no scheduler's view, so it also covers a cut between the nodes alone.
 
+A model tester then cut two nodes that did not run the script. So after a failure each node now tries up to 64 of the others.
+Two pieces call no roll of each other, and may rightly have no route. So a script's watchdog tries the other scripts' machines as it starts, and those that answered again if it fails.
+It uses port 0, since a connection to `TUTTI_PORT` would be taken for a partner's. The parent judges that word, because a partner that has died gives no answer either, and must lead to a requeue.
+
 **Wrong guesses.** 49f69268 blamed any silent agent if the roll call was not whole. The outcome then depended on the order of reports, and on faults that the script could not have felt, so be3e518d took it out.
 d400adcd requeued such a job. The tester's job then failed for good on what its first run had left, and one that had failed by itself would have run twice.
 
 **Cost.** Where a firewall drops Tutti's connections between nodes, a wide job that fails is held.
 
-**What stays open.** A cut between two pieces' scripts, which call no roll of each other and may rightly have no route, and a cut that heals before the script exits. Those look like a script's own failure while an agent is out of touch, which must stand.
+**What stays open.** A cut that heals before the script exits, one of a network that Tutti does not use, and one between pieces that have a tunnel or a firewall between them. Those look like a script's own failure while an agent is out of touch, which must stand.
 
-**Test.** `TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped` and `TestAScriptThatFailsInACutBetweenItsNodesIsInDoubt`. `TestKnownAPieceThatFailsWhileItsPartnerIsCutOffFailsItsWorkflow` is expected to fail.
+**Test.** `TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped` and `TestAScriptThatFailsInACutBetweenItsNodesIsInDoubt`, `TestARollCallFindsACutBetweenTwoOtherNodes`, `TestAFailedScriptTellsOfThePartnersThatItCanNoLongerReach` and `TestAPieceThatFailsInACutFromItsPartnerIsHeldUnlessThatWasLost`. `TestKnownAPieceThatFailsWhileItsPartnerIsCutOffFailsItsWorkflow` is expected to fail.

@@ -828,9 +828,11 @@ func (x *DismissNodes) GetNodes() []int32 {
 // NodeSteps is some nodes that are at one step.
 type NodeSteps struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Nodes []int32                `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	Step  NodeStep               `protobuf:"varint,2,opt,name=step,proto3,enum=tutti.wire.NodeStep" json:"step,omitempty"`
-	Berth uint64                 `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
+	// AfterAttempt is the attempt of the job in after.
+	AfterAttempt uint32   `protobuf:"varint,1100,opt,name=after_attempt,json=afterAttempt,proto3" json:"after_attempt,omitempty"`
+	Nodes        []int32  `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Step         NodeStep `protobuf:"varint,2,opt,name=step,proto3,enum=tutti.wire.NodeStep" json:"step,omitempty"`
+	Berth        uint64   `protobuf:"fixed64,3,opt,name=berth,proto3" json:"berth,omitempty"`
 	// Trouble says why their stage-in failed.
 	Trouble string `protobuf:"bytes,4,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	// Failure is how that stage-in ended, if it was a real one.
@@ -871,6 +873,13 @@ func (x *NodeSteps) ProtoReflect() protoreflect.Message {
 // Deprecated: Use NodeSteps.ProtoReflect.Descriptor instead.
 func (*NodeSteps) Descriptor() ([]byte, []int) {
 	return file_tutti_wire_agent_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *NodeSteps) GetAfterAttempt() uint32 {
+	if x != nil {
+		return x.AfterAttempt
+	}
+	return 0
 }
 
 func (x *NodeSteps) GetNodes() []int32 {
@@ -3629,8 +3638,9 @@ const file_tutti_wire_agent_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\fR\x05bytes\"$\n" +
 	"\fDismissNodes\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\xeb\x01\n" +
-	"\tNodeSteps\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\"\x91\x02\n" +
+	"\tNodeSteps\x12$\n" +
+	"\rafter_attempt\x18\xcc\b \x01(\rR\fafterAttempt\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\x05R\x05nodes\x12(\n" +
 	"\x04step\x18\x02 \x01(\x0e2\x14.tutti.wire.NodeStepR\x04step\x12\x14\n" +
 	"\x05berth\x18\x03 \x01(\x06R\x05berth\x12\x18\n" +

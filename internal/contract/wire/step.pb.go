@@ -722,6 +722,7 @@ type ToTasks struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Body:
 	//
+	//	*ToTasks_Carried
 	//	*ToTasks_Launch
 	//	*ToTasks_Input
 	//	*ToTasks_Signal
@@ -768,6 +769,15 @@ func (x *ToTasks) GetBody() isToTasks_Body {
 		return x.Body
 	}
 	return nil
+}
+
+func (x *ToTasks) GetCarried() Wish {
+	if x != nil {
+		if x, ok := x.Body.(*ToTasks_Carried); ok {
+			return x.Carried
+		}
+	}
+	return Wish_WISH_UNSPECIFIED
 }
 
 func (x *ToTasks) GetLaunch() *Launch {
@@ -828,6 +838,11 @@ type isToTasks_Body interface {
 	isToTasks_Body()
 }
 
+type ToTasks_Carried struct {
+	// Carried says that the script's watchdog has that wish.
+	Carried Wish `protobuf:"varint,1100,opt,name=carried,proto3,enum=tutti.wire.Wish,oneof"`
+}
+
 type ToTasks_Launch struct {
 	Launch *Launch `protobuf:"bytes,1,opt,name=launch,proto3,oneof"`
 }
@@ -853,6 +868,8 @@ type ToTasks_WireUp struct {
 type ToTasks_Resize struct {
 	Resize *Terminal `protobuf:"bytes,6,opt,name=resize,proto3,oneof"`
 }
+
+func (*ToTasks_Carried) isToTasks_Body() {}
 
 func (*ToTasks_Launch) isToTasks_Body() {}
 
@@ -2106,8 +2123,9 @@ const file_tutti_wire_step_proto_rawDesc = "" +
 	"\x04gpus\x18\x01 \x03(\v2\x17.tutti.wire.Devices.GpuR\x04gpus\x1a1\n" +
 	"\x03Gpu\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\x05R\x04node\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\x05R\x06number\"\xe6\x01\n" +
-	"\aToTasks\x12,\n" +
+	"\x06number\x18\x02 \x01(\x05R\x06number\"\x95\x02\n" +
+	"\aToTasks\x12-\n" +
+	"\acarried\x18\xcc\b \x01(\x0e2\x10.tutti.wire.WishH\x00R\acarried\x12,\n" +
 	"\x06launch\x18\x01 \x01(\v2\x12.tutti.wire.LaunchH\x00R\x06launch\x12\x16\n" +
 	"\x05input\x18\x02 \x01(\fH\x00R\x05input\x12\x18\n" +
 	"\x06signal\x18\x03 \x01(\x05H\x00R\x06signal\x12\x14\n" +
@@ -2261,28 +2279,29 @@ var file_tutti_wire_step_proto_depIdxs = []int32{
 	6,  // 6: tutti.wire.Claim.timing:type_name -> tutti.wire.Timing
 	6,  // 7: tutti.wire.Grant.timing:type_name -> tutti.wire.Timing
 	20, // 8: tutti.wire.Devices.gpus:type_name -> tutti.wire.Devices.Gpu
-	12, // 9: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
-	16, // 10: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
-	11, // 11: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
-	21, // 12: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
-	22, // 13: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
-	13, // 14: tutti.wire.Launch.world:type_name -> tutti.wire.World
-	9,  // 15: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
-	11, // 16: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
-	14, // 17: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
-	0,  // 18: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
-	23, // 19: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
-	24, // 20: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
-	25, // 21: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
-	25, // 22: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
-	13, // 23: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
-	16, // 24: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
-	30, // 25: tutti.wire.FromTasks.wish:type_name -> tutti.wire.Wish
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	30, // 9: tutti.wire.ToTasks.carried:type_name -> tutti.wire.Wish
+	12, // 10: tutti.wire.ToTasks.launch:type_name -> tutti.wire.Launch
+	16, // 11: tutti.wire.ToTasks.wire_up:type_name -> tutti.wire.WireUp
+	11, // 12: tutti.wire.ToTasks.resize:type_name -> tutti.wire.Terminal
+	21, // 13: tutti.wire.Launch.tasks:type_name -> tutti.wire.Launch.Member
+	22, // 14: tutti.wire.Launch.limits:type_name -> tutti.wire.Launch.LimitsEntry
+	13, // 15: tutti.wire.Launch.world:type_name -> tutti.wire.World
+	9,  // 16: tutti.wire.Launch.devices:type_name -> tutti.wire.Devices
+	11, // 17: tutti.wire.Launch.terminal:type_name -> tutti.wire.Terminal
+	14, // 18: tutti.wire.Joined.pieces:type_name -> tutti.wire.Joining
+	0,  // 19: tutti.wire.WireUp.joined:type_name -> tutti.wire.WireUp.Protocol
+	23, // 20: tutti.wire.WireUp.abort:type_name -> tutti.wire.WireUp.Abort
+	24, // 21: tutti.wire.WireUp.barrier:type_name -> tutti.wire.WireUp.Barrier
+	25, // 22: tutti.wire.WireUp.fetch:type_name -> tutti.wire.WireUp.Fetch
+	25, // 23: tutti.wire.WireUp.answer:type_name -> tutti.wire.WireUp.Fetch
+	13, // 24: tutti.wire.PmixOrder.world:type_name -> tutti.wire.World
+	16, // 25: tutti.wire.FromTasks.wire_up:type_name -> tutti.wire.WireUp
+	30, // 26: tutti.wire.FromTasks.wish:type_name -> tutti.wire.Wish
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_tutti_wire_step_proto_init() }
@@ -2300,6 +2319,7 @@ func file_tutti_wire_step_proto_init() {
 		(*Errand_Probe)(nil),
 	}
 	file_tutti_wire_step_proto_msgTypes[9].OneofWrappers = []any{
+		(*ToTasks_Carried)(nil),
 		(*ToTasks_Launch)(nil),
 		(*ToTasks_Input)(nil),
 		(*ToTasks_Signal)(nil),

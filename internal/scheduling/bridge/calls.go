@@ -114,6 +114,7 @@ func (p *piece) noteEnd(a account, offset time.Duration) {
 		ending.Outcome = wire.Outcome_OUTCOME_FAILED
 	}
 	ending.HeldUp, ending.WholePieces = share.HeldUp, slices.Clone(share.WholePieces[:min(len(share.WholePieces), jobspec.MaxPieces)])
+	ending.CutFrom = slices.Clone(share.CutFrom[:min(len(share.CutFrom), jobspec.MaxPieces)])
 	ending.Basis, ending.ExitedWithZero, p.row.Explained = min(findings.GetBasis(), twoReadings), findings.GetExitedWithZero(), findings.GetExplained()
 	if a.GetSwept() {
 		ending.Ended = ending.ScriptEnded

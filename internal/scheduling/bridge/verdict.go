@@ -136,7 +136,7 @@ func (b *book) judge(p *piece) {
 	h, j, ending, status, before := p.hold, p.job(), p.row.Ending, p.row.Status, proto.CloneOf(p.row)
 	status.Outcome, status.ExitCode, status.Detail, status.Basis = verdict.Outcome, verdict.ExitCode, verdict.Detail, verdict.Basis
 	status.ScriptEnded, status.ScriptUnstarted = ending.GetScriptEnded(), ending.GetScriptUnstarted()
-	status.HeldUp, status.WholePieces = ending.GetHeldUp(), ending.GetWholePieces()
+	status.HeldUp, status.WholePieces, status.CutFrom = ending.GetHeldUp(), ending.GetWholePieces(), ending.GetCutFrom()
 	status.Stopped, status.Released = cmp.Or(ending.GetStopped(), verdict.Stopped), verdict.Released
 	if verdict.Outcome == wire.Outcome_OUTCOME_NODE_FAILURE {
 		status.Stopped = 0 // Slurm and the pilot notice that only some time after it has happened.

@@ -49,6 +49,9 @@ func (f *Fleet) noteStopAt(s *share, state *wire.ShareState, at int64) {
 		status := f.revise(r)
 		status.ExitCode, status.HeldUp, status.WholePieces = state.ExitCode, state.HeldUp, state.WholePieces
 	}
+	if script && len(state.CutFrom) > len(r.Status.CutFrom) {
+		f.revise(r).CutFrom = state.CutFrom
+	}
 	switch {
 	case state.Outcome == wire.Outcome_OUTCOME_NOT_STARTED:
 		late := s.row.Window != nil && !state.Rebooted && state.Ended >= s.row.Window.Closes

@@ -20,6 +20,8 @@ type Attempt struct {
 	// Outcome is that of the end which explains the others. Loss puts it into words, if it is the site's doing.
 	Outcome wire.Outcome
 	Loss    string
+	// TwoReadings says that the loss may as well be the job's own failure.
+	TwoReadings bool
 	// Runs has every piece, and Work those with a script or, if there is none, all. A forgotten one is nil or empty.
 	Runs, Work []*wire.RunStatus
 	// Results has those whose exits with 0 would complete it, which services and cancelled pieces do not. Nil stands for Work.
@@ -104,7 +106,7 @@ func (a Attempt) fate(noRequeue bool) (_ Fate, why string) {
 		return InDoubt, "an attempt did complete, but a later one may have begun and undone its work"
 	case !Lost(a.Outcome):
 		return RunsAgain, ""
-	case slices.ContainsFunc(a.Runs, hasTwoReadings):
+	case a.TwoReadings || slices.ContainsFunc(a.Runs, hasTwoReadings):
 		return InDoubt, "its end can be read in two ways: " + a.Loss
 	case !slices.ContainsFunc(a.Work, MayHaveRun):
 		return RunsAgain, ""

@@ -20,7 +20,7 @@ func (r *runner) attemptOf(w *workflow, loss *rows.ParentLoss) jobspec.Attempt {
 		Waived:   lobby.Waived(w.row.Ticket, loss.Attempt), Recalled: lobby.Recalled(w.row.Ticket, loss.Attempt),
 	}
 	if v, bad := r.judgeLoss(w, loss); bad {
-		a.Outcome, a.Loss = v.outcome, w.describe(v)
+		a.Outcome, a.Loss, a.TwoReadings = v.outcome, w.describe(v), v.doubt != ""
 	}
 	return a
 }

@@ -1,11 +1,10 @@
 package parent
 
 import (
-	"fmt"
+	"strings"
 	"testing"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 	"tutti/internal/contract/wire"
 )
 
@@ -34,14 +33,6 @@ func endTogether(t *testing.T, code int32) *tuttiv1.Summary {
 	return r.job().Summary
 }
 
-func TestKnownAServiceThatFailsAsItsModelHangsUpFailsTheWorkflow(t *testing.T) {
-	var wrong error
-	if job := endTogether(t, 1); job.State != tuttiv1.State_STATE_COMPLETED {
-		wrong = fmt.Errorf("it is %v: %s", job.State, job.Reason)
-	}
-	knownbug.Expect(t, "a service that fails as its model ends", wrong)
-}
-
 func TestAServiceThatCrashesJustBeforeItsModelEndsFailsTheWorkflow(t *testing.T) {
 	if job := endTogether(t, 139); job.State != tuttiv1.State_STATE_FAILED {
 		t.Errorf("it is %v", job)
@@ -57,5 +48,28 @@ func TestATimeoutAfterALateCueToARestartedScriptIsALoss(t *testing.T) {
 		r.report(a, model)
 		r.report(b, service)
 		r.wantSummary(r.job().Summary, want, "")
+	}
+}
+
+func TestAServiceThatFailsAsItsModelHangsUpHasTheWorkflowHeld(t *testing.T) {
+	for _, code := range []int32{1, 141, 255} {
+		if job := endTogether(t, code); job.Cause != tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES || !strings.Contains(job.Reason, "just as the other pieces completed") {
+			t.Errorf("after exit code %d it is %v", code, job)
+		}
+	}
+}
+
+func TestAPieceThatFailsInACutFromItsPartnerIsHeldUnlessThatWasLost(t *testing.T) {
+	for name, partner := range map[string]*wire.Report{
+		"unharmed": released(stopped(b, failed, 112, 0)), "lost": stopped(b, wire.Outcome_OUTCOME_NODE_FAILURE, 105, 0),
+	} {
+		r, model := serviceGoing(t), stopped(a, failed, 110, 0)
+		model.Pieces[0].ExitCode, model.Pieces[0].CutFrom = 1, []int32{1}
+		r.until(130)
+		r.report(a, model)
+		r.report(b, partner)
+		if job := r.job(); job.Ended != 0 || (job.Summary.Cause == tuttiv1.Cause_CAUSE_HELD_AFTER_TRIES) != (name == "unharmed") {
+			t.Errorf("with a partner that was %s, it is %v", name, job.Summary)
+		}
 	}
 }

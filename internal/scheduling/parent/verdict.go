@@ -21,6 +21,8 @@ type verdict struct {
 	outcome wire.Outcome
 	// misinformed says that its script was told of a node that was then replaced.
 	misinformed bool
+	// doubt says why a script's failure, which is put down as a loss, may not have been its own.
+	doubt string
 }
 
 // misinformedAt is the verdict on such a piece. It is lost however its script ends.
@@ -89,7 +91,10 @@ func (r *runner) blame(w *workflow, runs []*wire.RunStatus, verdicts []verdict, 
 		}
 	}
 	if piece := jobspec.Cause(ends...); piece >= 0 {
-		return r.besideLoss(w, w.besideLateCue(verdicts[piece].besideFrozen(runs), runs), runs), true
+		if v = r.besideLoss(w, w.besideLateCue(verdicts[piece].besideFrozen(runs), runs), runs); over {
+			v = w.withDoubt(v, runs)
+		}
+		return v, true
 	}
 	return verdict{}, false
 }
@@ -165,9 +170,12 @@ func (w *workflow) describe(v verdict) string {
 		what = "was stopped, to run again"
 	case wire.Outcome_OUTCOME_NODE_FAILURE:
 		what = "lost a node"
-		if v.misinformed {
+		switch {
+		case v.doubt != "":
+			what = fmt.Sprintf("failed with exit code %d %s", v.run.ExitCode, v.doubt)
+		case v.misinformed:
 			what = "was told of a node that was then replaced"
-		} else if v.run.GetUntold() {
+		case v.run.GetUntold():
 			what = "left no word of how it ended"
 		}
 	case wire.Outcome_OUTCOME_KILLED_ALONE:

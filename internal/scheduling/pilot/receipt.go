@@ -72,7 +72,7 @@ func (p *Pilot) advanceReceipt() (next core.Time) {
 	p.env.File(&wire.PilotReceipt{Swept: p.env.Swept(), Findings: p.next.Findings, Share: &wire.ShareState{
 		Phase: end.Phase, Outcome: end.Outcome, ExitCode: end.ExitCode, Detail: string(detail[:min(len(detail), maxDetail)]), CostsTry: end.CostsTry,
 		Ran: end.Ran, Started: max(0, end.Started-opens), Ended: max(0, end.Ended-opens), Stopped: max(0, end.Stopped-opens), Killed: end.Killed,
-		HeldUp: end.HeldUp, WholePieces: end.WholePieces, Wish: end.Wish,
+		HeldUp: end.HeldUp, WholePieces: end.WholePieces, CutFrom: end.CutFrom, Wish: end.Wish,
 		Ready: end.Ready, ReadyAt: max(0, end.ReadyAt-opens), Begun: end.Begun, BegunAt: max(0, end.BegunAt-opens),
 	}})
 	return core.Never

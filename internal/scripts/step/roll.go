@@ -40,37 +40,35 @@ func (r Roll) AddTo(state *wire.ShareState) {
 	state.Whole, state.WholePieces, state.Unreached, state.Wish = r.whole, r.pieces, r.unreached, max(state.Wish, r.wish)
 }
 
-// CallRoll asks the other nodes of a script that has exited whether they still stand by for it. The roster may be nil.
-func CallRoll(order *wire.StartShare, roster *wire.Roster) (roll Roll) {
+// CallRoll asks the other nodes of a script that has exited whether they still stand by for it. If it
+// has failed, it also asks whether they can reach each other. The roster may be nil.
+func CallRoll(order *wire.StartShare, roster *wire.Roster, failed bool) (roll Roll) {
 	ctx, cancel := context.WithTimeout(context.Background(), rollPatience)
 	defer cancel()
+	probing, endProbes := context.WithTimeout(context.Background(), probePatience)
+	defer endProbes()
 	var mu sync.Mutex
+	var probes sync.WaitGroup
+	probe := func(through []*wire.Endpoint, roster *wire.Roster) {
+		if failed && roster != nil && cutAmong(probing, through, roster) {
+			mu.Lock()
+			defer mu.Unlock()
+			roll.unreached = true
+		}
+	}
+	probes.Go(func() { probe(nil, roster) })
 	roll.whole, roll.pieces = round(func(way []*wire.Endpoint, layout *wire.Layout) error {
 		began := time.Now()
 		err := call(ctx, way, func(link *Link) error { return link.Receive(layout) })
+		probes.Go(func() { probe(way, layout.Roster) })
 		mu.Lock()
 		defer mu.Unlock()
 		deadline, _ := ctx.Deadline()
 		roll.wish, roll.unreached = max(roll.wish, layout.Wish), roll.unreached || cutOff(err, deadline.Sub(began))
 		return err
 	}).all(order, roster)
+	probes.Wait()
 	return roll
-}
-
-// cutOff reports whether a call that was allowed some time never reached the other machine. Its
-// kernel takes or refuses a connection at once, however busy or stopped its processes are.
-func cutOff(err error, allowed time.Duration) bool {
-	dial, ok := errors.AsType[*net.OpError](err)
-	if !ok || dial.Op != "dial" {
-		return false
-	}
-	if lookup, ok := errors.AsType[*net.DNSError](err); ok && lookup.IsNotFound {
-		return false
-	}
-	if dial.Timeout() {
-		return allowed > secondTry
-	}
-	return outOfReach(err)
 }
 
 // ShareTiming gives each of a script's other nodes a fresh timing, and passes on its answer. It reports whether all had it.
@@ -145,6 +143,11 @@ func (r round) rest(through []*wire.Endpoint, roster *wire.Roster) error {
 
 // call talks to the watchdog at the end of a way. One that has begun to stop its tasks takes no call.
 func call(ctx context.Context, way []*wire.Endpoint, talk func(*Link) error) error {
+	errand := &wire.Errand{Body: &wire.Errand_Allocator{Allocator: true}}
+	return callFor(ctx, way, errand, func(link *Link, _ *wire.Reception) error { return talk(link) })
+}
+
+func callFor(ctx context.Context, way []*wire.Endpoint, errand *wire.Errand, talk func(*Link, *wire.Reception) error) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -164,8 +167,9 @@ func call(ctx context.Context, way []*wire.Endpoint, talk func(*Link) error) err
 			return err
 		}
 	}
-	if _, err := ask(ctx, conn, link, &wire.Errand{Body: &wire.Errand_Allocator{Allocator: true}}); err != nil {
+	reception, err := ask(ctx, conn, link, errand)
+	if err != nil {
 		return err
 	}
-	return talk(link)
+	return talk(link, reception)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"tutti/internal/contract/wire"
@@ -32,6 +33,9 @@ func receive(ctx context.Context, conn net.Conn, env []string) {
 		patience, cancel := context.WithTimeout(ctx, step.Endurance)
 		defer cancel()
 		next, err = step.Dial(patience, body.Onward, step.Patience)
+	case *wire.Errand_Probe:
+		link.Send(&wire.Reception{CutOff: slices.Contains(step.Answering(body.Probe.Addresses), false)})
+		return
 	default:
 		supervisor := step.Supervisor(env, int(errand.GetTasks()))
 		if died := attend(conn, link, supervisor, step.WatchOOM(step.OOMCounter())); died && !step.Stopping(jobenv.Value(env, step.MarkName)) {

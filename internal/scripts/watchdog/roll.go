@@ -1,6 +1,8 @@
 package watchdog
 
 import (
+	"sync"
+
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/wire"
 	"tutti/internal/scripts/jobenv"
@@ -21,14 +23,25 @@ func hasOtherShares(order *wire.StartShare) bool {
 
 // callRoll follows a script's exit.
 func (w *watchdog) callRoll() {
-	if !hasOtherShares(w.order) {
+	failed, partners := w.verdict == wire.Outcome_OUTCOME_FAILED, w.partners
+	if !failed {
+		partners = nil
+	}
+	if !hasOtherShares(w.order) && partners == nil {
 		return
 	}
 	w.report.Calling = true
 	go func() {
-		roll := step.CallRoll(w.order, findRoster(w.folder, w.memory))
+		var roll step.Roll
+		var call sync.WaitGroup
+		if hasOtherShares(w.order) {
+			call.Go(func() { roll = step.CallRoll(w.order, findRoster(w.folder, w.memory), failed) })
+		}
+		_, cutFrom := w.tryPartners(partners)
+		call.Wait()
 		w.events <- func() {
 			roll.AddTo(w.state)
+			w.state.CutFrom = cutFrom
 			w.report.Calling, w.announced = false, false
 		}
 	}()
@@ -49,6 +62,6 @@ func (w *handle) callRollFor(report *rows.WatchdogReport) {
 	if w.folder.read(rosterFile, roster) != nil {
 		roster = nil
 	}
-	step.CallRoll(w.spec.Order, roster).AddTo(report.State)
+	step.CallRoll(w.spec.Order, roster, report.State.Outcome == wire.Outcome_OUTCOME_FAILED).AddTo(report.State)
 	report.Calling = false
 }

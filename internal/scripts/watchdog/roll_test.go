@@ -33,11 +33,11 @@ func (r *rig) another(piece int32) *rig {
 	return other
 }
 
-// lead starts the rig's share as the first of two.
-func (r *rig) lead(other *wire.Endpoint) {
+// lead starts the rig's share as the first of several.
+func (r *rig) lead(others ...*wire.Endpoint) {
 	r.order.Setting.Cpus = []int32{1, 1}
 	r.scripts.Start(r.order)
-	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Endpoints: []*wire.Endpoint{{}, other}})
+	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Endpoints: append([]*wire.Endpoint{{}}, others...)})
 	r.await(func(s *wire.ShareState) bool { return s.Ran })
 	r.eventually("it has its roster", func() bool { return r.scripts.handles[r.order.Share].folder.read(rosterFile, &wire.Roster{}) == nil })
 }
@@ -194,15 +194,15 @@ func TestTheRollCallIsNoPartOfAScriptsLength(t *testing.T) {
 	}
 }
 
-// deafAddress returns one that drops every try at a connection, as across a cut, because its queue is full.
-func deafAddress(t *testing.T) string {
+// deafAddress returns one that takes so many connections, and then drops every try, as across a cut, because its queue is full.
+func deafAddress(t *testing.T, after int) string {
 	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { listener.Close() })
 	raw, err := listener.SyscallConn()
-	if err != nil || raw.Control(func(fd uintptr) { err = syscall.Listen(int(fd), 0) }) != nil || err != nil {
+	if err != nil || raw.Control(func(fd uintptr) { err = syscall.Listen(int(fd), after) }) != nil || err != nil {
 		t.Fatal("cannot shorten the queue:", err)
 	}
 	first, err := net.Dial("tcp", listener.Addr().String())
@@ -226,7 +226,7 @@ func TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped(t *testing.T) {
 			endpoint := proto.CloneOf(other.standBy())
 			switch fault {
 			case "cut":
-				endpoint.Address = deafAddress(t)
+				endpoint.Address = deafAddress(t, 0)
 			case "slow":
 				endpoint.Address = listener.Addr().String()
 			default:
@@ -238,5 +238,30 @@ func TestARollCallTellsACutFromANodeThatIsSlowOrHasStopped(t *testing.T) {
 				t.Errorf("got %v", end)
 			}
 		})
+	}
+}
+
+func TestARollCallFindsACutBetweenTwoOtherNodes(t *testing.T) {
+	r := newRig(t, awaitsEnd+"; exit 1")
+	// The third node takes the two calls of the script's own.
+	r.lead(r.another(0).standBy(), &wire.Endpoint{Address: deafAddress(t, 2), Key: "third"})
+	r.write("end", "")
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); !end.Unreached {
+		t.Errorf("got %v", end)
+	}
+}
+
+func TestAFailedScriptTellsOfThePartnersThatItCanNoLongerReach(t *testing.T) {
+	const here, noRoute = "127.0.0.1", "224.0.0.1" // The kernel sends nothing for a connection to a group.
+	r := newRig(t, awaitsEnd+"; exit 1")
+	r.order.Setting.Meeting = &wire.Meeting{Leads: []string{here, here, here, noRoute}}
+	r.scripts.Start(r.order)
+	r.await(func(s *wire.ShareState) bool { return s.Ran })
+	time.Sleep(3 * time.Second) // Nothing tells of its first tries.
+	r.scripts.Introduce(&wire.Roster{Share: r.order.Share, Places: []*wire.Place{{Piece: 2, Version: 1, Lead: noRoute}}})
+	r.eventually("it has the places", func() bool { return r.scripts.handles[r.order.Share].folder.has(placesFile) })
+	r.write("end", "")
+	if end := r.awaitEnd(wire.Outcome_OUTCOME_FAILED); !slices.Equal(end.CutFrom, []int32{2}) {
+		t.Errorf("got %v", end)
 	}
 }

@@ -55,6 +55,8 @@ type watchdog struct {
 	tree   tree
 	shield shield
 	child  *os.Process
+	// partners has the other pieces whose machines answered as the script started.
+	partners []int32
 	// wasTold reports whether the watchdog has been sent a signal to stop.
 	wasTold func() bool
 	// verdict is how the script ends, once that is settled, and killAt when SIGKILL follows.
@@ -361,6 +363,7 @@ func (w *watchdog) launched(news *wire.ShareState) {
 	w.state.Phase, w.state.Ran, w.state.Started = wire.ShareState_PHASE_RUNNING, true, news.Started
 	w.state.Told, w.state.Misfired, w.report.Script = news.Told, news.Misfired, int32(w.child.Pid)
 	go w.signaller.run(w.child.Pid)
+	w.findPartners()
 	w.recorder.publish(w.report)
 }
 
