@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"strings"
 
@@ -62,13 +61,10 @@ Run it where the site was created, because it needs that folder's authority.pem.
 	return cmd
 }
 
-// checkIssued fails for a name to which the folder has no record of issuing a credential, if it has a record of any.
+// checkIssued fails for a name to which the folder has no record of issuing a credential.
 // Such a name is revoked all the same, since the record may be incomplete.
 func checkIssued(dir folder.Folder, names []string, holders []pki.Identity) error {
 	issued, err := dir.Holders()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	if creator, err := pki.Load(dir.Credential()); err == nil {
 		issued = append(issued, creator.User)
 	}

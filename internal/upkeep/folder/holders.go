@@ -3,6 +3,7 @@ package folder
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 )
@@ -19,8 +20,11 @@ func (f Folder) NoteHolder(user string) error {
 	return errors.Join(err, file.Close())
 }
 
-// Holders lists the users that NoteHolder was given. If there were none, the error is fs.ErrNotExist.
+// Holders lists the users that NoteHolder was given.
 func (f Folder) Holders() ([]string, error) {
 	text, err := os.ReadFile(f.holdersFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
 	return strings.Split(strings.TrimSpace(string(text)), "\n"), err
 }
