@@ -65,15 +65,21 @@ func (t *Transport) forgetKeys(r *wire.Revocation) {
 
 // tell queues revocations, however long the queue is. The link is locked.
 func (t *Transport) tell(l *link, revocations []*wire.Revocation) {
-	if l.peer.Agent != 0 && len(revocations) > 0 {
-		// An agent meets only its own cluster's replicas, and the agents of its block.
+	if len(revocations) > 0 && !t.keepsAll(l.peer) {
+		// Such an agent meets only its own cluster's replicas, and the agents of its block.
 		block := t.cluster.BlockOf(l.peer.Agent)
 		revocations = slices.DeleteFunc(slices.Clone(revocations), func(r *wire.Revocation) bool {
-			met := r.Replica != 0 || t.cluster.Relayed() && block.Has(int(r.Agent))
+			met := r.Replica != 0 || block.Has(int(r.Agent))
 			return int(r.Group) != l.peer.Group || !met
 		})
 	}
 	if len(revocations) > 0 {
 		l.enqueue(&wire.Envelope{Body: &wire.Envelope_Revocations{Revocations: &wire.Revocations{All: revocations}}})
 	}
+}
+
+// keepsAll reports whether a peer is told of every revocation. Agents that stay connected to the replicas
+// are, so that they bring back any that a restore has lost.
+func (t *Transport) keepsAll(peer core.Addr) bool {
+	return peer.Agent == 0 || !t.cluster.Relayed() || t.cluster.BlockOf(peer.Agent).IsRelay(peer.Agent)
 }

@@ -1,0 +1,13 @@
+# Bug E55: a restore forgot a revocation that another copy of the authority had made
+
+**Found by** a reviewer, which is a model, among the project's admitted limits.
+
+**How it showed.** After the backup a user was revoked from a second copy. The replicas' disks were lost, the site was restored from the first copy, and the user submitted a job.
+
+**Cause.** Only replicas heard of users' revocations.
+
+**Fix.** Every agent that stays connected to the replicas hears of all revocations, and saves them. In a cluster with relays those are the relays, so a large cluster pays little. A restore reads the lists of the agents in its folder, and those on other machines bring theirs as they connect.
+
+**Still open.** On separate machines the credential works until the first agent has connected, and a site of Slurm clusters has no agent. Replicas that have heard no survivor hold exactly what they would if nobody had been revoked.
+
+**Test.** `TestAgentsKeepARevocationThatEveryReplicaHasLost`.
