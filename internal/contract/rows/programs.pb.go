@@ -157,11 +157,13 @@ func (x *FleetTallies) GetFailedFor() []string {
 
 // ProgramSpec is the file that tells a keeper which of the admin's programs to run.
 type ProgramSpec struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Args          []string               `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
-	Env           []string               `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
-	Limit         int64                  `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Args  []string               `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
+	Env   []string               `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty"`
+	Limit int64                  `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// StartBy, unless it is zero, is when it becomes too late to start, by the watchdogs' clock.
+	StartBy       int64 `protobuf:"varint,5,opt,name=start_by,json=startBy,proto3" json:"start_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +222,13 @@ func (x *ProgramSpec) GetEnv() []string {
 func (x *ProgramSpec) GetLimit() int64 {
 	if x != nil {
 		return x.Limit
+	}
+	return 0
+}
+
+func (x *ProgramSpec) GetStartBy() int64 {
+	if x != nil {
+		return x.StartBy
 	}
 	return 0
 }
@@ -409,12 +418,13 @@ const file_tutti_rows_programs_proto_rawDesc = "" +
 	"\x05nodes\x18\x02 \x03(\x05R\x05nodes\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\x04R\x04jobs\x12\x16\n" +
 	"\x06latest\x18\x04 \x01(\x03R\x06latest\x12\x16\n" +
-	"\x06blamed\x18\x05 \x01(\bR\x06blamed\"]\n" +
+	"\x06blamed\x18\x05 \x01(\bR\x06blamed\"x\n" +
 	"\vProgramSpec\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12\x10\n" +
 	"\x03env\x18\x03 \x03(\tR\x03env\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\x03R\x05limit\"\x96\x01\n" +
+	"\x05limit\x18\x04 \x01(\x03R\x05limit\x12\x19\n" +
+	"\bstart_by\x18\x05 \x01(\x03R\astartBy\"\x96\x01\n" +
 	"\rProgramReport\x12\x12\n" +
 	"\x04boot\x18\x01 \x01(\tR\x04boot\x12\x10\n" +
 	"\x03pid\x18\x02 \x01(\x05R\x03pid\x12\x1b\n" +

@@ -23,7 +23,11 @@ type Switching struct {
 
 // powerSwitch stands for the admin's program, which goes on if its leader does not.
 func (s *Sim) powerSwitch(env core.SchedulerEnv, group int) fleet.PowerSwitch {
-	return func(agent int, nodes string, done func(words string)) {
+	return func(agent int, nodes string, startBy core.Time, done func(words string)) {
+		if env.Now() > startBy {
+			env.Background(func() {}, func() { done("it was too late to start it") })
+			return
+		}
 		how := Switching{usualSwitching, true, true}
 		if s.options.Switching != nil {
 			how = s.options.Switching(nodes)

@@ -17,6 +17,8 @@ import (
 //  2. Only its success lifts a fence, and only those that stood when it began. It says nothing of how any
 //     job had ended, so every verdict is as it would have been at the fence.
 //  3. Nothing else is saved. A new leader finds the same fences, and runs the program again.
+//  4. The program starts within powerStart of the drain, or never. So it has ended before the nodes may return,
+//     however long its leader is paused.
 const (
 	// switchedAtOnce is how many machines a leader runs the program for at a time.
 	switchedAtOnce = 4
@@ -24,11 +26,13 @@ const (
 	powerLook = time.Second
 	// powerPause follows a failure of the program, or a time when the leader may have been the one cut off.
 	powerPause = 30 * time.Second
+	// powerStart leaves enough of that to kill a program at its limit.
+	powerStart = powerPause - 2*core.KillGrace
 )
 
-// A PowerSwitch runs the admin's power_off program for an agent's machines, which are a host list. It calls
-// done as part of a later batch, with the program's last words if it has failed.
-type PowerSwitch func(agent int, nodes string, done func(words string))
+// A PowerSwitch runs the admin's power_off program for an agent's machines, which are a host list. It does not start
+// that after startBy. It calls done as part of a later batch, with the program's last words if it has failed.
+type PowerSwitch func(agent int, nodes string, startBy core.Time, done func(words string))
 
 type power struct {
 	// off is nil if no machine is ever switched off.
@@ -125,7 +129,8 @@ func (f *Fleet) switchOff(p *peer) {
 	for _, n := range f.nodesOf(p, IsUnfit) {
 		earlier = max(earlier, core.Time(f.offencesOf(n).Switching))
 	}
-	f.keepOut(p, "is being switched off", f.env.Now().Add(f.cluster.PowerOff.Limit+powerPause))
+	now := f.env.Now()
+	f.keepOut(p, "is being switched off", now.Add(f.cluster.PowerOff.Limit+powerPause))
 	end := func(how string, pause time.Duration) {
 		f.power.running, f.power.due[p] = f.power.running-1, f.env.Now().Add(pause)
 		f.keepOut(p, how, earlier)
@@ -139,7 +144,7 @@ func (f *Fleet) switchOff(p *peer) {
 			return
 		}
 		nodes := f.nodesOf(p, func(reason string) bool { return reason != removedReason })
-		f.power.off(p.number, hostlist.Compress(f.machinesOf(nodes)), func(words string) {
+		f.power.off(p.number, hostlist.Compress(f.machinesOf(nodes)), now.Add(powerStart), func(words string) {
 			if words != "" {
 				end("power_off failed: "+words, powerPause)
 				return

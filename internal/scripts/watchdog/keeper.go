@@ -57,6 +57,9 @@ func (k *keeper) run(told <-chan os.Signal) (output []byte, _ error) {
 	if err := checkProgram(k.spec.Path); err != nil {
 		return nil, err
 	}
+	if by := core.Time(k.spec.StartBy); by != 0 && Now() > by {
+		return nil, errors.New("it was too late to start it")
+	}
 	said, say, err := os.Pipe()
 	if err != nil {
 		return nil, err

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"tutti/internal/contract/core"
 	"tutti/internal/contract/rows"
 	"tutti/internal/contract/site"
 	"tutti/internal/scripts/step"
@@ -45,13 +46,20 @@ func newProgramRun(dir string, program site.Program, env []string, args ...strin
 // RunProgram runs an admin's program, with a new folder in dir for its record. It returns
 // the program's last words, which are empty if it has succeeded.
 func RunProgram(dir string, program site.Program, log *slog.Logger, env []string, args ...string) string {
+	return RunProgramBy(0, dir, program, log, env, args...)
+}
+
+// RunProgramBy is RunProgram for one that must not start once [Now] has passed a time, unless that is zero.
+func RunProgramBy(startBy core.Time, dir string, program site.Program, log *slog.Logger, env []string, args ...string) string {
 	_ = os.MkdirAll(dir, 0o700) // What follows fails too.
 	own, err := os.MkdirTemp(dir, briefPrefix)
 	if err != nil {
 		return lastWords(nil, fmt.Errorf("cannot write in %s: %w", dir, rootCause(err)))
 	}
 	defer os.RemoveAll(own) //nolint:errcheck // What is left is small.
-	return newProgramRun(own, program, env, args...).finish(log)
+	run := newProgramRun(own, program, env, args...)
+	run.spec.StartBy = int64(startBy)
+	return run.finish(log)
 }
 
 // finish runs the program, or waits for it if it has begun, and returns its last words. One

@@ -85,12 +85,14 @@ func (d *daemon) powerSwitch(env core.SchedulerEnv) fleet.PowerSwitch {
 		return nil
 	}
 	cluster := d.Site.Group(d.Addr.Group)
-	return func(agent int, nodes string, done func(words string)) {
+	return func(agent int, nodes string, startBy core.Time, done func(words string)) {
 		var words string
+		before := watchdog.Now() // It is read first, so that a pause between the two readings can only shorten the time.
+		by := max(1, before.Add(startBy.Sub(env.Now())))
 		env.Background(func() {
 			d.log.Warn("switching off a machine that was given up", "nodes", nodes)
 			told := append(jobenv.OfCluster(cluster.Name), "TUTTI_NODES="+nodes, "TUTTI_HOST="+cluster.HostOf(agent))
-			words = watchdog.RunProgram(d.home.Programs(), cluster.PowerOff, d.log, told, nodes)
+			words = watchdog.RunProgramBy(by, d.home.Programs(), cluster.PowerOff, d.log, told, nodes)
 		}, func() { done(words) })
 	}
 }
