@@ -155,7 +155,7 @@ func (d *daemon) run(ctx context.Context) (err error) {
 		}
 	}
 	d.network, err = transport.New(transport.Config{
-		Site: d.Site, Credential: d.credential, Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
+		Site: d.Site, Credential: d.credential, Salt: d.salt(), Deliver: d.inbox.deliver, HungUp: d.inbox.hungUp, Learned: d.learned, Log: d.log,
 	})
 	if err != nil {
 		return err

@@ -182,6 +182,25 @@ func TestKeysOutlastARestartButNotARevocation(t *testing.T) {
 	}
 }
 
+func TestACredentialWithoutItsSaltOpensNoRecordedTraffic(t *testing.T) {
+	c := newChain(t)
+	old, recorded := c.three.keysFor(1, 3), c.three.pass(c.relay, parcel(3))
+	c.leader.Close()
+	config := c.leader.Config
+	config.Salt = "another"
+	c.leader.Transport = must(New(config))
+	t.Cleanup(c.leader.Close)
+	c.running[c.leader.self].Store(c.leader.Transport)
+	awaitLink(c.leader.Transport, c.relay.Transport)
+	if opened(c.relay.pass(c.leader, recorded)) {
+		t.Fatal("the credential was enough")
+	}
+	eventually(func() bool { return c.three.keysFor(1, 3) != old })
+	if !opened(c.relay.pass(c.leader, c.three.pass(c.relay, parcel(3)))) {
+		t.Error("the agent got no new key")
+	}
+}
+
 func TestAgentsFindARelayThatHasRestarted(t *testing.T) {
 	c := newChain(t)
 	second := c.startEnd(agent(1, 2))

@@ -35,6 +35,8 @@ type Config struct {
 	Site *site.Site
 	// Credential says which process this is, and where the replicas listen.
 	Credential *pki.Credential
+	// Salt goes into the keys of a replica's agents, so that its credential does not give them away.
+	Salt string
 	// Deliver is called on one goroutine for each peer. While it blocks, that
 	// peer's connection is not read.
 	Deliver func(from core.Addr, envelope *wire.Envelope)
@@ -74,7 +76,7 @@ type Transport struct {
 // New starts dialling those peers that do not dial this process.
 func New(config Config) (*Transport, error) {
 	self := config.Credential.Addr
-	secret, err := config.Credential.Secret("keys for agents")
+	secret, err := config.Credential.Secret("keys for agents" + config.Salt)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@
 //	clock-confirmed               the boot in which an admin vouched for the machine's clock
 //	links/                        Slurm's commands, which agents put on scripts' PATH
 //	processes/basalt-replica-1/   one folder for each process:
-//	    credential.pem, revoked.json, log, lock, data/, data.tally
+//	    credential.pem, revoked.json, salt, log, lock, data/, data.tally
 //
 // A machine that runs one process needs only site.toml, roster.toml and that process's folder.
 package folder
