@@ -38,11 +38,16 @@ func (j *job) waived(a *attempt, by float64) bool {
 }
 
 // releasedUnawares reports whether an attempt ended between a backup and the loss of its scheduler's disks, and the job was then held
-// and by some time released.
+// and by some time released. If it is not to be requeued, and the backup had its start, that release must have asked for another run.
 func (h *history) releasedUnawares(j *job, a *attempt, by float64) bool {
 	return slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
-		return f.Backup != nil && *f.Backup-blur <= a.lastEnd && a.lastEnd <= f.At && slices.ContainsFunc(j.updates, func(u *record.Update) bool {
-			return !u.Halt && u.Held != nil && !*u.Held && u.Sent <= by && j.haltedIn(f.At, u.Sent)
+		if f.Backup == nil || !slices.Contains(j.ownScheduler(), f.Target) || a.lastEnd < *f.Backup-blur || f.At < a.lastEnd {
+			return false
+		}
+		spent := j.submit != nil && j.submit.NoRequeue && a.firstStart < *f.Backup-blur
+		return slices.ContainsFunc(j.updates, func(u *record.Update) bool {
+			released := !u.Halt && u.Held != nil && !*u.Held && (u.Answer == record.OK || u.Answer == record.Unknown)
+			return released && (u.Rerun || !spent) && u.Sent <= by && j.haltedIn(f.At, u.Sent)
 		})
 	})
 }

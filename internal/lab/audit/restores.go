@@ -38,11 +38,15 @@ func (h *history) voidedByRestore(from, until float64, groups []string) bool {
 
 // revived reports whether a restore of a job's own scheduler, after some time, has brought it back held. It may have ended since the backup.
 func (h *history) revived(j *job, after float64) bool {
-	own := j.groups()
+	return j.final == record.Unknown && h.voidedByRestore(after, never, j.ownScheduler())
+}
+
+// ownScheduler returns the group that keeps the job, if that is known.
+func (j *job) ownScheduler() []string {
 	if j.workflow {
-		own = j.parents()[:1]
+		return j.parents()[:1]
 	}
-	return j.final == record.Unknown && h.voidedByRestore(after, never, own)
+	return j.groups()
 }
 
 // forgot reports whether a cluster has, by some time, been restored from a backup that lacks the end of an earlier attempt.
