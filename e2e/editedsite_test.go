@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"tutti/api/tuttiv1"
-	"tutti/internal/contract/knownbug"
 )
 
 func TestAReservationsJobsStillRunOnceLesserNodesAreAdded(t *testing.T) {
@@ -99,7 +97,7 @@ func TestARestoresFenceWaitsForARemovedNodeThatHadWork(t *testing.T) {
 	s.finish(id, tuttiv1.State_STATE_COMPLETED)
 }
 
-func TestKnownARestoreLosesTheDrainOfANodeThatHasMovedSince(t *testing.T) {
+func TestARestoreKeepsTheDrainOfANodeThatHasMovedSince(t *testing.T) {
 	sh, s := newOperatedSite(t, smallSite)
 	sh.run(0, "drain", "ash4", "--reason", "bad memory")
 	sh.run(0, "backup", "site.zip")
@@ -107,9 +105,5 @@ func TestKnownARestoreLosesTheDrainOfANodeThatHasMovedSince(t *testing.T) {
 	sh.run(0, "restart", "--site", writeFile(t, "new.toml", moved))
 	sh.shows(sh.run(0, "nodes", "-M", "birch"), "bad memory")
 	s.restoreAlone(sh, "birch")
-	var wrong error
-	if !strings.Contains(sh.run(0, "nodes", "-M", "birch"), "bad memory") {
-		wrong = errors.New("ash4 takes jobs, and nobody has resumed it")
-	}
-	knownbug.Expect(t, "a moved node's drain", wrong)
+	sh.shows(sh.run(0, "nodes", "-M", "birch"), "bad memory")
 }

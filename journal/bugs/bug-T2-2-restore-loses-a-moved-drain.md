@@ -6,6 +6,6 @@
 
 **Cause.** The drain is carried once, by a call, and the old cluster then forgets it.
 
-**Fix.** None yet, and none was tried. The roster could keep it, as it does for a change of slices.
+**Fix.** The backup has the drain, in the old cluster's rows, and the restore takes it from there. If the backup lacks that cluster, the node is drained with a reason that says so. The roster could not keep it, since a stopped site's is saved before any cluster can be asked.
 
-**Test.** `TestKnownARestoreLosesTheDrainOfANodeThatHasMovedSince` is expected to fail.
+**Test.** `TestARestoreKeepsTheDrainOfANodeThatHasMovedSince`.

@@ -196,8 +196,10 @@ func (b *Backup) Seed(config replica.Config) error {
 		counter, restore = bridge.StateKey, b.restoreBridge
 	}
 	arrears := child.NewArrears(core.Time(b.Begun.UnixNano()), cmp.Or(config.Site.FirstHalfLife, config.Site.Policy.HalfLife), config.Site.Policy.PreemptibleRate)
+	var drains fleet.SavedDrains
 	if group != core.ParentGroup && config.Site.Group(group).Slurm == nil {
-		restore = charging(arrears, restore)
+		drains = fleet.SavedDrains{}
+		restore = takingDrains(drains, charging(arrears, restore))
 	}
 	restoration := lobby.Restoration{Taken: core.Time(b.Begun.UnixNano()), Now: core.Time(b.now.UnixNano()), Skip: b.next - b.last[group], Ended: b.ended, Alone: b.Alone}
 	return replica.Restore(config, func(save func([]*wire.RowChange) error) error {
@@ -221,7 +223,7 @@ func (b *Backup) Seed(config replica.Config) error {
 			return err
 		}
 		owed, err := arrears.Rest()
-		return cmp.Or(err, save(owed), b.fence(config.Site, group, save), b.search(config.Site, group, workflows, save))
+		return cmp.Or(err, save(owed), b.saveDrains(config.Site.Group(group), drains, save), b.fence(config.Site, group, save), b.search(config.Site, group, workflows, save))
 	})
 }
 
