@@ -107,6 +107,8 @@ func restore(t *testing.T, path, place string) *fixture {
 	}
 	file := filepath.Join(t.TempDir(), backupFile)
 	check(os.WriteFile(file, must(fs.ReadFile(files, backupFile)), 0o600))
+	check(os.MkdirAll(string(f.dir), 0o700))
+	check(f.dir.ConfirmClock())
 	f.run(t, "restore", file, "--machines-are-off")
 	return f
 }
@@ -409,4 +411,18 @@ func await(ctx context.Context, t *testing.T, c *client.Client, stored *tuttiv1.
 // mayChoose reports whether a job's spec may have another of its alternatives by now.
 func mayChoose(job *tuttiv1.Job) bool {
 	return job.Summary.Choices != "" && !strings.Contains(job.Summary.Reason, "restore")
+}
+
+func TestARestoreIntoAnEmptyFolderNeedsAVouchedClock(t *testing.T) {
+	f, files := read(t, newest, ".")
+	if folder.ClockSynchronised() || time.Now().Before(f.Written) {
+		t.Skip("this machine's clock follows a time server, or is behind the backup's date")
+	}
+	file, said := filepath.Join(t.TempDir(), backupFile), &strings.Builder{}
+	check(os.WriteFile(file, must(fs.ReadFile(files, backupFile)), 0o600))
+	if cli.Main([]string{"restore", file, "--dir", string(f.dir)}, nil, said, said) == 0 || !strings.Contains(said.String(), "confirm-clock") {
+		t.Fatalf("it said %q", said)
+	}
+	f.run(t, "confirm-clock")
+	f.run(t, "restore", file)
 }

@@ -23,7 +23,7 @@ most of one scheduler's machines. It counts until the next boot.`,
 		if err != nil {
 			return err
 		}
-		if _, err := dir.Processes(); err != nil && !dir.Created() {
+		if _, err := dir.Processes(); err != nil && !dir.Claimed() {
 			return err
 		}
 		if err := dir.ConfirmClock(); err != nil {

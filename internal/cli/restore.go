@@ -90,6 +90,9 @@ func restoreAsNew(_ context.Context, dir folder.Folder, b *backup.Backup) (note 
 	if err != nil {
 		return "", fmt.Errorf("%s does not suit the backup: %w", dir.SiteFile(), err)
 	}
+	if err := b.CheckClock(dir, s, time.Now()); err != nil {
+		return "", err
+	}
 	s.Succeed(was)
 	for _, c := range s.Clusters {
 		c.Added = false

@@ -24,9 +24,9 @@ func readUptime() (uptime, error) {
 	return uptime{boot, time.Duration(since.Nano())}, err
 }
 
-// checkClock refuses a restore whose job numbers would rest only on a date that nothing vouches for.
+// CheckClock refuses a restore whose job numbers would rest only on a date that nothing vouches for.
 // The clock must not have lost time since the backup, if that was taken in this boot.
-func (b *Backup) checkClock(dir folder.Folder, s *site.Site, now time.Time) error {
+func (b *Backup) CheckClock(dir folder.Folder, s *site.Site, now time.Time) error {
 	up, err := readUptime()
 	keptTime := up.Boot == b.Uptime.Boot && now.Sub(b.Begun) > up.Since-b.Uptime.Since-time.Second
 	if err != nil || keptTime || dir.HasOldDisks(s) || folder.ClockSynchronised() || dir.ClockConfirmed() {

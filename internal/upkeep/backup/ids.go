@@ -79,7 +79,7 @@ func (b *Backup) JumpPast(dir folder.Folder, s *site.Site, authority *pki.Author
 	if err := b.passMark(mark{At: now, Last: max(earlier.Last, authority.LatestRestore(), dir.HighestNumber(s)) + 1}, now); err != nil {
 		return fmt.Errorf("the site in %s %w", dir, err)
 	}
-	return b.checkClock(dir, s, now)
+	return b.CheckClock(dir, s, now)
 }
 
 // Mark returns the number from which every scheduler goes on.

@@ -26,7 +26,7 @@ func (f Folder) Lock() (io.Closer, error) {
 	}
 	for _, entry := range entries {
 		name := entry.Name()
-		if name != lockFile && name != "lost+found" && f.join(name) != f.SiteFile() && !f.Created() {
+		if name != lockFile && name != "lost+found" && f.join(name) != f.SiteFile() && f.join(name) != f.confirmedFile() && !f.Created() {
 			return nil, fmt.Errorf("%s holds %s but no site's authority: a new site needs an empty folder", f, name)
 		}
 	}
@@ -37,6 +37,9 @@ func (f Folder) Lock() (io.Closer, error) {
 	}
 	return lock, err
 }
+
+// Claimed reports whether a command has ever taken the folder for a site's, even one that was then refused.
+func (f Folder) Claimed() bool { return f.Created() || exists(f.join(lockFile)) }
 
 // LockCreated is Lock for a command that needs the site to be there already.
 func (f Folder) LockCreated() (io.Closer, error) {
