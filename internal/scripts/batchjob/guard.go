@@ -1,11 +1,10 @@
 package batchjob
 
 import (
+	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -90,10 +89,6 @@ func guard(dir string) error {
 	return nil
 }
 
-func scontrol(commands string, args ...string) ([]byte, error) {
-	return exec.Command(filepath.Join(commands, "scontrol"), args...).Output()
-}
-
 func emptyNode(node string) error {
 	for ; ; time.Sleep(guardNap / 10) {
 		if found, err := signalTasks(node, syscall.SIGKILL); !found {
@@ -105,7 +100,7 @@ func emptyNode(node string) error {
 // signalTasks signals the processes of the job's numbered steps but this one, and reports whether there were any.
 func signalTasks(node string, signal syscall.Signal) (found bool, err error) {
 	// It asks only the node's own step daemons. It also fails if one of those has just ended.
-	output, err := scontrol(os.Getenv(commandsName), "listpids", os.Getenv("SLURM_JOB_ID"), node)
+	output, err := query(context.Background(), os.Getenv(commandsName), "scontrol", "listpids", os.Getenv("SLURM_JOB_ID"), node)
 	if len(output) == 0 {
 		return false, fmt.Errorf("scontrol listpids: %w", err)
 	}

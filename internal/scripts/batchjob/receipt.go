@@ -2,6 +2,7 @@ package batchjob
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,6 +24,22 @@ func command(ctx context.Context, commands, name string, args ...string) *exec.C
 		cmd.Env = []string{"SLURM_CONF=" + conf}
 	}
 	return cmd
+}
+
+// query runs a command that changes nothing. A signal for the job's processes reaches it too, and it is then run again.
+func query(ctx context.Context, commands, name string, args ...string) (output []byte, err error) {
+	const tries = 10
+	for range tries {
+		if output, err = command(ctx, commands, name, args...).Output(); !diedOfSignal(err) {
+			break
+		}
+	}
+	return output, err
+}
+
+func diedOfSignal(err error) bool {
+	exit, ran := errors.AsType[*exec.ExitError](err)
+	return ran && !exit.Exited()
 }
 
 // fileReceipt submits a job that never starts, with a receipt as its comment, unless Slurm has one.
@@ -61,13 +78,13 @@ func fileReceipt(ticket *wire.PilotTicket, receipt *wire.PilotReceipt) pilot.Fil
 	}
 	if _, err := run("sbatch", args...); err == nil {
 		return pilot.Made
-	} else if controllerIsUp(ticket.Commands) {
+	} else if !diedOfSignal(err) && controllerIsUp(ticket.Commands) {
 		return pilot.Refused
 	}
 	return pilot.NoAnswer
 }
 
 func controllerIsUp(commands string) bool {
-	output, _ := scontrol(commands, "ping") // Only what it prints tells.
+	output, _ := query(context.Background(), commands, "scontrol", "ping") // Only what it prints tells.
 	return strings.Contains(string(output), " is UP")
 }

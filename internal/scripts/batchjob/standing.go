@@ -35,8 +35,8 @@ func askSlurm(ticket *wire.PilotTicket, post func(func()), take func(standing)) 
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), sweepTime)
 		defer cancel()
-		output, _ := command(ctx, ticket.Commands, "squeue", "--noheader", "--all", "--states=all", "--jobs="+os.Getenv("SLURM_JOB_ID"),
-			"--Format=State:|,PreemptTime:|,NodeList:|,Reason:|").Output()
+		output, _ := query(ctx, ticket.Commands, "squeue", "--noheader", "--all", "--states=all", "--jobs="+os.Getenv("SLURM_JOB_ID"),
+			"--Format=State:|,PreemptTime:|,NodeList:|,Reason:|")
 		post(func() { take(readStanding(string(output))) })
 	}()
 }
