@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -150,8 +151,14 @@ func TestATunnelOutlastsItsGatewaysAndEndsWithThePartnership(t *testing.T) {
 	conns := []*net.TCPConn{s.greet(0, 1), s.greet(1, 0)}
 	through := func(fault func() (undo func() error)) {
 		t.Helper()
+		// Each fault has a bound of its own. On crowded cores, copying for all seven takes most of a test's usual time.
+		ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+		t.Cleanup(cancel)
+		home.ctx, coast.ctx = ctx, ctx
+		deadline, _ := ctx.Deadline()
 		var talks errgroup.Group
 		for _, conn := range conns {
+			check(t, conn.SetDeadline(deadline))
 			talks.Go(func() error { return isEchoed(conn, 20<<20) })
 		}
 		time.Sleep(30 * time.Millisecond)

@@ -105,7 +105,8 @@ func (e *End) dismiss(visit *wire.Visit) {
 }
 
 func (e *End) serve(s *session) {
-	for stream, err := s.AcceptStream(); err == nil; stream, err = s.AcceptStream() {
+	defer s.Close()
+	for stream, err := s.accept(); err == nil; stream, err = s.accept() {
 		if e.places.TryAcquire(1) {
 			go e.deliver(s, stream)
 		} else {

@@ -48,11 +48,13 @@ type End struct {
 	places, memory *semaphore.Weighted
 
 	completed atomic.Bool
+	// mouths counts the ports that may still have connections to take.
+	mouths sync.WaitGroup
 
 	mu sync.Mutex
 	// visitors has the latest tunnel from each far piece.
 	visitors map[int32]visitor
-	sessions map[*session]*line
+	sessions map[*session]bool
 }
 
 // NewEnd returns one that has no ports yet.
@@ -62,7 +64,7 @@ func NewEnd(order *wire.StartShare, boards Boards) *End {
 		boards: boards, job: task.HomeJob, partner: task.Home, piece: task.Piece, pieces: len(meeting.Sites), word: meeting.Rendezvous,
 		own:    net.JoinHostPort(order.Setting.Host, strconv.Itoa(jobenv.Port(order, int(task.Piece)))),
 		places: semaphore.NewWeighted(mostConnections), memory: semaphore.NewWeighted(mostGrowth),
-		visitors: map[int32]visitor{}, sessions: map[*session]*line{},
+		visitors: map[int32]visitor{}, sessions: map[*session]bool{},
 	}
 	if e.job == 0 {
 		e.job = order.Job
@@ -89,16 +91,14 @@ func (e *End) Close() {
 		defer time.AfterFunc(shortLinger, e.finish).Stop()
 	}
 	e.stop()
+	e.mouths.Wait()
 	if e.places.Acquire(e.life, mostConnections) != nil {
 		return
 	}
 	var answered sync.WaitGroup
 	e.mu.Lock()
-	for s, l := range e.sessions {
-		answered.Go(func() {
-			flush(s.Ping, &l.payloads)
-			s.Close()
-		})
+	for s := range e.sessions {
+		answered.Go(s.leave)
 	}
 	e.mu.Unlock()
 	answered.Wait()
@@ -108,8 +108,8 @@ func (e *End) giveUpIfAlone() {
 	defer e.finish()
 	for heard := time.Now(); time.Since(heard) < linger && sleep(e.life, time.Second); {
 		e.mu.Lock()
-		for _, conn := range e.sessions {
-			if conn.Apart() == 0 {
+		for s := range e.sessions {
+			if s.line.Apart() == 0 {
 				heard = time.Now()
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"golang.org/x/sys/unix"
 
 	"tutti/internal/contract/tether"
 )
@@ -30,21 +31,44 @@ type mouth struct {
 // Lead has a listener's connections carried to a far piece, until the script ends. It then closes the listener and the claim on its port.
 func (e *End) Lead(to int32, listener *net.TCPListener, claim io.Closer) {
 	m := &mouth{End: e, to: to}
+	woken := make(chan struct{})
 	context.AfterFunc(e.running, func() {
-		listener.Close()
-		claim.Close()
+		_ = listener.SetDeadline(time.Now()) // It is open.
+		close(woken)
 	})
-	go func() {
+	e.mouths.Go(func() {
+		defer claim.Close()
+		defer listener.Close()
 		for e.running.Err() == nil {
-			if conn, err := listener.AcceptTCP(); err != nil {
-				rest(e.running, time.Now()) // It is closed, or out of descriptors.
-			} else if e.places.TryAcquire(1) {
-				go m.carry(conn)
-			} else {
-				reset(conn)
-			}
+			m.take(listener)
 		}
-	}()
+		// A script can connect, write and end before its connection is taken.
+		<-woken
+		_ = listener.SetDeadline(time.Now().Add(shortLinger)) // As above.
+		for i := 0; i < mostConnections && hasCaller(listener); i++ {
+			m.take(listener)
+		}
+	})
+}
+
+func (m *mouth) take(listener *net.TCPListener) {
+	if conn, err := listener.AcceptTCP(); err != nil {
+		rest(m.running, time.Now()) // The script has ended, or there are no descriptors.
+	} else if m.places.TryAcquire(1) {
+		go m.carry(conn)
+	} else {
+		reset(conn)
+	}
+}
+
+func hasCaller(listener *net.TCPListener) (has bool) {
+	if raw, err := listener.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // It fails only if it is closed.
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			has = err == nil && info.Unacked > 0 // For a listener, that is the length of its queue.
+		})
+	}
+	return has
 }
 
 func (m *mouth) carry(conn *net.TCPConn) {

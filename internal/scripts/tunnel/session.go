@@ -25,23 +25,36 @@ const (
 )
 
 // A session is one tunnel, which has the connections from one piece to another.
-type session = yamux.Session
+type session struct {
+	*yamux.Session
+	line *line
+}
 
 // newSession calls cut when the session ends.
 func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	config, begin := yamux.DefaultConfig(), yamux.Server
 	config.EnableKeepAlive, config.ConnectionWriteTimeout, config.LogOutput = false, forEver, io.Discard
 	config.AcceptBacklog, config.MaxIncomingStreams, config.MaxStreamWindowSize = mostConnections, 2*mostConnections, widestWindow
+	config.ReadBufSize = 0 // The line decides when the next frame is read.
 	if calling {
 		begin, config.MaxIncomingStreams = yamux.Client, 0 // Nobody would read them.
 	}
-	l := &line{Conn: conn}
-	s, _ := begin(l, config, func() (yamux.MemoryManager, error) { return &growth{budget: e.memory}, nil }) // The configuration is sound.
+	s := &session{line: &line{Conn: conn}}
+	open, shut := context.WithCancel(context.Background())
+	s.Session, _ = begin(s.line, config, func() (yamux.MemoryManager, error) { // The configuration is sound.
+		g := &growth{budget: e.memory}
+		if g.waiting, g.settle = context.WithCancel(open); !calling {
+			s.line.newest.Store(g)
+		}
+		return g, nil
+	})
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.sessions[s] = l
+	e.sessions[s] = true
 	go func() {
 		<-s.CloseChan()
+		shut()
+		s.Close() // It waits for the tether's farewell.
 		cut()
 		e.mu.Lock()
 		defer e.mu.Unlock()
@@ -50,34 +63,35 @@ func (e *End) newSession(conn *tether.Conn, cut func(), calling bool) *session {
 	return s
 }
 
+func (s *session) accept() (*yamux.Stream, error) {
+	stream, err := s.AcceptStream()
+	if err == nil {
+		s.line.newest.Load().settle()
+	}
+	return stream, err
+}
+
+// leave returns once the far end has all that the session was given, or that is over. Unlike a ping,
+// this word queues behind every frame, and it is the far end that closes, when it has read that far.
+func (s *session) leave() {
+	_ = s.GoAway() // It fails only if the session has.
+	<-s.CloseChan()
+	s.Close()
+}
+
 // A line is a tether as a net.Conn, with no addresses and no deadlines.
 type line struct {
 	*tether.Conn
-	// payloads counts the writes that were more than a frame's header.
-	payloads atomic.Uint64
+	// newest belongs to the stream that came last.
+	newest atomic.Pointer[growth]
 }
 
-func (l *line) Write(frame []byte) (int, error) {
-	const headerSize = 12
-	if len(frame) > headerSize {
-		l.payloads.Add(1)
+// Read waits until every stream has been accepted or refused. Yamux drops those that still wait when their session ends.
+func (l *line) Read(data []byte) (int, error) {
+	if g := l.newest.Load(); g != nil {
+		<-g.waiting.Done()
 	}
-	return l.Conn.Write(frame)
-}
-
-// flush returns once the far end has all that a session was given, or that is over. A ping passes the frames that yamux
-// has queued, so its answer proves that only if no more of them follow it.
-func flush(ping func() (time.Duration, error), payloads *atomic.Uint64) {
-	const quietRounds = 3
-	for quiet := 0; quiet < quietRounds; {
-		before := payloads.Load()
-		if _, err := ping(); err != nil {
-			return
-		}
-		if quiet++; payloads.Load() != before {
-			quiet = 0
-		}
-	}
+	return l.Conn.Read(data)
 }
 
 func (*line) LocalAddr() net.Addr              { return nil }
@@ -90,6 +104,9 @@ func (*line) SetWriteDeadline(time.Time) error { return nil }
 type growth struct {
 	budget *semaphore.Weighted
 	taken  atomic.Int64
+	// waiting ends once the stream is accepted or gone.
+	waiting context.Context
+	settle  context.CancelFunc
 }
 
 var errNoRoom = errors.New("the piece's windows are at their limit")
@@ -107,7 +124,10 @@ func (g *growth) ReserveMemory(size int, priority uint8) error {
 
 func (*growth) ReleaseMemory(int) {}
 
-func (g *growth) Done() { g.budget.Release(g.taken.Swap(0)) }
+func (g *growth) Done() {
+	g.settle()
+	g.budget.Release(g.taken.Swap(0))
+}
 
 // join copies both ways. An end of one way is passed on as that, and a failure as a reset, so that no reader takes a part for the whole.
 func (e *End) join(conn *net.TCPConn, stream *yamux.Stream, arrived io.Reader) {
